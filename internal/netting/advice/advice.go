@@ -107,7 +107,7 @@ func (b *Book) addOptions(result *Result, request *Request, account graph.Accoun
 	for _, option := range options {
 		// The deposit is the participant's own figure, so rounding does not take a quote below it.
 		isDepositCleared := option.Cleared >= option.Deposit
-		option.Cleared = roundDown(option.Cleared)
+		option.Cleared = RoundDown(option.Cleared)
 		if isDepositCleared {
 			option.Cleared = max(option.Cleared, option.Deposit)
 		}

@@ -13,7 +13,7 @@ func TestRoundingKeepsTwoSignificantDigits(t *testing.T) {
 		0: {0, 0}, 99: {99, 99}, 100: {100, 100}, 101: {100, 110}, 991: {990, 1_000}, 12_345: {12_000, 13_000},
 		maxSum - 1: {maxSum / 40 * 39, maxSum},
 	} {
-		if actual := [2]int64{roundDown(amount), RoundUp(amount)}; actual != expected {
+		if actual := [2]int64{RoundDown(amount), RoundUp(amount)}; actual != expected {
 			t.Errorf("amount=%d is rounded to %d, expected %d", amount, actual, expected)
 		}
 	}

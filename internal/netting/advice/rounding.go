@@ -16,15 +16,15 @@ func getGridStep(amount int64) int64 {
 	return step
 }
 
-// roundDown rounds amount down to two significant decimal digits.
-func roundDown(amount int64) int64 {
+// RoundDown rounds amount down to two significant decimal digits.
+func RoundDown(amount int64) int64 {
 	return amount - amount%getGridStep(amount)
 }
 
 // RoundUp rounds amount up to two significant decimal digits.
 func RoundUp(amount int64) int64 {
 	amount = min(amount, maxSum)
-	if rounded := roundDown(amount); rounded < amount {
+	if rounded := RoundDown(amount); rounded < amount {
 		return rounded + getGridStep(amount)
 	}
 	return amount

@@ -27,6 +27,8 @@ type backOff struct {
 	// misses is on the finder's clock. Its back-off leaves the participant out of every
 	// ledger, with or without a mandate, whatever else it locks.
 	misses swap.MissHistory
+	// loadedMisses holds what each ledger had counted when the finder loaded it.
+	loadedMisses []swap.MissHistory
 	// An unresponsive participant has not locked since its last miss. Where it
 	// has no mandate, it takes part only in probes, one at a time, from probeAtMS on.
 	isUnresponsive                 bool
@@ -42,11 +44,8 @@ type lockReport struct {
 	// missAgeMS is the ledger time from the last counted miss to the report.
 	missAgeMS                int64
 	isUnresponsive, isLoaded bool
-}
-
-// isCleared reports that an operator has just cleared the record.
-func (r lockReport) isCleared() bool {
-	return r.missCount == 0 && r.missAgeMS == 0 && !r.isUnresponsive && !r.isLoaded
+	// isCleared tells that an operator has just cleared the record.
+	isCleared bool
 }
 
 type participantReport struct {
@@ -87,15 +86,18 @@ func (f *Finder) applyLockReport(report participantReport) {
 		// From now on it sees only rounded funds, also with a mandate.
 		f.participants.selfLocking[report.participant] |= 0
 	}
-	if report.isCleared() {
-		record.misses = swap.MissHistory{}
+	if report.isCleared {
+		record.misses, record.loadedMisses = swap.MissHistory{}, nil
 	} else if report.missCount > 0 {
 		// Counting across ledgers denies the participant a fresh start on each.
-		if report.missAgeMS == 0 {
+		reported := swap.MissHistory{Count: report.missCount, LastAtMS: f.nowMS - report.missAgeMS}
+		if report.isLoaded {
+			record.loadedMisses = append(record.loadedMisses, reported)
+			reported = swap.SumMisses(record.loadedMisses)
+		} else if report.missAgeMS == 0 {
 			record.misses = record.misses.AddMiss(f.nowMS)
 		}
-		record.misses = record.misses.MergeWith(swap.MissHistory{Count: report.missCount,
-			LastAtMS: f.nowMS - report.missAgeMS})
+		record.misses = record.misses.MergeWith(reported)
 	}
 	if report.isUnresponsive && !record.isUnresponsive {
 		record.isUnresponsive, record.unresponsiveSinceMS = true, f.nowMS

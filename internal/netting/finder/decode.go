@@ -62,7 +62,7 @@ type Input struct {
 	participantCount int
 	events           []event
 	accounts         []journal.Account
-	eligibilities    []eligibility
+	eligibilities    []eligibilityChange
 }
 
 var inputPool = sync.Pool{New: func() any { return &Input{} }}

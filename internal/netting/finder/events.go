@@ -116,6 +116,8 @@ func (f *Finder) applyAccount(account graph.Account, figures *journal.Account, i
 		}
 		if figures.MissedAtMS != 0 {
 			report.missAgeMS = input.header.TimeMS - figures.MissedAtMS
+			// Before version 3, only the time of a record without misses marks a resumption.
+			report.isCleared = report.missCount == 0 && report.missAgeMS == 0 && !report.isLoaded
 		}
 		f.queueLockReport(account.Participant, report)
 	}
@@ -142,6 +144,9 @@ func (f *Finder) applyLeg(paid debt, e *event) {
 	}
 	if hop != 0 && len(f.lockWindows.cycles) > 0 {
 		f.followAwaitedLeg(own, hop, e)
+	}
+	if len(f.ineligible.reserved) > 0 && (e.kind == kindLegClaimed || e.kind == kindLegReturned) {
+		f.followReserved(paid, e)
 	}
 	switch e.kind {
 	case kindLegGranted:

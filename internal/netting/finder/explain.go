@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/cervane/cervane/internal/base/compact"
-	"github.com/cervane/cervane/internal/netting/advice"
 	"github.com/cervane/cervane/internal/netting/graph"
 	"github.com/cervane/cervane/internal/netting/pairgraph"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -101,6 +100,9 @@ func (f *Finder) describeIneligible(result *pb.ObligationExplanation, record *in
 			result.BlockingParticipant = creditor
 		}
 		result.Cause, obstacle = pb.OpenCause_OPEN_CAUSE_CHAIN_ON_HOLD, "is held by "+result.BlockingParticipant
+		if record.isHeldByDebtor && record.isHeldByCreditor {
+			obstacle += " and " + creditor
+		}
 	}
 	result.Message = fmt.Sprintf("A cycle of %d hops exists, but the debt of %s to %s on ledger %d %s.",
 		hopCount, debtor, creditor, result.BlockingLedger, obstacle)
@@ -138,7 +140,11 @@ func (f *Finder) chooseExplainedRoute(view *fullView, owed debt, payers []int32)
 			choices[hopIndex] = usable
 		}
 	}
-	return f.chooseWidestLedgers(&path, &choices)
+	route := f.chooseWidestLedgers(&path, &choices)
+	if min(f.getRouteLimits(&route)) == 0 {
+		return f.chooseFundedLedgers(&path, &choices)
+	}
+	return route
 }
 
 // explainRoute describes route, and what blocks it.
@@ -146,6 +152,8 @@ func (f *Finder) explainRoute(result *pb.ObligationExplanation, route *Route) {
 	result.HopCount = uint32(route.HopCount)
 	result.Cause = pb.OpenCause_OPEN_CAUSE_SCHEDULED
 	result.Message = fmt.Sprintf("A fundable cycle of %d hops exists and waits for the finder.", result.HopCount)
+	var found *blocker
+	var blockedHop *pb.ExplainedHop
 	for hopIndex := range int(route.HopCount) {
 		hop := route.getDebt(hopIndex)
 		explained := &pb.ExplainedHop{
@@ -154,43 +162,27 @@ func (f *Finder) explainRoute(result *pb.ObligationExplanation, route *Route) {
 			AvailableFunds: f.getAccount(hop.getPayer()).getFunds(f.getLimits(hop.getPayer()).escrowCap),
 		}
 		result.Cycle = append(result.Cycle, explained)
-		found := f.findBlocker(hop)
-		if found == nil && f.getCashHops(route)&getHop(hopIndex) != 0 {
-			found = f.findCashBlocker(hop.getPayer())
-		}
 		if found == nil {
-			continue
+			found, blockedHop = f.findBlocker(hop), explained
 		}
-		if found.cause == pb.OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS {
-			explained.Shortfall = f.getShortfall(route, hop)
-		}
-		if result.Cause == pb.OpenCause_OPEN_CAUSE_SCHEDULED {
-			result.Cause = found.cause
-			result.BlockingParticipant = found.participant
-			result.BlockingLedger = explained.Ledger
-			result.Shortfall = explained.Shortfall
-			result.Message = fmt.Sprintf("A cycle of %d hops exists, but %s.", result.HopCount, found.description)
-		}
+	}
+	for hopIndex := 0; found == nil && hopIndex < int(route.HopCount); hopIndex++ {
+		found, blockedHop = f.findBackOff(route.getDebt(hopIndex).getPayee()), result.Cycle[hopIndex]
+	}
+	// While anything else blocks the cycle, a deposit settles nothing.
+	if found == nil {
+		found, blockedHop = f.explainFunds(route, result.Cycle)
+	}
+	if found != nil {
+		result.Cause, result.BlockingParticipant = found.cause, found.participant
+		result.BlockingLedger, result.Shortfall = blockedHop.Ledger, blockedHop.Shortfall
+		result.Message = fmt.Sprintf("A cycle of %d hops exists, but %s.", result.HopCount, found.description)
 	}
 	// A planned cycle has taken the whole debt of such a hop, and perhaps the funds that seem to be missing.
 	if slices.ContainsFunc(result.Cycle, func(hop *pb.ExplainedHop) bool { return hop.Remainder == 0 }) {
 		result.BlockingParticipant, result.BlockingLedger, result.Shortfall = "", 0, 0
 		explainPlanned(result)
 	}
-}
-
-// getShortfall returns the deposit with which the payer of hop can carry the smallest debt of route.
-// The payer sees it, so a debt between third parties counts as rounded up.
-func (f *Finder) getShortfall(route *Route, hop debt) int64 {
-	amount := f.getDebtAmount(hop)
-	for hopIndex := range int(route.HopCount) {
-		if other := route.getDebt(hopIndex); other.Creditor == hop.Debtor {
-			amount = min(amount, f.getDebtAmount(other))
-		} else {
-			amount = min(amount, advice.RoundUp(f.getDebtAmount(other)))
-		}
-	}
-	return max(amount-f.getAccount(hop.getPayer()).getFunds(0), 0)
 }
 
 type blocker struct {
@@ -216,32 +208,15 @@ func (f *Finder) findBlocker(hop debt) *blocker {
 			return &blocker{pb.OpenCause_OPEN_CAUSE_PARTICIPANT_SUSPENDED, name, description}
 		}
 	}
-	if payer := f.getName(hop.Debtor); f.getBlocked(hop.Debtor).Contains(hop.ledger) {
-		description := payer + " is left out because it did not lock, or retracted, its part of earlier cycles"
-		return &blocker{pb.OpenCause_OPEN_CAUSE_PARTICIPANT_NOT_RESPONDING, payer, description}
-	}
-	return nil
+	return f.findBackOff(hop.getPayer())
 }
 
-// findCashBlocker returns what keeps account from paying cash now, or nil.
-func (f *Finder) findCashBlocker(account graph.Account) *blocker {
-	record, limits := f.getAccount(account), f.getLimits(account)
-	payer, ledgerID := f.getName(account.Participant), getLedgerID(account.Ledger)
-	found := &blocker{cause: pb.OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS, participant: payer}
-	switch funds := record.getFunds(limits.escrowCap); {
-	case f.getCash(account) > 0:
+// findBackOff returns the back-off that leaves account out of cycles, or nil.
+func (f *Finder) findBackOff(account graph.Account) *blocker {
+	if !f.getBlocked(account.Participant).Contains(account.Ledger) {
 		return nil
-	case record.free <= 0:
-		found.description = fmt.Sprintf("%s has no free funds on ledger %d", payer, ledgerID)
-	case funds == 0:
-		found.cause = pb.OpenCause_OPEN_CAUSE_ESCROW_CAP
-		found.description = fmt.Sprintf("%s is at its escrow cap on ledger %d", payer, ledgerID)
-	case limits.dust.LimitCash(funds) > 0 && record.committed > 0:
-		// The funds that rounding withholds follow when the account's cycles end.
-		return nil
-	default:
-		found.description = fmt.Sprintf("the free funds of %s on ledger %d cover less than 1/%d of it",
-			payer, ledgerID, graph.DustRatio)
 	}
-	return found
+	name := f.getName(account.Participant)
+	description := name + " is left out because it did not lock, or retracted, its part of earlier cycles"
+	return &blocker{pb.OpenCause_OPEN_CAUSE_PARTICIPANT_NOT_RESPONDING, name, description}
 }

@@ -125,6 +125,7 @@ func New(config Config) *Finder {
 		participants:       newParticipantTable(),
 		backOffs:           backOffTable{records: map[int32]*backOff{}},
 		lockWindows:        newLockWindowTable(),
+		ineligible:         ineligibleTable{reserved: map[debt][]eligibilityChange{}},
 		dustPass:           dustPassState{accounts: map[graph.Account]struct{}{}},
 		sweeps:             sweepState{costRatio: firstCostRatio, hubDegree: pairgraph.HubDegree},
 		window:             windowState{queues: make([]compact.Queue[int32], len(config.Ledgers))},
@@ -173,11 +174,12 @@ func (f *Finder) GetStatus() *pb.FinderStatus {
 	}
 	status.Idle = f.isActive && status.InFlightCycleCount == 0 && status.PendingSearchCount == 0 && !f.batch.hasJob()
 	for index, ledger := range f.ledgers {
-		status.Idle = status.Idle && ledger.isLoaded
+		isReachable := !ledger.isUnreachable && ledger.refusedUntilMS == 0
+		status.Idle = status.Idle && ledger.isLoaded && isReachable
 		status.OpenObligationCount += ledger.openObligationCount
 		status.Ledgers = append(status.Ledgers, &pb.FinderLedgerStatus{
 			Ledger: uint32(index + 1), Cursor: ledger.cursor, Loaded: ledger.isLoaded,
-			Reachable: !ledger.isUnreachable && ledger.refusedUntilMS == 0, Paused: ledger.isPaused,
+			Reachable: isReachable, Paused: ledger.isPaused,
 		})
 	}
 	f.describeBackOffs(status)

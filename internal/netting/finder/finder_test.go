@@ -302,7 +302,11 @@ func TestExplainNamesCause(t *testing.T) {
 			f := newFixture(t, config)
 			id := f.postFunded(1, "a", "b", 10)
 			testCase.prepare(f)
-			f.expectCleared(0)
+			// A finder that does not hear a ledger never becomes idle.
+			f.runFor(time.Second)
+			if len(f.settled) > 0 {
+				t.Fatalf("settled=%v, expected none", f.settled)
+			}
 			actual := f.explainObligation(1, id)
 			if actual.Cause != testCase.expectedCause || actual.BlockingParticipant != testCase.expectedParticipant ||
 				actual.BlockingLedger != testCase.expectedLedger {

@@ -2,6 +2,7 @@ package finder
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
@@ -20,13 +21,25 @@ type eligibility struct {
 	isHeldByDebtor, isHeldByCreditor bool
 }
 
-// readEligibility returns only the sequence of an obligation that has no free part. Legs close
-// such an obligation without a record of its own, which would leave it in the table.
-func readEligibility(source *journal.Obligation) eligibility {
-	if source.CancelRequested || source.Amount == source.Pending+source.Settled {
-		return eligibility{sequence: source.Sequence}
+// eligibilityChange is the state of an obligation after one of its records.
+type eligibilityChange struct {
+	eligibility
+	// reservedAmount is positive if legs have reserved all that is left of the obligation.
+	reservedAmount int64
+}
+
+// readEligibility returns only the sequence of an obligation that can have no free part any more.
+func readEligibility(source *journal.Obligation) eligibilityChange {
+	if source.CancelRequested || source.Amount == source.Settled {
+		return eligibilityChange{eligibility: eligibility{sequence: source.Sequence}}
 	}
-	return eligibility{source.Sequence, source.DueAtMS, source.IsHeldByDebtor, source.IsHeldByCreditor}
+	change := eligibilityChange{
+		eligibility: eligibility{source.Sequence, source.DueAtMS, source.IsHeldByDebtor, source.IsHeldByCreditor},
+	}
+	if source.Amount == source.Pending+source.Settled {
+		change.reservedAmount = source.Pending
+	}
+	return change
 }
 
 func (e *eligibility) isHeld() bool { return e.isHeldByDebtor || e.isHeldByCreditor }
@@ -48,6 +61,9 @@ type ineligibleTable struct {
 	// firstIndexes has one element for each participant.
 	firstIndexes [][2]int32
 	expiryIndex  int32
+	// reserved holds, in place of records, those without a free part. Legs close or free them without a record
+	// of the obligation.
+	reserved map[debt][]eligibilityChange
 }
 
 func getObligationKey(sequence uint64, ledger graph.Ledger) uint64 {
@@ -56,21 +72,54 @@ func getObligationKey(sequence uint64, ledger graph.Ledger) uint64 {
 }
 
 // setEligibility follows a change of one obligation of changed.
-func (f *Finder) setEligibility(changed debt, state eligibility) {
+func (f *Finder) setEligibility(changed debt, state eligibilityChange) {
 	table, key := &f.ineligible, getObligationKey(state.sequence, changed.ledger)
 	if index := table.indexes.Find(key); index != nil {
 		table.removeRecord(*index)
 	}
+	table.removeReserved(changed, func(other eligibilityChange) bool { return other.sequence == state.sequence })
 	if state.isEligibleAt(f.ledgers[changed.ledger].timeMS) {
 		return
 	}
-	table.addRecord(key, ineligibleRecord{eligibility: state, debt: changed})
+	if state.reservedAmount > 0 {
+		table.reserved[changed] = append(table.reserved[changed], state)
+		return
+	}
+	table.addRecord(key, ineligibleRecord{eligibility: state.eligibility, debt: changed})
 	for range expiryStepCount {
 		table.expiryIndex = (table.expiryIndex + 1) % table.records.GetSlotCount()
 		record := table.records.Get(table.expiryIndex)
 		if record.sequence != 0 && record.isEligibleAt(f.ledgers[record.ledger].timeMS) {
 			table.removeRecord(table.expiryIndex)
 		}
+	}
+}
+
+// followReserved applies the end e of a leg to the reserved obligations of paid. The event names no obligation, so it
+// counts for the first of them.
+func (f *Finder) followReserved(paid debt, e *event) {
+	amount := e.amount
+	if e.kind == kindLegReturned {
+		// The rest has returned to eligible obligations.
+		amount -= e.debtChange
+	}
+	for table := &f.ineligible; amount > 0 && len(table.reserved[paid]) > 0; {
+		first := &table.reserved[paid][0]
+		part := min(amount, first.reservedAmount)
+		amount, first.reservedAmount = amount-part, first.reservedAmount-part
+		if e.kind == kindLegReturned {
+			f.setEligibility(paid, eligibilityChange{eligibility: first.eligibility})
+		} else {
+			table.removeReserved(paid, func(other eligibilityChange) bool { return other.reservedAmount == 0 })
+		}
+	}
+}
+
+func (t *ineligibleTable) removeReserved(owed debt, isRemoved func(eligibilityChange) bool) {
+	if rest := slices.DeleteFunc(t.reserved[owed], isRemoved); len(rest) > 0 {
+		t.reserved[owed] = rest
+	} else {
+		delete(t.reserved, owed)
 	}
 }
 

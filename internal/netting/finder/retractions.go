@@ -77,7 +77,7 @@ func (f *Finder) findRetractor(refused *cycleRecord, stale debt) int32 {
 // forgiveRetractions follows an operator's resumption of participant.
 func (f *Finder) forgiveRetractions(participant int32) {
 	if f.backOffs.records[participant] != nil {
-		f.queueLockReport(participant, lockReport{})
+		f.queueLockReport(participant, lockReport{isCleared: true})
 		maps.DeleteFunc(f.getRetractions().shares, func(key retractionKey, _ int) bool {
 			return key.retractor == participant
 		})

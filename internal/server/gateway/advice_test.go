@@ -84,6 +84,10 @@ func TestExplanationGivesOnlyTheCallersOwnShortfall(t *testing.T) {
 
 	f.applyWrites(t, newDeposit(1, "alice", "a", 13_000))
 	waitForExplanation(t, alice, request, "Another party lacks funds.")
+	// The funds of alice count as rounded down for bob, to less than his debt.
+	waitForExplanation(t, bob, request, "Your account lacks funds, and another party's funds may cover only a part "+
+		"of the cycle. The shortfall is 123.45 USD on ledger 2.")
+	f.applyWrites(t, newDeposit(1, "alice", "more", 2_000))
 	waitForExplanation(t, bob, request, "Your account lacks funds. The shortfall is 123.45 USD on ledger 2.")
 	for c, expected := range map[*client.Client]int64{alice: 0, bob: 12_345, f.operator: 12_345} {
 		response, err := c.ExplainObligation(t.Context(), request)

@@ -122,5 +122,8 @@ func (g *Gateway) ExplainObligation(
 	}
 	response.Explanation = getCaller(ctx).redactExplanation(explanation)
 	g.describeShortfall(response.Explanation)
+	if response.Explanation.Shortfall > 0 && explanation.Cycle[0].Remainder > explanation.Remainder {
+		response.Explanation.Message += " A cycle pays the debtor's oldest debts to this creditor first."
+	}
 	return response, nil
 }

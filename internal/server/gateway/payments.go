@@ -98,6 +98,9 @@ func explainIneligibility(obligation *pb.Obligation) *pb.ObligationExplanation {
 			explanation.BlockingParticipant = obligation.Debtor
 		}
 		explanation.Message = explanation.BlockingParticipant + " has put the debt on hold."
+		if obligation.HeldByDebtor && obligation.HeldByCreditor {
+			explanation.Message = obligation.Debtor + " and " + obligation.Creditor + " have put the debt on hold."
+		}
 	case obligation.DueAtMs > time.Now().UnixMilli():
 		explanation.Cause = pb.OpenCause_OPEN_CAUSE_NOT_DUE
 		explanation.Message = "The value date is " + obligation.ValueDate + "."

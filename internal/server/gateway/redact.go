@@ -80,7 +80,7 @@ func redactActor(event *pb.LedgerEvent, participant string) *pb.Actor {
 var openCauseMessages = map[pb.OpenCause]string{
 	pb.OpenCause_OPEN_CAUSE_IN_FLIGHT:          "Cycles in flight cover the unsettled amount.",
 	pb.OpenCause_OPEN_CAUSE_SCHEDULED:          "A cycle is under way. It pays the oldest debts of a pair first.",
-	pb.OpenCause_OPEN_CAUSE_NO_CYCLE:           "No chain of debts leads from the creditor back to the debtor.",
+	pb.OpenCause_OPEN_CAUSE_NO_CYCLE:           "No chain of debts in its currency leads back to the debtor.",
 	pb.OpenCause_OPEN_CAUSE_TOO_MANY_HOPS:      "The shortest cycle has too many hops.",
 	pb.OpenCause_OPEN_CAUSE_CHAIN_NOT_DUE:      "Another debt of its cycle is not yet due.",
 	pb.OpenCause_OPEN_CAUSE_LEDGER_PAUSED:      "A ledger of its cycle is paused.",
@@ -123,12 +123,23 @@ func (c *caller) redactExplanation(explanation *pb.ObligationExplanation) *pb.Ob
 		// The caller can act only on its own shortfall, so that precedes one at an earlier hop.
 		own := explanation.Cycle[index]
 		redacted.BlockingParticipant, redacted.BlockingLedger, redacted.Shortfall = own.Payer, own.Ledger, own.Shortfall
-		redacted.Message = "Your account lacks funds."
-		if slices.ContainsFunc(explanation.Cycle, func(hop *pb.ExplainedHop) bool {
-			return hop != own && hop.Shortfall > 0
-		}) {
-			redacted.Message = "Another party lacks funds, and so does your account."
-		}
+		redacted.Message = describeOwnShortfall(explanation, own)
 	}
 	return redacted
+}
+
+// describeOwnShortfall also tells whether another payer lacks funds. The shortfall of one that has some funds is
+// no criterion, because the caller could find that balance by amending its own debt.
+func describeOwnShortfall(explanation *pb.ObligationExplanation, own *pb.ExplainedHop) string {
+	message := "Your account lacks funds."
+	for _, hop := range explanation.Cycle {
+		switch {
+		case hop == own:
+		case hop.Payer == explanation.BlockingParticipant || hop.Shortfall > 0 && hop.AvailableFunds == 0:
+			return "Another party lacks funds, and so does your account."
+		case hop.MayLackFunds:
+			message = "Your account lacks funds, and another party's funds may cover only a part of the cycle."
+		}
+	}
+	return message
 }

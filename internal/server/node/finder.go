@@ -26,7 +26,9 @@ type finderRole struct {
 	// holdsLease is shard 1's last answer. It stands while the shard is silent:
 	// two active finders cost only refusals (S9), and none would stop all netting.
 	holdsLease atomic.Bool
-	view       atomic.Pointer[finderView]
+	// isHandingOver keeps the finder from competing for the lease.
+	isHandingOver atomic.Bool
+	view          atomic.Pointer[finderView]
 	// explainSlots admits explanations.
 	explainSlots *fairshare.Queue
 }
@@ -45,6 +47,7 @@ func startFinder(environment *Environment) error {
 	})
 	environment.Go("finder", role.runViews)
 	environment.Go("finder lease", role.renewLease)
+	environment.Go("finder handover", role.watchStandbys)
 	return nil
 }
 
@@ -78,7 +81,9 @@ func (r *finderRole) renewLease(ctx context.Context) error {
 		case <-ticker.C:
 		}
 		holdsLease := false
-		if view := r.view.Load(); view.isStarted.Load() && view.hearsLedger.Load() {
+		if r.isHandingOver.Load() {
+			r.releaseLease(ctx, shard)
+		} else if view := r.view.Load(); view.isStarted.Load() && view.heardLedgerCount.Load() > 0 {
 			var err error
 			holdsLease, err = pollLease(ctx, shard, &lease)
 			if err == nil && !holdsLease && lease.IsRequested() {

@@ -23,7 +23,7 @@ const (
 
 // GetStatus implements pb.FinderServiceServer.
 func (r *finderRole) GetStatus(ctx context.Context, _ *pb.GetFinderStatusRequest) (*pb.FinderStatus, error) {
-	if err := auth.RequireRole(ctx, config.RoleGateway, config.RoleAdmin); err != nil {
+	if err := auth.RequireRole(ctx, config.RoleGateway, config.RoleAdmin, config.RoleFinder); err != nil {
 		return nil, err
 	}
 	view := r.view.Load()

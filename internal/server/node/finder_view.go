@@ -47,7 +47,8 @@ type finderView struct {
 	// wakeUp ends the wait of an idle planning goroutine. A heartbeat does not.
 	wakeUp chan struct{}
 	// isStarted is set once every source is heard or has no leader.
-	isStarted, hearsLedger atomic.Bool
+	isStarted        atomic.Bool
+	heardLedgerCount atomic.Int32
 	// status is a recent status, for readers that must not wait.
 	status atomic.Pointer[pb.FinderStatus]
 
@@ -283,11 +284,13 @@ func (v *finderView) checkSources() {
 			return source.heardAt.IsZero() && (source.client.HasLeader() || now.Sub(v.startTime) < finderStartTimeout)
 		}))
 	}
-	hearsLedger := false
+	var heardCount int32
 	for index, source := range v.ledgers {
 		isHeard := now.Sub(source.heardAt) < ledgerSilenceTimeout
 		v.core.SetLedgerReachable(uint32(index+1), isHeard)
-		hearsLedger = hearsLedger || isHeard
+		if isHeard {
+			heardCount++
+		}
 	}
-	v.hearsLedger.Store(hearsLedger)
+	v.heardLedgerCount.Store(heardCount)
 }

@@ -1,5 +1,10 @@
 package swap
 
+import (
+	"cmp"
+	"slices"
+)
+
 const (
 	// ProbeAmount is the amount of a cycle that tests whether a participant locks again.
 	ProbeAmount int64 = 1
@@ -39,6 +44,23 @@ func (h MissHistory) MergeWith(other MissHistory) MissHistory {
 		return other
 	}
 	return h
+}
+
+// SumMisses returns the history of a participant from those of several ledgers, on one clock. A history has only the
+// time of its last miss, so those that end in one episode count as the same misses, and the others as different ones.
+func SumMisses(histories []MissHistory) MissHistory {
+	var earlier, episode MissHistory
+	addEpisode := func() MissHistory {
+		return MissHistory{min(earlier.getCountAt(episode.LastAtMS)+episode.Count, maxMissCount), episode.LastAtMS}
+	}
+	compareTimes := func(left, right MissHistory) int { return cmp.Compare(left.LastAtMS, right.LastAtMS) }
+	for _, next := range slices.SortedFunc(slices.Values(histories), compareTimes) {
+		if episode.Count > 0 && next.LastAtMS >= episode.LastAtMS+missEpisodeMS {
+			earlier, episode = addEpisode(), MissHistory{}
+		}
+		episode = episode.MergeWith(next)
+	}
+	return addEpisode()
 }
 
 // IsBackedOff reports whether the participant is left out of found cycles at nowMS.

@@ -156,9 +156,9 @@ type FinderStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// True if this finder holds the lease and submits cycles.
 	Active bool `protobuf:"varint,1,opt,name=active,proto3" json:"active,omitempty"`
-	// True if the finder is active, has loaded every ledger, has no cycle in flight and, as of the ledgers' cursors
+	// True if the finder is active, hears every ledger, has no cycle in flight and, as of the ledgers' cursors
 	// below, no fundable cycle of at most 8 hops remains. Cycles through a backed-off participant or through a
-	// paused or unreachable ledger are not fundable.
+	// paused ledger are not fundable.
 	Idle                bool                  `protobuf:"varint,2,opt,name=idle,proto3" json:"idle,omitempty"`
 	Ledgers             []*FinderLedgerStatus `protobuf:"bytes,3,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
 	ParticipantCount    uint64                `protobuf:"varint,4,opt,name=participant_count,json=participantCount,proto3" json:"participant_count,omitempty"`
@@ -580,9 +580,11 @@ type ExplainedHop struct {
 	Remainder int64 `protobuf:"varint,4,opt,name=remainder,proto3" json:"remainder,omitempty"`
 	// The cash that the payer can commit on this ledger.
 	AvailableFunds int64 `protobuf:"varint,5,opt,name=available_funds,json=availableFunds,proto3" json:"available_funds,omitempty"`
-	// If a lack of funds blocks this hop: the deposit with which the payer can carry the cycle's smallest debt.
-	// Another party's debt counts as rounded up to two significant digits.
-	Shortfall     int64 `protobuf:"varint,6,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
+	// If the payer's funds do not cover the cycle's smallest debt: the deposit with which they do.
+	// Another party's debt counts as rounded to two significant digits.
+	Shortfall int64 `protobuf:"varint,6,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
+	// True if those funds, rounded down to three binary digits, do not cover it. This reveals no exact balance.
+	MayLackFunds  bool `protobuf:"varint,100,opt,name=may_lack_funds,json=mayLackFunds,proto3" json:"may_lack_funds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -657,6 +659,13 @@ func (x *ExplainedHop) GetShortfall() int64 {
 		return x.Shortfall
 	}
 	return 0
+}
+
+func (x *ExplainedHop) GetMayLackFunds() bool {
+	if x != nil {
+		return x.MayLackFunds
+	}
+	return false
 }
 
 type GetFundingAdviceRequest struct {
@@ -873,14 +882,15 @@ const file_cervane_v1_finder_proto_rawDesc = "" +
 	"\x05cycle\x18\x06 \x03(\v2\x18.cervane.v1.ExplainedHopR\x05cycle\x12\x1c\n" +
 	"\tremainder\x18\a \x01(\x03R\tremainder\x12\x1a\n" +
 	"\bcreditor\x18\b \x01(\tR\bcreditor\x12\x1c\n" +
-	"\tshortfall\x18\t \x01(\x03R\tshortfall\"\xb7\x01\n" +
+	"\tshortfall\x18\t \x01(\x03R\tshortfall\"\xdd\x01\n" +
 	"\fExplainedHop\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x14\n" +
 	"\x05payer\x18\x02 \x01(\tR\x05payer\x12\x14\n" +
 	"\x05payee\x18\x03 \x01(\tR\x05payee\x12\x1c\n" +
 	"\tremainder\x18\x04 \x01(\x03R\tremainder\x12'\n" +
 	"\x0favailable_funds\x18\x05 \x01(\x03R\x0eavailableFunds\x12\x1c\n" +
-	"\tshortfall\x18\x06 \x01(\x03R\tshortfall\";\n" +
+	"\tshortfall\x18\x06 \x01(\x03R\tshortfall\x12$\n" +
+	"\x0emay_lack_funds\x18d \x01(\bR\fmayLackFunds\";\n" +
 	"\x17GetFundingAdviceRequest\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\"y\n" +
 	"\rFundingAdvice\x123\n" +

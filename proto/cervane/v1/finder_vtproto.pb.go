@@ -428,6 +428,18 @@ func (m *ExplainedHop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayLackFunds {
+		i--
+		if m.MayLackFunds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Shortfall != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shortfall))
 		i--
@@ -799,6 +811,9 @@ func (m *ExplainedHop) SizeVT() (n int) {
 	}
 	if m.Shortfall != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Shortfall))
+	}
+	if m.MayLackFunds {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2017,6 +2032,26 @@ func (m *ExplainedHop) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackFunds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackFunds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

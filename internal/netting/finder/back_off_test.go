@@ -1,0 +1,128 @@
+package finder_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
+)
+
+func newSelfLockingFixture(t *testing.T) *fixture {
+	f := newFixture(t, newConfig())
+	f.setSelfLocking("member", true)
+	return f
+}
+
+// missLocks lets "member" miss one lock on each of ledgerIDs in one episode. It locks probes if locksProbes is true.
+func (f *fixture) missLocks(locksProbes bool, ledgerIDs ...uint32) {
+	f.approveLock = func(submission *pb.CycleSubmission) bool { return locksProbes && submission.Amount == 1 }
+	expectedCount, ids := len(f.abandoned)+len(ledgerIDs), map[uint32]string{}
+	for _, ledgerID := range ledgerIDs {
+		partner := f.newID()
+		f.postObligation(ledgerID, partner, "member", 1_000)
+		ids[ledgerID] = f.postObligation(ledgerID, "member", partner, 1_000)
+	}
+	for endMS := f.nowMS + time.Hour.Milliseconds(); len(f.abandoned) < expectedCount; {
+		if f.runFor(stepMS * time.Millisecond); f.nowMS > endMS {
+			f.t.Fatalf("%d cycles were abandoned, expected %d", len(f.abandoned), expectedCount)
+		}
+	}
+	for _, ledgerID := range ledgerIDs {
+		f.cancelObligation(ledgerID, "member", ids[ledgerID])
+	}
+	f.runFor(time.Second)
+	// A ledger's time advances only with its entries.
+	for index := range f.ledgers {
+		f.depositFunds(uint32(index+1), "other", 1)
+	}
+}
+
+// checkBackOff restores the mandate of "member", whose last miss was a second ago, and measures its back-off.
+func (f *fixture) checkBackOff(expected time.Duration) error {
+	f.setSelfLocking("member", false)
+	actual := time.Second
+	for f.runStep(); slices.Contains(f.finder.GetStatus().BackedOffParticipants, "member"); f.runStep() {
+		actual += stepMS * time.Millisecond
+	}
+	if (actual - expected).Abs() > time.Second {
+		return fmt.Errorf("back-off=%s, expected %s", actual, expected)
+	}
+	return nil
+}
+
+func TestConfigurationAfterAMissedProbeEndsNoBackOff(t *testing.T) {
+	f := newSelfLockingFixture(t)
+	f.missLocks(false, 1)
+	f.missLocks(false, 2)
+	f.missLocks(true, 1)
+	if err := f.checkBackOff(20 * time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRestartKeepsABackOffFromSeveralLedgers(t *testing.T) {
+	testCases := []struct {
+		episodes [][]uint32
+		expected time.Duration
+	}{
+		{episodes: [][]uint32{{1}, {2}}, expected: 20 * time.Second},
+		{episodes: [][]uint32{{3}, {1}, {2}}, expected: 80 * time.Second},
+		{episodes: [][]uint32{{2}, {1}, {2}}, expected: 80 * time.Second},
+		{episodes: [][]uint32{{1, 2, 3}}, expected: 5 * time.Second},
+		{episodes: [][]uint32{{1, 2, 3}, {1, 2, 3}}, expected: 20 * time.Second},
+	}
+	for _, testCase := range testCases {
+		t.Run(fmt.Sprint(testCase.episodes), func(t *testing.T) {
+			f := newSelfLockingFixture(t)
+			for _, ledgerIDs := range testCase.episodes {
+				f.missLocks(true, ledgerIDs...)
+			}
+			f.restartFinder()
+			if err := f.checkBackOff(testCase.expected); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// A ledger stores only the time of its last miss, so these records also fit two episodes on both ledgers.
+func TestKnownIssueRestartKeepsABackOffFromPartlySharedEpisodes(t *testing.T) {
+	f := newSelfLockingFixture(t)
+	f.missLocks(true, 1)
+	f.missLocks(true, 2)
+	f.missLocks(true, 1, 2)
+	f.restartFinder()
+	knownissue.ExpectFailure(t, "expected 1m20s", f.checkBackOff(80*time.Second))
+}
+
+func TestKnownIssueRejectionOfOneCycleBlocksNoOtherCycle(t *testing.T) {
+	f := newSelfLockingFixture(t)
+	f.approveLock = func(submission *pb.CycleSubmission) bool {
+		return submission.Amount == 1 || submission.Legs[0].Ledger == 2
+	}
+	f.postObligation(1, "member", "rejected", largeDebt)
+	f.postObligation(1, "rejected", "member", largeDebt)
+	f.runFor(3 * time.Minute)
+	f.postObligation(2, "member", "approved", 10)
+	id := f.postObligation(2, "approved", "member", 10)
+	f.runFor(time.Minute)
+	var err error
+	if amount := f.getOpenAmount(2, id); amount > 0 {
+		err = fmt.Errorf("open amount=%d after a minute, although the agent approves the cycle", amount)
+	}
+	knownissue.ExpectFailure(t, "although the agent approves", err)
+}
+
+func TestFinderThatDoesNotHearALedgerIsNotIdle(t *testing.T) {
+	f := newFixture(t, newConfig())
+	for _, isReachable := range []bool{false, true} {
+		f.finder.SetLedgerReachable(2, isReachable)
+		f.runFor(time.Second)
+		if isIdle := f.finder.GetStatus().Idle; isIdle != isReachable {
+			t.Errorf("idle=%t with reachable=%t, expected %t", isIdle, isReachable, isReachable)
+		}
+	}
+}
