@@ -86,6 +86,7 @@ func (c *consoleTest) checkActionFigures(t *testing.T) {
 		`(?i)cancel\s+acme\s+bolt\s+130\.00 `,
 		`(?i)amend\s+acme\s+bolt\s+[-–]\s+bill.*total 150\.00.*2999-01-01`,
 		`(?i)hold\s+acme\s+bolt\s+[-–]\s+bill.*held by bolt`,
+		`(?i)add.member\s+acme`,
 	}
 	requireMatches(t, c.runCommand(t, "actions", "acme"), expected...)
 	c.openRoute(t, "/actions?participant=acme")
