@@ -4,7 +4,7 @@
 
 **Symptom.** With 1,000 event streams and one batch of 4,000 transfers, other members' posts took over 12 s or failed.
 Sixteen JSON batches of 499,000 empty items took 3.6 GB. By reading, each `ListOpenLegs` left goroutines outside the limit on
-calls. Names made of U+FDFA had look-alike keys of 3 KB, so 3,000 of them exceeded a request to the registry.
+calls. Names made of U+FDFA had look-alike keys so long that a batch of them exceeded a request to the registry.
 
 **Cause.** Each stream encoded a live batch at once, and only the pages of a replay had a bound. The limit on JSON objects
 was that of submissions.

@@ -49,7 +49,7 @@ func TestMemberRevocationCoversTokenOfFastClock(t *testing.T) {
 
 func TestNamesWithLongKeysAreChecked(t *testing.T) {
 	f, request := startFixture(t, singleProcessGroups...), &pb.PostObligationsRequest{}
-	for index := range 3000 {
+	for index := range 10_000 {
 		name := fmt.Sprint(strings.Repeat("\ufdfa", 41), index)
 		request.Obligations = append(request.Obligations, newPost(1, "", name, name, 1).GetPost())
 	}
