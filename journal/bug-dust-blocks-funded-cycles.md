@@ -10,7 +10,8 @@ full stayed open under an idle finder.
 unfunded for every cycle.
 
 **Fix.** The rule judges the free funds. After any change, `finder/dust_search.go` searches from each restricted account for
-the cycles that are not dust for it: those with a debt of at most 64 times its funds.
+the cycles that are not dust for it: those with a debt of at most 64 times its funds. `cervane net` had the same mistake,
+and now searches through each small debt with the restricted balances that suffice for it.
 
 **Failed attempt.** The first search labelled every hop count anew, without a pause. Planning took five times the CPU time.
 
@@ -20,7 +21,8 @@ without restricted accounts pays nothing. A small cap now yields as many cycles 
 
 **Left.** A cycle that is dust still waits for a transfer or a posting of its payer, because one minor unit could otherwise
 circulate for 10^12 cycles (`TestKnownIssueCashBelowTheDustRatioIsNetted`). The new search stops after 100,000 arcs.
-`cervane net` and the advice still restrict a whole account.
+The advice still restricts a whole account.
 
 **Tests.** `TestDustRuleBlocksNoCycleThatCashCovers`, `TestDustRuleBlocksNoCycleThatADepositOfAnotherPayerFunds`,
-`TestSmallEscrowCapOnlySlowsAFundedCycle`.
+`TestSmallEscrowCapOnlySlowsAFundedCycle`, `TestDustRuleLeavesNoCoveredCycleOnRandomBooks`, and
+`TestDustRuleLeavesNoCycleThatCashCovers` for `net`.

@@ -63,6 +63,13 @@ func (p *planner) settleRemainder(ctx context.Context, currency string) error {
 		p.queueSearch(problem.Edges[index].GetPayerAccount(), index)
 	}
 	pool := graph.NewPool(p.network, p.book.config.WorkerCount)
+	for hasSettled := true; hasSettled; hasSettled = p.settleSmallDebts(ctx) {
+		p.runSearches(ctx, pool)
+	}
+	return ctx.Err()
+}
+
+func (p *planner) runSearches(ctx context.Context, pool *graph.Pool) {
 	for p.queries.GetLength() > 0 && ctx.Err() == nil {
 		queries := slices.DeleteFunc(p.queries.PopBatch(pool.GetBatchSize()), func(query graph.Query) bool {
 			return query.Edge != compact.None && p.network.GetEdge(query.Edge).Capacity == 0
@@ -77,7 +84,6 @@ func (p *planner) settleRemainder(ctx context.Context, currency string) error {
 			p.queueSearch(queries[index].Payer, queries[index].Edge)
 		}
 	}
-	return ctx.Err()
 }
 
 // queueSearch schedules a search through edge or, if that is compact.None, through any edge that payer pays.
@@ -86,14 +92,17 @@ func (p *planner) queueSearch(payer graph.Account, edge int32) {
 	if edge != compact.None {
 		amount = p.network.GetEdge(edge).Capacity
 	}
-	query := graph.Query{
+	p.queries.Push(newQuery(payer, edge), amount)
+}
+
+func newQuery(payer graph.Account, edge int32) graph.Query {
+	return graph.Query{
 		Payer:     payer,
 		Edge:      edge,
 		Ledgers:   graph.AllLedgers,
 		MinAmount: 1,
 		ScanLimit: graph.MaxScanLimit,
 	}
-	p.queries.Push(query, amount)
 }
 
 func (p *planner) settleFoundCycle(cycle *graph.Cycle) {
