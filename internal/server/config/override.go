@@ -68,7 +68,10 @@ func flattenTable(keyPrefix string, table map[string]any) []string {
 func (s Settings) buildTable() map[string]any {
 	table := map[string]any{}
 	for _, field := range listFields(&s) {
-		table[field.key] = field.getFileValue()
+		// A node of an earlier release refuses a file with a key that it lacks.
+		if field.tag.Get("sparse") == "" || field.formatValue() != field.tag.Get("default") {
+			table[field.key] = field.getFileValue()
+		}
 	}
 	ledgerTables := map[string]map[string]any{}
 	for _, override := range s.ledgerOverrides {

@@ -14,7 +14,8 @@ import (
 // The tags drive parsing: key is the name in files and in `--set`; default is
 // the value in the standard profile; min, max, oneof and pattern restrict the
 // value; fixed marks a key that no override can change once the cluster has data;
-// local marks one that decides no result, which each node takes from its own file.
+// local marks one that decides no result, which each node takes from its own file;
+// sparse marks one that release 0.2.0 lacks, which a file has only if it differs from its default.
 type Settings struct {
 	LedgerCount  int `key:"ledger_count" default:"14" min:"1" max:"64" fixed:"true"`
 	ReplicaCount int `key:"replica_count" default:"3" oneof:"1,3,5" fixed:"true"`
@@ -58,14 +59,14 @@ type Settings struct {
 	IDRetention      time.Duration `key:"id_retention" default:"9600h" min:"1s"`
 	// FastHistory saves about an eighth of a busy cluster's CPU. It is off because batches then take three times the
 	// disk. Turn it on where CPU is scarce and disk is not. See journal/columnar-history.md and journal/leg-cost.md.
-	FastHistory bool `key:"fast_history" default:"false" local:"true"`
+	FastHistory bool `key:"fast_history" default:"false" local:"true" sparse:"true"`
 
 	// Gateway. 0 disables a limit.
 	ParticipantRateLimit int `key:"participant_rate_limit" default:"20000" min:"0" local:"true"`
 	// OperatorPostsAddMembers saves adding the members of a test or a trial first. It is off because
 	// a mistyped name then becomes a member. See journal/member-registry.md.
-	OperatorPostsAddMembers bool `key:"operator_posts_add_members" default:"false" local:"true"`
-	ParticipantIDLimit      int  `key:"participant_id_limit" default:"200000" min:"0" local:"true"`
+	OperatorPostsAddMembers bool `key:"operator_posts_add_members" default:"false" local:"true" sparse:"true"`
+	ParticipantIDLimit      int  `key:"participant_id_limit" default:"200000" min:"0" local:"true" sparse:"true"`
 
 	// Process.
 	LogLevel string `key:"log_level" default:"info" oneof:"debug,info,warn,error" local:"true"`
