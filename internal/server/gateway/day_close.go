@@ -122,7 +122,7 @@ func (g *Gateway) repeatCloseStep(
 	for ctx.Err() == nil {
 		interval := idleCloseInterval
 		switch isInProgress, err := step(); {
-		case !isInProgress:
+		case !isInProgress && (err == nil || err.Retryable):
 		case err == nil:
 			interval = activeCloseInterval
 		case err.Retryable:

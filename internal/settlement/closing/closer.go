@@ -44,10 +44,12 @@ func (c *Closer) GetClosedDate() uint32 { return c.closedDate }
 // AdvanceCloses does what can be done without waiting, and reports whether a close is in progress.
 // It is called periodically, also after an error.
 func (c *Closer) AdvanceCloses(ctx context.Context) (isInProgress bool, err *pb.Error) {
-	if isInProgress, err := c.AdvanceCutOffs(ctx); isInProgress || err != nil {
+	isInProgress, err = c.AdvanceCutOffs(ctx)
+	if isInProgress || err.GetRetryable() {
 		return isInProgress, err
 	}
-	return c.AdvanceStatements(ctx)
+	isInProgress, statementErr := c.AdvanceStatements(ctx)
+	return isInProgress, cmp.Or(statementErr, err)
 }
 
 // progress is the state of the closes in one calendar.
@@ -101,13 +103,13 @@ func (c *Closer) AdvanceCutOffs(ctx context.Context) (isInProgress bool, err *pb
 		return true, c.cutOffDay(ctx, calendar, p.uncut)
 	}
 	// A restored cluster is paused while its lost writes, and the closes between them, are repeated.
-	date := findDueDate(calendar.States[0], calendar.timeMS)
+	date, scheduleErr := findDueDate(calendar.States[0], calendar.timeMS)
 	if date > calendar.getLastDate() && calendar.pausedCount < len(calendar.States) {
-		due := &pb.LedgerDay{Date: date, PayDue: calendar.States[0].Schedule.GetPayDue()}
+		due := &pb.LedgerDay{Date: date, PayDue: scheduleErr == nil && calendar.States[0].Schedule.GetPayDue()}
 		_, err := BeginClose(ctx, c.environment, due)
 		return true, err
 	}
-	return false, nil
+	return false, scheduleErr
 }
 
 // AdvanceStatements is the rest of AdvanceCloses. It waits while a day lacks its cut-off.

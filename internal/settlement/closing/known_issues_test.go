@@ -77,18 +77,6 @@ func TestKnownIssueNewFundsSettleAfterLedgerFailsAtCutOff(t *testing.T) {
 	knownissue.ExpectFailure(t, "has state=LEG_STATE_REFUSED", err)
 }
 
-func TestKnownIssueNextDayClosesWhileRestoredLedgerStaysPaused(t *testing.T) {
-	f := newFixture(t)
-	f.applyText(2, `set_paused {request_id: "restored" paused: true}`)
-	f.applyText(1, `day {advance {date: 20822 phase: DAY_PHASE_CUT_OFF ledger_count: 2 is_reapplied: true}}`)
-	f.advanceCloses()
-	var err error
-	if _, rejection := closing.BeginClose(t.Context(), f, &pb.LedgerDay{Date: monday + 1}); rejection != nil {
-		err = rejection
-	}
-	knownissue.ExpectFailure(t, "has yet to reach its cut-off", err)
-}
-
 func TestKnownIssueHistoryIsBoundedWhileLedgerIsDown(t *testing.T) {
 	f := newFixture(t)
 	f.closeDay(monday)
@@ -103,24 +91,4 @@ func TestKnownIssueHistoryIsBoundedWhileLedgerIsDown(t *testing.T) {
 		err = fmt.Errorf("ledger=1 retains %d days of history, expected at most 8", dayCount)
 	}
 	knownissue.ExpectFailure(t, "retains 30 days", err)
-}
-
-func TestKnownIssueStatementNamesCloseAsOperator(t *testing.T) {
-	f := newFixture(t)
-	f.closeDayWithPayments(monday)
-	// A statement ends before the ledger's time.
-	f.timeMS++
-	f.applyText(1, `day {advance {}}`)
-	query := &pb.LedgerQuery_Statement{Statement: &pb.StatementQuery{Participant: "alice", UntilMs: f.timeMS}}
-	result, _ := f.QueryLedger(t.Context(), 1, &pb.LedgerQuery{Kind: query})
-	err := fmt.Errorf("result = {%v}, expected a payment", result)
-	for _, entry := range result.GetStatement().GetEntries() {
-		if entry.Kind == pb.EntryKind_ENTRY_KIND_PAYMENT {
-			err = nil
-			if entry.Operator != swap.CloseOperator {
-				err = fmt.Errorf("the payment has operator=%q, expected %q", entry.Operator, swap.CloseOperator)
-			}
-		}
-	}
-	knownissue.ExpectFailure(t, `has operator=""`, err)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/closing"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -131,4 +132,26 @@ func TestCloseWaitsForBackupLease(t *testing.T) {
 	f.timeMS += 30_000
 	f.advanceCloses()
 	f.requireOpenDebts(2)
+}
+
+func TestStatementNamesCloseAsOperator(t *testing.T) {
+	f := newFixture(t)
+	f.closeDayWithPayments(monday)
+	// A statement ends before the ledger's time.
+	f.timeMS++
+	f.applyText(1, `day {advance {}}`)
+	query := &pb.LedgerQuery_Statement{Statement: &pb.StatementQuery{Participant: "alice", UntilMs: f.timeMS}}
+	result, _ := f.QueryLedger(t.Context(), 1, &pb.LedgerQuery{Kind: query})
+	if entries := result.GetStatement().GetEntries(); len(entries) != 2 || entries[1].Operator != swap.CloseOperator {
+		t.Errorf("result = {%v}, expected a deposit, and a payment with operator=%q", result, swap.CloseOperator)
+	}
+}
+
+func TestCloseSkipsRestoredLedger(t *testing.T) {
+	f := newFixture(t)
+	f.index++
+	f.histories[1].Apply(f.ledgers[1],
+		&machine.Entry{Index: f.index, Version: machine.NewestVersion, TimeMS: f.timeMS, FollowsRestore: true})
+	f.closeDayWithPayments(monday)
+	f.requireStatements("0 +100 -100rent 0", "0 0 unpaid=100")
 }

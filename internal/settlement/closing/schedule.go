@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 	_ "time/tzdata" // Every gateway must know the schedule's zone, whatever its machine has installed.
+	"unicode"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -31,7 +32,16 @@ func ValidateSchedule(schedule *pb.CloseSchedule) *pb.Error {
 		return nil
 	}
 	_, err := parseSchedule(schedule)
+	// A host's database also has names such as localtime and posix/UTC, which differ between machines.
+	if zone := schedule.TimeZone; err == nil && zone != "" && !unicode.IsUpper(rune(zone[0])) {
+		return newTimeZoneError(zone)
+	}
 	return err
+}
+
+func newTimeZoneError(zone string) *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+		"time_zone=%.64q, expected a name such as Europe/London", zone)
 }
 
 func parseSchedule(schedule *pb.CloseSchedule) (parsed timeOfDay, rejection *pb.Error) {
@@ -48,8 +58,7 @@ func parseSchedule(schedule *pb.CloseSchedule) (parsed timeOfDay, rejection *pb.
 	var err error
 	parsed.location, err = time.LoadLocation(schedule.TimeZone)
 	if err != nil || schedule.TimeZone == "Local" {
-		return parsed,
-			pb.NewError(codeInvalid, "time_zone=%.64q, expected a name such as Europe/London", schedule.TimeZone)
+		return parsed, newTimeZoneError(schedule.TimeZone)
 	}
 	isInvalid := func(weekday uint32) bool { return weekday < 1 || weekday > daysPerWeek }
 	if len(schedule.Weekdays) > daysPerWeek || slices.ContainsFunc(schedule.Weekdays, isInvalid) {
@@ -59,24 +68,29 @@ func parseSchedule(schedule *pb.CloseSchedule) (parsed timeOfDay, rejection *pb.
 	return parsed, nil
 }
 
-// findDueDate returns the date to close without a command, or 0.
-func findDueDate(state *pb.DayState, nowMS int64) uint32 {
-	switch last := state.GetLastDay(); {
-	case state.GetSchedule() != nil:
-		return findScheduledDate(state, nowMS)
-	case last.GetPhase() == pb.DayClosed && nowMS >= last.CutOffAtMs+maxOpenDayMS:
+// findDueDate returns the date to close without a command, or 0. A schedule that this machine cannot read is an error,
+// and counts as none.
+func findDueDate(state *pb.DayState, nowMS int64) (date uint32, err *pb.Error) {
+	if schedule := state.GetSchedule(); schedule != nil {
+		parsed, err := parseSchedule(schedule)
+		if err == nil {
+			return findScheduledDate(state, parsed, nowMS), nil
+		}
+		return findOverdueDate(state, nowMS), pb.NewError(err.Code, "the schedule closes no date: %s", err.Message)
+	}
+	return findOverdueDate(state, nowMS), nil
+}
+
+func findOverdueDate(state *pb.DayState, nowMS int64) uint32 {
+	if last := state.GetLastDay(); last.GetPhase() == pb.DayClosed && nowMS >= last.CutOffAtMs+maxOpenDayMS {
 		return uint32(nowMS/swap.DayMS) - endedDateAge
 	}
 	return 0
 }
 
 // findScheduledDate returns the latest date whose cut-off has passed since the schedule was set, or 0.
-func findScheduledDate(state *pb.DayState, nowMS int64) uint32 {
+func findScheduledDate(state *pb.DayState, parsed timeOfDay, nowMS int64) uint32 {
 	schedule := state.Schedule
-	parsed, err := parseSchedule(schedule)
-	if err != nil {
-		return 0
-	}
 	for date := uint32(nowMS/swap.DayMS) + 1; ; date-- {
 		day := time.UnixMilli(int64(date) * swap.DayMS).UTC()
 		cutOff := time.Date(day.Year(), day.Month(), day.Day(), parsed.hour, parsed.minute, 0, 0, parsed.location)

@@ -5,18 +5,24 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // payDueObligations pays each debt as far as its debtor's free funds reach.
 func (l *Ledger) payDueObligations(command *pb.PayDueCommand) *pb.LedgerResult {
-	if l.paymentsSuspended || l.isPausedOnlyByBackup() {
+	// From version 4 on, a restored ledger is skipped like any other that only an operator resumes.
+	if l.paymentsSuspended && l.version < 4 || l.isPausedOnlyByBackup() {
 		return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"ledger=%d is paused by a backup or a restore", l.config.ID)
 	}
 	result := &pb.DayResult{}
 	if day := l.days.FindDay(command.Date); day.GetPhase() != pb.DayBegun || !day.PayDue || l.paused {
 		return &pb.LedgerResult{Day: result}
+	}
+	if l.version >= 4 {
+		defer l.setActor(l.actor)
+		l.setActor(wire.NewActor(pb.ActorRole_ACTOR_ROLE_OPERATOR, swap.CloseOperator, ""))
 	}
 	isSkipped := map[string]bool{}
 	for index, debt := range command.Debts {
