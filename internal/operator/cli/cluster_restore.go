@@ -117,6 +117,10 @@ func writeUnknownLoss(writer io.Writer, loss cluster.Loss) {
 	for _, ledger := range slices.Sorted(maps.Keys(loss.UnreadLedgers)) {
 		fmt.Fprintf(writer, "The loss on ledger %d is not fully known: %s.\n", ledger, loss.UnreadLedgers[ledger])
 	}
+	for _, shard := range slices.Sorted(maps.Keys(loss.UnreadShards)) {
+		fmt.Fprintf(writer, "The legs that shard %d has settled there are not fully known: %s.\n", shard,
+			loss.UnreadShards[shard])
+	}
 	if loss.UnreadRegistry != "" {
 		fmt.Fprintf(writer, "The loss in the registry of members is not fully known: %s.\n", loss.UnreadRegistry)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -32,6 +33,8 @@ type Loss struct {
 	// UnreadRegistry is the cause if only the members with a lost account are known.
 	UnreadRegistry string `json:"unread_registry,omitempty"`
 
+	// UnreadShards maps each shard to the cause if its settled legs on UnreadLedgers are not fully known.
+	UnreadShards map[uint32]string `json:"unread_shards,omitempty"`
 	// openedNames lists the accounts that were opened after the backup.
 	openedNames []string
 }
@@ -46,13 +49,15 @@ type LostEvent struct {
 // MeasureLoss reads the journal that followed a backup from each ledger that
 // survives, and passes its claimed legs and its writes to visit, each in order.
 func (a *Access) MeasureLoss(ctx context.Context, backup *Backup, visit func(LostEvent)) (Loss, error) {
-	if backup.ClusterID != a.Config.ID {
+	// A restored cluster continues the journals of its backup.
+	_, originErr := a.checkOrigin(backup.ClusterID, backup.CapturedAt)
+	if backup.ClusterID != a.Config.ID && originErr != nil {
 		return Loss{}, fmt.Errorf("the backup has cluster_id=%s, but %s has cluster_id=%s",
 			backup.ClusterID, a.ClusterFile, a.Config.ID)
 	}
-	loss := Loss{UnreadLedgers: map[uint32]string{}}
+	loss := Loss{UnreadLedgers: map[uint32]string{}, UnreadShards: map[uint32]string{}}
 	for _, ledger := range a.Config.Settings.GetLedgers() {
-		position, err := backup.readLedgerPosition(ledger.ID)
+		position, err := backup.readGroupPosition(config.NodeID{Role: config.RoleLedger, Group: ledger.ID})
 		if err != nil {
 			return loss, err
 		}
@@ -73,20 +78,22 @@ func (a *Access) MeasureLoss(ctx context.Context, backup *Backup, visit func(Los
 	return loss, ctx.Err()
 }
 
-// ledgerPosition is the end of a ledger's snapshot. It is zero for a ledger that was added after the backup.
-type ledgerPosition struct {
-	// cursor divides the events in the snapshot from the later ones, and timeMS is the ledger's time at it.
+// groupPosition is the end of a group's snapshot. It is zero for a group that was added after the backup.
+type groupPosition struct {
+	// cursor divides the events in the snapshot from the later ones, and timeMS is the group's time at it.
 	cursor uint64
 	timeMS int64
 	// eventCursor is GroupSnapshot.EventCursor.
 	eventCursor uint64
 }
 
-func (b *Backup) readLedgerPosition(ledger uint32) (position ledgerPosition, err error) {
-	if int(ledger) > b.Settings.LedgerCount {
+// readGroupPosition takes the ID of a ledger's or a shard's group.
+func (b *Backup) readGroupPosition(id config.NodeID) (position groupPosition, err error) {
+	index := slices.IndexFunc(b.Groups, func(entry GroupSnapshot) bool { return entry.Group == id.GetGroupName() })
+	if index < 0 {
 		return position, nil
 	}
-	entry := b.Groups[ledger-1]
+	entry := b.Groups[index]
 	file, err := os.Open(entry.getPath(b.directory))
 	if err != nil {
 		return position, err
@@ -102,7 +109,7 @@ func (b *Backup) readLedgerPosition(ledger uint32) (position ledgerPosition, err
 
 // checkHistory fails if ledger has lost the history of the snapshot, and has since logged as many entries again.
 // A snapshot has at least the event of its pause. Every record of a log that began again is younger than the snapshot.
-func (p ledgerPosition) checkHistory(ctx context.Context, ledger *replica.Client) error {
+func (p groupPosition) checkHistory(ctx context.Context, ledger *replica.Client) error {
 	if p.cursor == 0 {
 		return nil
 	}
@@ -123,7 +130,7 @@ func (p ledgerPosition) checkHistory(ctx context.Context, ledger *replica.Client
 // readJournal passes a ledger's batches from the backup's cursor to its current end to collector.
 // If the oldest of them have expired, it passes the others before it reports that.
 func (a *Access) readJournal(
-	ctx context.Context, ledgerID uint32, position ledgerPosition, collector *writeCollector,
+	ctx context.Context, ledgerID uint32, position groupPosition, collector *writeCollector,
 ) error {
 	afterCursor := collector.backupCursor
 	ledger := a.NewGroupClient(config.RoleLedger, ledgerID)

@@ -2,9 +2,11 @@ package cluster
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -15,10 +17,13 @@ import (
 
 // lostWriteLine is one line of ledger-N.jsonl. JSON keeps every ID exactly as it is.
 type lostWriteLine struct {
-	Cursor  uint64          `json:"cursor"`
-	TimeMS  int64           `json:"time_ms"`
-	Actor   string          `json:"actor,omitempty"`
-	Command json.RawMessage `json:"command"`
+	Cursor uint64 `json:"cursor"`
+	TimeMS int64  `json:"time_ms"`
+	Actor  string `json:"actor,omitempty"`
+	// ActorRole is the name of a pb.ActorRole. Releases up to 0.3.0 wrote neither it nor ActorTokenID.
+	ActorRole    string          `json:"actor_role,omitempty"`
+	ActorTokenID string          `json:"actor_token_id,omitempty"`
+	Command      json.RawMessage `json:"command"`
 }
 
 func getLostWritesPath(directory string, ledger uint32) string {
@@ -43,7 +48,10 @@ func (f *lostWriteFiles) appendWrite(ledger uint32, write *LostWrite) {
 	if f.err != nil {
 		return
 	}
-	line := lostWriteLine{Cursor: write.Cursor, TimeMS: write.TimeMS, Actor: write.Actor}
+	line := lostWriteLine{Cursor: write.Cursor, TimeMS: write.TimeMS, Actor: write.Actor.Subject}
+	if role, tokenID := write.Actor.GetToken(); role != pb.ActorRole_ACTOR_ROLE_UNSPECIFIED {
+		line.ActorRole, line.ActorTokenID = role.String(), tokenID
+	}
 	line.Command, f.err = protojson.MarshalOptions{UseProtoNames: true}.Marshal(write.Command)
 	if f.err == nil {
 		f.err = json.NewEncoder(f.buffer).Encode(line)
@@ -61,7 +69,9 @@ func (f *lostWriteFiles) closeFile() error {
 // readLostWrites passes each command of a ledger's file to visit, with its line number from 1.
 func readLostWrites(path string, expectedCount int, visit func(lineNumber int, command *pb.LedgerCommand) error) error {
 	file, err := os.Open(path)
-	if err != nil {
+	if expectedCount == 0 && errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer file.Close()
@@ -75,6 +85,11 @@ func readLostWrites(path string, expectedCount int, visit func(lineNumber int, c
 		}
 		if err == nil && command.Kind == nil {
 			err = errors.New("command is empty")
+		}
+		if role := pb.ActorRole_value[line.ActorRole]; role != 0 {
+			command.Reapplication = cmp.Or(command.Reapplication, &pb.Reapplication{})
+			command.Reapplication.Actor =
+				&pb.Actor{Subject: line.Actor, Role: pb.ActorRole(role), TokenId: line.ActorTokenID}
 		}
 		if err == nil {
 			err = visit(lineNumber, command)

@@ -62,13 +62,26 @@ func (a *Access) writeLedgerLoss(ctx context.Context, backup *Backup, directory 
 		return err
 	}
 	writeFiles := lostWriteFiles{directory: directory, writeCounts: map[uint32]int{}}
+	isListed := map[legKey]bool{}
 	report.Loss, err = a.MeasureLoss(ctx, backup, func(event LostEvent) {
 		if event.Leg != nil {
 			writeClaimedLeg(legsFile, event.Leg)
+			isListed[buildLegKey(event.Leg)] = true
 		} else {
 			writeFiles.appendWrite(event.Ledger, event.Write)
 		}
 	})
+	for shard := 1; err == nil && len(report.UnreadLedgers) > 0 && shard <= a.Config.Settings.ShardCount; shard++ {
+		readErr := a.readSettledLegs(ctx, backup, uint32(shard), func(event *pb.LegEvent) {
+			if report.UnreadLedgers[event.Leg.Ledger] != "" && !isListed[buildLegKey(event)] {
+				writeClaimedLeg(legsFile, event)
+				report.ClaimedLegCount++
+			}
+		})
+		if readErr != nil {
+			report.UnreadShards[uint32(shard)] = readErr.Error()
+		}
+	}
 	report.WriteCounts = writeFiles.writeCounts
 	return errors.Join(err, legsFile.Close(), writeFiles.closeFile())
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -16,8 +18,8 @@ const reappliedAttempt = 1 << 30
 type LostWrite struct {
 	Cursor uint64
 	TimeMS int64
-	// Actor is the subject of the client's token.
-	Actor   string
+	// Actor has the subject, the role and the ID of the client's token.
+	Actor   journal.Actor
 	Command *pb.LedgerCommand
 
 	// awaitsLegs is true for a cancellation until no leg of its obligation is open.
@@ -79,7 +81,9 @@ func (c *writeCollector) collectBatch(cursor uint64, batch []byte) error {
 			return err
 		}
 		for _, command := range commands {
-			actor := strings.Clone(reader.Actor.Subject)
+			actor := journal.Actor{
+				Subject: strings.Clone(reader.Actor.Subject), TokenID: strings.Clone(reader.Actor.TokenID),
+			}
 			write := &LostWrite{Cursor: cursor, TimeMS: reader.TimeMS, Actor: actor, Command: command}
 			if command.GetDay().GetAdvance() != nil {
 				cutOffs = append(cutOffs, write)
@@ -163,18 +167,25 @@ func (c *writeCollector) addWrite(write *LostWrite) {
 	key := obligationKey{changed.GetDebtor(), changed.GetId()}
 	if payment := write.Command.GetPayObligation(); payment != nil && payment.Amount == 0 {
 		if changed.Pending > 0 || c.mayHaveLostClaim(key, changed.Settled-c.lastChange.Paid) {
+			keepOriginal(write.Command)
 			payment.Amount = c.lastChange.Paid
 		}
 	}
 	if cancellation := write.Command.GetCancelObligation(); cancellation != nil {
 		// A second cancellation had no event and no effect. It would have one if the first becomes an amendment.
 		if key != (obligationKey{cancellation.Debtor, cancellation.Id}) {
-			return
+			write.Command.Reapplication = &pb.Reapplication{HasNoEffect: true}
+		} else {
+			write.awaitsLegs, c.cancellations[key] = true, write
+			c.updateCancellation(key, changed.Pending, changed.Settled)
 		}
-		write.awaitsLegs, c.cancellations[key] = true, write
-		c.updateCancellation(key, changed.Pending, changed.Settled)
 	}
 	c.queue, c.lastChange = append(c.queue, write), nil
+}
+
+// keepOriginal precedes a change of command, so that the client's retry stays a duplicate.
+func keepOriginal(command *pb.LedgerCommand) {
+	command.Reapplication = &pb.Reapplication{Original: proto.CloneOf(&pb.LedgerCommand{Kind: command.Kind})}
 }
 
 func (c *writeCollector) mayHaveLostClaim(key obligationKey, settled int64) bool {
@@ -194,6 +205,7 @@ func (c *writeCollector) updateCancellation(key obligationKey, pending, settled 
 	delete(c.cancellations, key)
 	write.awaitsLegs = false
 	if cancellation := write.Command.GetCancelObligation(); c.mayHaveLostClaim(key, settled) {
+		keepOriginal(write.Command)
 		write.Command.Kind = &pb.LedgerCommand_Amend{Amend: &pb.AmendCommand{
 			RequestId: cancellation.RequestId, Debtor: key.debtor, Id: key.id, Amount: settled,
 			Operator: cancellation.Operator,

@@ -81,7 +81,8 @@ func TestCancellationWaitsForTheEndOfItsOpenLeg(t *testing.T) {
 		settled  int64
 		expected string
 	}{
-		{state: pb.LegClaimed, settled: 300, expected: `amend {request_id: "c" debtor: "a" id: "1" amount: 300}`},
+		{state: pb.LegClaimed, settled: 300, expected: `amend {request_id: "c" debtor: "a" id: "1" amount: 300}
+			reapplication {original {` + cancellation + `}}`},
 		{state: pb.LegState_LEG_STATE_REFUNDED, expected: cancellation},
 	}
 	for _, testCase := range testCases {

@@ -95,7 +95,7 @@ func (a *Access) ReapplyWrites(ctx context.Context, directory string, isDryRun b
 		return nil, err
 	}
 	result := &ReapplyResult{Loss: report.Loss}
-	origin, err := a.checkOrigin(report)
+	origin, err := a.checkOrigin(report.ClusterID, report.CapturedAt)
 	if err != nil {
 		return nil, err
 	}
@@ -117,8 +117,12 @@ func (a *Access) ReapplyWrites(ctx context.Context, directory string, isDryRun b
 				IsAdded: int(id) > a.Config.Settings.GetInitialLedgerCount(),
 			},
 			group: group, directory: directory, writeCount: report.WriteCounts[id],
-			needsPause: isAnyPaused && int(id) > origin.countLedgers(),
+			isAdded: int(id) > origin.countLedgers(), isAnyPaused: isAnyPaused,
+			removedNames: report.Registry.RemovedMembers, clusterLedgerCount: a.Config.Settings.LedgerCount,
 		})
+	}
+	if err := planExtraWrites(ledgers); err != nil {
+		return nil, fmt.Errorf("%w; nothing was applied", err)
 	}
 	// A simulation holds a whole ledger in memory.
 	if err := runOnLedgers(ctx, ledgers, min(runtime.GOMAXPROCS(0), 4),
@@ -129,7 +133,8 @@ func (a *Access) ReapplyWrites(ctx context.Context, directory string, isDryRun b
 		err = runOnLedgers(ctx, ledgers, len(ledgers), (*ledgerReapplication).submitWhilePaused)
 	}
 	if err == nil {
-		err = a.reapplyRegistry(ctx, report.Registry, filepath.Join(directory, lossFileName), isDryRun, result)
+		err = a.reapplyRegistry(ctx, report.Registry, filepath.Join(directory, lossFileName), ledgers, isDryRun,
+			result)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; repeat the command to continue", err)
@@ -155,22 +160,21 @@ func runOnLedgers(
 	return group.Wait()
 }
 
-// checkOrigin keeps the report's deposits out of any cluster but those restored from its backup.
+// checkOrigin keeps a report's deposits out of any cluster but those restored from its backup.
 // It returns that backup's manifest.
-func (a *Access) checkOrigin(report *lossReport) (origin Manifest, err error) {
+func (a *Access) checkOrigin(clusterID string, capturedAt time.Time) (origin Manifest, err error) {
 	err = loadJSON(filepath.Join(a.layout.getDirectory(), originFileName), &origin)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return origin, err
 	}
-	if origin.ClusterID != report.ClusterID || !origin.CapturedAt.Equal(report.CapturedAt) {
+	if origin.ClusterID != clusterID || !origin.CapturedAt.Equal(capturedAt) {
 		return origin, fmt.Errorf("%s was not restored from the backup with cluster_id=%s and captured_at=%s; "+
-			"name the restored cluster with --cluster", a.ClusterFile, report.ClusterID,
-			report.CapturedAt.Format(time.RFC3339))
+			"name the restored cluster with --cluster", a.ClusterFile, clusterID, capturedAt.Format(time.RFC3339))
 	}
 	return origin, nil
 }
 
-// compareSettings lists the previous cluster's other settings, and returns the ledgers whose writes can be applied.
+// compareSettings lists the previous cluster's other settings, and returns those of its ledgers that this one has.
 // A ledger that was added after the backup follows in a later run, so that it inherits the reapplied controls.
 func (a *Access) compareSettings(
 	ctx context.Context, report *lossReport, directory string, result *ReapplyResult,
@@ -184,11 +188,19 @@ func (a *Access) compareSettings(
 		return nil, fmt.Errorf("%s: %w", lossFileName, err)
 	}
 	result.DifferingSettings = subtractNames(report.Settings, stored.ListStoredValues())
-	for _, id := range slices.Sorted(maps.Keys(report.WriteCounts)) {
+	ids := slices.Collect(maps.Keys(report.WriteCounts))
+	for _, described := range previous.GetLedgers() {
+		ids = append(ids, described.ID)
+	}
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
 		expected, actual := previous.GetLedger(id), stored.GetLedger(id)
 		if int(id) <= stored.LedgerCount && actual.Currency == expected.Currency &&
 			actual.Decimals == expected.Decimals {
 			presentIDs = append(presentIDs, id)
+			continue
+		}
+		if report.WriteCounts[id] == 0 {
 			continue
 		}
 		const kind = "write on an added ledger"

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -10,11 +11,20 @@ import (
 // a cancellation, an amendment or a hold from being sent, the finder would then net the debt. So that debt is held in
 // the debtor's name, until a run applies the write. The hold's ID names the line, and tells it from a member's hold.
 
-// ledgerCopy runs commands on a copy of a ledger.
+// ledgerCopy runs commands and queries on a copy of a ledger.
 type ledgerCopy struct {
-	execute func(*pb.LedgerCommand) (*pb.LedgerResult, error)
-	// findObligation returns nil for an unknown obligation.
-	findObligation func(obligationKey) (*pb.Obligation, error)
+	execute      func(*pb.LedgerCommand) (*pb.LedgerResult, error)
+	executeQuery func(*pb.LedgerQuery) (*pb.LedgerQueryResult, *pb.Error)
+}
+
+// findObligation returns nil for an unknown obligation.
+func (c ledgerCopy) findObligation(key obligationKey) (*pb.Obligation, error) {
+	keys := &pb.ObligationKeysQuery{Keys: []*pb.ObligationKey{{Debtor: key.debtor, Id: key.id}}}
+	result, err := c.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_ObligationKeys{ObligationKeys: keys}})
+	if err != nil {
+		return nil, err
+	}
+	return cmp.Or(result.Obligations...), nil
 }
 
 // canRestrictNetting reports whether command can keep a cycle from paying its obligation, or a part of it.

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -14,12 +13,17 @@ import (
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/settlement/ledger"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// reapplyBatchSize keeps a batch of the largest writes far below replica.MaxPayloadBytes.
-const reapplyBatchSize = 2000
+const (
+	// reapplyBatchSize keeps a batch of the largest writes far below replica.MaxPayloadBytes.
+	reapplyBatchSize = 2000
+	// reapplicationVersion is the first that reads pb.Reapplication. A restored group reaches it soon after its start.
+	reapplicationVersion = 4
+)
 
 var reapplyActor = wire.NewActor(pb.ActorRole_ACTOR_ROLE_OPERATOR, auth.AdminID.String(), "")
 
@@ -38,21 +42,35 @@ type ledgerReapplication struct {
 	isNew []bool
 	// holdChanges has the commands of updateHold, by the number of the line that they follow.
 	holdChanges map[int]*pb.LedgerCommand
-	// isPaused is the ledger's state before the run. needsPause is true for a ledger that the restore could not pause.
-	isPaused, needsPause bool
-	result               ReapplyResult
+	// firstWrites and lastWrites are the commands of planExtraWrites. The simulation keeps those that are new.
+	firstWrites, lastWrites []*pb.LedgerCommand
+	// suspensions are those in the file of an added ledger.
+	suspensions []*pb.ConfigureAccountCommand
+	// clusterLedgerCount is the number of ledgers that the restored cluster has now.
+	clusterLedgerCount int
+	// isAdded is true for a ledger that the backup lacks.
+	isAdded bool
+	// isPaused is this ledger's state before the run, and isAnyPaused that of the backup's ledgers.
+	isPaused, isAnyPaused bool
+	// removedNames are the members that the run removes, and removalErrors the reasons why this ledger refuses that.
+	removedNames  []string
+	removalErrors map[string]*pb.Error
+	result        ReapplyResult
 }
 
 func (r *ledgerReapplication) getPath() string { return getLostWritesPath(r.directory, r.config.ID) }
 
 // simulateWrites runs the writes on a copy of the ledger's present state.
 func (r *ledgerReapplication) simulateWrites(ctx context.Context) error {
+	if r.writeCount+len(r.firstWrites)+len(r.lastWrites)+len(r.removedNames) == 0 {
+		return nil
+	}
 	status, err := getLedgerStatus(ctx, r.group)
 	if err != nil {
 		return err
 	}
 	r.isPaused, r.holdChanges = status.Paused, map[int]*pb.LedgerCommand{}
-	if status.PaymentsSuspended {
+	if status.PaymentsSuspended && r.writeCount > 0 {
 		resume := &pb.SetPausedCommand{RequestId: "reapply-" + rand.Text(), Paused: true, ResumePayments: true}
 		r.resumeCommand = &pb.LedgerCommand{Kind: &pb.LedgerCommand_SetPaused{SetPaused: resume}}
 	}
@@ -61,6 +79,10 @@ func (r *ledgerReapplication) simulateWrites(ctx context.Context) error {
 	go func() { writer.CloseWithError(r.group.ExportSnapshot(ctx, writer)) }()
 	state, groupName := ledger.New(r.config), config.NodeID{Role: config.RoleLedger, Group: r.config.ID}.GetGroupName()
 	return withSnapshotCopy(reader, groupName, r.directory, state, func(copied snapshotCopy) error {
+		if copied.position.Version < reapplicationVersion {
+			return fmt.Errorf("%s has version=%d, expected at least %d: start all of its members", groupName,
+				copied.position.Version, reapplicationVersion)
+		}
 		execute := func(command *pb.LedgerCommand) (*pb.LedgerResult, error) {
 			return copied.executeCommand(state, command)
 		}
@@ -69,9 +91,30 @@ func (r *ledgerReapplication) simulateWrites(ctx context.Context) error {
 				return err
 			}
 		}
-		findObligation := func(key obligationKey) (*pb.Obligation, error) { return copied.findObligation(state, key) }
-		return r.classifyWrites(ctx, ledgerCopy{execute: execute, findObligation: findObligation})
+		executeQuery := func(query *pb.LedgerQuery) (*pb.LedgerQueryResult, *pb.Error) {
+			return copied.executeQuery(state, query)
+		}
+		return r.classifyRun(ctx, ledgerCopy{execute: execute, executeQuery: executeQuery})
 	})
+}
+
+// classifyRun applies every command of the run to state, in order, and then checks the removals of members.
+func (r *ledgerReapplication) classifyRun(ctx context.Context, state ledgerCopy) error {
+	resumptions, err := r.listResumptions(state)
+	if err == nil {
+		r.firstWrites, err = selectNewWrites(append(r.firstWrites, resumptions...), state.execute)
+	}
+	if err == nil {
+		err = r.classifyWrites(ctx, state)
+	}
+	if err == nil {
+		r.lastWrites, err = selectNewWrites(r.lastWrites, state.execute)
+	}
+	r.removalErrors = map[string]*pb.Error{}
+	for _, name := range r.removedNames {
+		r.removalErrors[name] = swap.CheckUnused(name, fmt.Sprint("ledger=", r.config.ID), state.executeQuery)
+	}
+	return err
 }
 
 // classifyWrites also rejects what follows a rejected write of the same obligation. Otherwise a
@@ -133,22 +176,17 @@ func (c *snapshotCopy) executeCommand(state *ledger.Ledger, command *pb.LedgerCo
 	return results[0], nil
 }
 
-// findObligation returns nil unless state, the copy's ledger, has the obligation.
-func (c *snapshotCopy) findObligation(state *ledger.Ledger, key obligationKey) (*pb.Obligation, error) {
-	keys := &pb.ObligationKeysQuery{Keys: []*pb.ObligationKey{{Debtor: key.debtor, Id: key.id}}}
-	query := pb.Encode(&pb.LedgerQuery{Kind: &pb.LedgerQuery_ObligationKeys{ObligationKeys: keys}})
-	answer, err := state.Query(machine.Request{Caller: machine.RoleAdmin, Payload: query})(c.store.History.GetReader())
+// executeQuery reads state, the copy's ledger.
+func (c *snapshotCopy) executeQuery(state *ledger.Ledger, query *pb.LedgerQuery) (*pb.LedgerQueryResult, *pb.Error) {
+	request, result := machine.Request{Caller: machine.RoleAdmin, Payload: pb.Encode(query)}, &pb.LedgerQueryResult{}
+	answer, err := state.Query(request)(c.store.History.GetReader())
+	if err == nil {
+		err = result.UnmarshalVT(answer)
+	}
 	if err != nil {
-		return nil, err
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INTERNAL, "read the copy of a ledger: %v", err)
 	}
-	var result pb.LedgerQueryResult
-	if err := result.UnmarshalVT(answer); err != nil {
-		return nil, err
-	}
-	if result.Error != nil {
-		return nil, result.Error
-	}
-	return cmp.Or(result.Obligations...), nil
+	return result, result.Error
 }
 
 func encodeWrites(commands ...*pb.LedgerCommand) []byte {
@@ -183,8 +221,11 @@ func (r *ledgerReapplication) submitWrites(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := r.submitExtraWrites(ctx, r.firstWrites); err != nil {
+		return err
+	}
 	var batch []*pb.LedgerCommand
-	return readLostWrites(r.getPath(), r.writeCount, func(lineNumber int, command *pb.LedgerCommand) error {
+	err := readLostWrites(r.getPath(), r.writeCount, func(lineNumber int, command *pb.LedgerCommand) error {
 		if lineNumber <= len(r.isNew) && r.isNew[lineNumber-1] {
 			batch = append(batch, command)
 		}
@@ -200,6 +241,10 @@ func (r *ledgerReapplication) submitWrites(ctx context.Context) error {
 		batch = batch[:0]
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	return r.submitExtraWrites(ctx, r.lastWrites)
 }
 
 func (r *ledgerReapplication) submitBatch(ctx context.Context, commands []*pb.LedgerCommand) error {

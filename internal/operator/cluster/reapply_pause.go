@@ -44,7 +44,7 @@ func (r *ledgerReapplication) submitWhilePaused(ctx context.Context) error {
 		pause := &pb.SetPausedCommand{RequestId: requestID, Paused: true, LeaseMs: leaseMS}
 		return r.submitBatch(ctx, []*pb.LedgerCommand{{Kind: &pb.LedgerCommand_SetPaused{SetPaused: pause}}})
 	}
-	if r.needsPause {
+	if r.isAdded && r.isAnyPaused {
 		if err := setPause("reapply-"+r.config.ClusterID, nil); err != nil {
 			return err
 		}

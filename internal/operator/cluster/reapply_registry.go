@@ -1,12 +1,21 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"path/filepath"
 	"slices"
 
 	"github.com/cervane/cervane/client"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// appliedMembersFileName lists, in a restored cluster's directory, the lost changes of members that are done. They have
+// no request IDs, and a later run must not undo what an operator has changed since.
+const appliedMembersFileName = "reapplied-members.json"
 
 // memberChange adds or removes names through a gateway, and returns the rejections by name.
 type memberChange func(ctx context.Context, api *client.Client, names []string) (map[string]*pb.Error, error)
@@ -14,8 +23,13 @@ type memberChange func(ctx context.Context, api *client.Client, names []string) 
 // reapplyRegistry follows the ledgers' writes, which may have emptied a removed member's accounts.
 // Removals come first, because an added name may look like a removed one. path is that of loss.json.
 func (a *Access) reapplyRegistry(
-	ctx context.Context, loss registryLoss, path string, isDryRun bool, result *ReapplyResult,
+	ctx context.Context, loss registryLoss, path string, ledgers []*ledgerReapplication, isDryRun bool,
+	result *ReapplyResult,
 ) error {
+	appliedPath, appliedByKind := filepath.Join(a.layout.getDirectory(), appliedMembersFileName), map[string][]string{}
+	if err := loadJSON(appliedPath, &appliedByKind); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	members, err := a.listMembers(ctx)
 	if err != nil {
 		return err
@@ -34,10 +48,12 @@ func (a *Access) reapplyRegistry(
 		kind                    string
 		lostNames, pendingNames []string
 		apply                   memberChange
+		predictedRejections     map[string]*pb.Error
 	}{
 		{
 			kind: "remove_member", lostNames: loss.RemovedMembers, apply: removeMembers,
-			pendingNames: subtractNames(loss.RemovedMembers, subtractNames(loss.RemovedMembers, present)),
+			pendingNames:        subtractNames(loss.RemovedMembers, subtractNames(loss.RemovedMembers, present)),
+			predictedRejections: predictRemovalErrors(ledgers),
 		},
 		{
 			kind: "add_member", lostNames: loss.AddedMembers, apply: addMembers,
@@ -45,10 +61,17 @@ func (a *Access) reapplyRegistry(
 		},
 	}
 	for _, step := range steps {
-		var rejections map[string]*pb.Error
+		step.pendingNames = subtractNames(step.pendingNames, appliedByKind[step.kind])
+		rejections := step.predictedRejections
 		if !isDryRun {
 			rejections, err = step.apply(ctx, api, step.pendingNames)
 			if err != nil {
+				return err
+			}
+			applied := subtractNames(step.lostNames, slices.Collect(maps.Keys(rejections)))
+			earlier := appliedByKind[step.kind]
+			appliedByKind[step.kind] = append(earlier, subtractNames(applied, earlier)...)
+			if err := saveJSON(appliedPath, appliedByKind); err != nil {
 				return err
 			}
 		}
@@ -61,6 +84,17 @@ func (a *Access) reapplyRegistry(
 		}
 	}
 	return nil
+}
+
+// predictRemovalErrors returns the first error, by name, of the simulated ledgers.
+func predictRemovalErrors(ledgers []*ledgerReapplication) map[string]*pb.Error {
+	rejections := map[string]*pb.Error{}
+	for _, simulated := range ledgers {
+		for name, rejection := range simulated.removalErrors {
+			rejections[name] = cmp.Or(rejections[name], rejection)
+		}
+	}
+	return rejections
 }
 
 func removeMembers(ctx context.Context, api *client.Client, names []string) (map[string]*pb.Error, error) {

@@ -1,0 +1,96 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// planExtraWrites sets the commands that precede and follow each ledger's file, which lacks them.
+//
+// Every ledger gets every cut-off that covers it, so that no day waits for a ledger that was lost, or whose oldest
+// events had expired. A ledger that was added again has inherited the final suspensions, so those in its file are
+// collected for listResumptions.
+func planExtraWrites(ledgers []*ledgerReapplication) error {
+	cutOffs, ownDates := map[uint32]*pb.LedgerDay{}, make([][]uint32, len(ledgers))
+	for index, r := range ledgers {
+		err := readLostWrites(r.getPath(), r.writeCount, func(_ int, command *pb.LedgerCommand) error {
+			if day := command.GetDay().GetAdvance(); day != nil {
+				ownDates[index] = append(ownDates[index], day.Date)
+				if day.LedgerCount > cutOffs[day.Date].GetLedgerCount() {
+					cutOffs[day.Date] = day
+				}
+			}
+			// A ledger refuses a change for fewer ledgers than the cluster has.
+			if change := command.GetConfigureAccount(); r.isAdded && change.GetSuspended() &&
+				(change.LedgerCount == 0 || int(change.LedgerCount) >= r.clusterLedgerCount) {
+				r.suspensions = append(r.suspensions, change)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for index, r := range ledgers {
+		for _, date := range slices.Sorted(maps.Keys(cutOffs)) {
+			switch own, command := ownDates[index], pb.NewAdvanceCommand(cutOffs[date]); {
+			case r.config.ID > cutOffs[date].LedgerCount:
+			case len(own) == 0 || date > own[len(own)-1]:
+				r.lastWrites = append(r.lastWrites, command)
+			case date < own[0]:
+				r.firstWrites = append(r.firstWrites, command)
+			}
+		}
+	}
+	return nil
+}
+
+// listResumptions lifts each suspension whose line has yet to apply, so that the writes before that line are accepted.
+func (r *ledgerReapplication) listResumptions(state ledgerCopy) (commands []*pb.LedgerCommand, err error) {
+	for index, change := range r.suspensions {
+		result, rejection := state.executeQuery(
+			&pb.LedgerQuery{Kind: &pb.LedgerQuery_Configuration{Configuration: change}})
+		if rejection != nil {
+			return nil, rejection
+		}
+		if answer := result.PostResults[0]; answer.Duplicate || answer.Error != nil {
+			continue
+		}
+		resumption := &pb.ConfigureAccountCommand{
+			RequestId: fmt.Sprintf("reapply-%s-%d", r.config.ClusterID, index), Participant: change.Participant,
+			Suspended: new(false),
+		}
+		kind := &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: resumption}
+		commands = append(commands, &pb.LedgerCommand{Kind: kind})
+	}
+	return commands, nil
+}
+
+// selectNewWrites runs commands, and returns those that are neither rejected nor duplicates.
+func selectNewWrites(
+	commands []*pb.LedgerCommand, execute func(*pb.LedgerCommand) (*pb.LedgerResult, error),
+) (selected []*pb.LedgerCommand, err error) {
+	for _, command := range commands {
+		result, err := execute(command)
+		if err != nil {
+			return nil, err
+		}
+		if result.Error == nil && !result.Duplicate {
+			selected = append(selected, command)
+		}
+	}
+	return selected, nil
+}
+
+func (r *ledgerReapplication) submitExtraWrites(ctx context.Context, commands []*pb.LedgerCommand) error {
+	for batch := range slices.Chunk(commands, reapplyBatchSize) {
+		if err := r.submitBatch(ctx, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}

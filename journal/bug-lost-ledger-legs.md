@@ -1,0 +1,26 @@
+# A loss report lacked the lost ledger's settled legs
+
+## Found
+
+A review of the project's own records: `legs.csv` had only the legs of the ledgers that survive.
+
+## Cause
+
+The report read no shard.
+
+## Fix
+
+For an unread ledger it also lists the legs of the cycles that a shard has admitted after its snapshot and has settled.
+It names a shard that it cannot read.
+
+A restore still undoes those cycles and loses that ledger's other writes. No fix exists for that: two histories that
+differ in one transfer on the lost ledger leave the same survivors, and a later cycle may have spent it.
+
+## Cost
+
+Such a leg has the time of the cycle's outcome, and no obligation ID if the shard has none. The report keeps 40 bytes
+for each leg in memory.
+
+## Tests
+
+`TestLossReportListsSettledLegsOfLostLedger`.

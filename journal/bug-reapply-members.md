@@ -1,0 +1,23 @@
+# `cluster reapply` repeated changes of members, and its dry run missed their rejections
+
+## Found
+
+An independent test of the restore tools readmitted a member after a run. The next run removed it again and revoked its
+new token. The dry run had also passed a removal that the run rejected.
+
+## Cause
+
+A change counted as pending if the present members lacked it, and a dry run checked nothing.
+
+## Fix
+
+A run records its changes in `reapplied-members.json`, beside the restored cluster's file. The dry run makes the
+gateway's check for funds and debts on its copies of the ledgers.
+
+## Cost
+
+A report with removals copies every ledger. A run from another copy of the cluster directory lacks the record.
+
+## Tests
+
+`TestReapplyPredictsAndRemembersChangesOfMembers`.
