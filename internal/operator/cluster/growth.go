@@ -201,6 +201,12 @@ func (a *Access) completeGrowth(ctx context.Context, stored config.Settings, add
 		return a.restartInOrder(ctx, ids, addition.NodeTimeout, addition.OnRestarted)
 	}
 	if grown.ShardCount > stored.ShardCount || grown.FinderCount > stored.FinderCount {
+		// A gateway is not ready while its file has any other change that is not stored.
+		storeContext, cancel := context.WithTimeout(ctx, addition.NodeTimeout)
+		defer cancel()
+		if err := a.storeSettings(storeContext, grown.WithoutGrowthSince(stored)); err != nil {
+			return err
+		}
 		if err := restartRole(config.RoleGateway); err != nil {
 			return err
 		}

@@ -121,7 +121,7 @@ func (a *Access) advanceAuthority(ctx context.Context, authority *auth.Authority
 	case AuthoritySwitch:
 		advance = authority.SwitchToSuccessor
 	case AuthorityRemove:
-		advance = authority.RemovePredecessors
+		advance = func() error { return a.removePredecessors(authority) }
 	default:
 		return fmt.Errorf("authority step %q: expected %s, %s or %s",
 			step, AuthorityAdd, AuthoritySwitch, AuthorityRemove)
@@ -131,6 +131,16 @@ func (a *Access) advanceAuthority(ctx context.Context, authority *auth.Authority
 		return fmt.Errorf("the previous step is not complete: %w", err)
 	}
 	return advance()
+}
+
+// removePredecessors refuses to follow a switch that ended before it had written every node's certificate.
+func (a *Access) removePredecessors(authority *auth.Authority) error {
+	for _, node := range a.Config.Nodes {
+		if err := authority.CheckIssued(a.layout.getNodeCredentials(node)); err != nil {
+			return fmt.Errorf(`the previous step is not complete: %w; complete it with "cervane cluster rotate"`, err)
+		}
+	}
+	return authority.RemovePredecessors()
 }
 
 // CheckCredentialsLoaded reports an error unless every node runs with the

@@ -26,7 +26,12 @@ const (
 // fixed, or if a running node's cluster file lacks the new values, which would
 // leave that node unready. Repeating the call completes an interrupted one.
 func (a *Access) StoreSettings(ctx context.Context) error {
-	groups := listGroups(a.Config.Settings)
+	return a.storeSettings(ctx, a.Config.Settings)
+}
+
+// storeSettings takes the settings of the operator's cluster file, with or without the nodes that it adds.
+func (a *Access) storeSettings(ctx context.Context, settings config.Settings) error {
+	groups := listGroups(settings)
 	storedByGroup, err := a.getGroupSettings(ctx, groups)
 	if err != nil {
 		return err
@@ -39,18 +44,18 @@ func (a *Access) StoreSettings(ctx context.Context) error {
 			return err
 		}
 		revision = max(revision, group.Revision)
-		isChanged = isChanged || a.Config.Settings.CompareWithStored(stored) != nil
+		isChanged = isChanged || settings.CompareWithStored(stored) != nil
 	}
 	if !isChanged {
 		return nil
 	}
-	if err := a.Config.Settings.Validate(); err != nil {
+	if err := settings.Validate(); err != nil {
 		return fmt.Errorf("%s: %w", a.ClusterFile, err)
 	}
 	if err := a.waitForClusterFiles(ctx); err != nil {
 		return err
 	}
-	request := &pb.ProposeSettingsRequest{Revision: revision + 1, Values: a.Config.Settings.ListStoredValues()}
+	request := &pb.ProposeSettingsRequest{Revision: revision + 1, Values: settings.ListStoredValues()}
 	var changes errgroup.Group
 	for _, id := range groups {
 		changes.Go(func() error { return a.storeGroupSettings(ctx, id, request) })
@@ -184,7 +189,7 @@ func (a *Access) storeGroupSettings(ctx context.Context, id config.NodeID, reque
 		}
 		stored, err := a.waitForGroupSettings(ctx, id)
 		if err == nil && stored.Revision >= request.Revision {
-			return a.checkStoredValues(id, stored)
+			return a.checkStoredValues(id, stored, request)
 		}
 		if err != nil || !wait.SleepUnlessDone(ctx, 4*pollInterval) {
 			return fmt.Errorf("store revision %d of the settings in %s: %w",
@@ -194,10 +199,12 @@ func (a *Access) storeGroupSettings(ctx context.Context, id config.NodeID, reque
 }
 
 // checkStoredValues detects a concurrent change that took the revision first.
-func (a *Access) checkStoredValues(id config.NodeID, group *pb.GroupSettings) error {
-	stored, err := a.Config.Settings.WithStoredValues(group.Values)
+func (a *Access) checkStoredValues(id config.NodeID, group *pb.GroupSettings, request *pb.ProposeSettingsRequest) error {
+	stored, storedErr := a.Config.Settings.WithStoredValues(group.Values)
+	requested, requestedErr := a.Config.Settings.WithStoredValues(request.Values)
+	err := cmp.Or(storedErr, requestedErr)
 	if err == nil {
-		err = a.Config.Settings.CompareWithStored(stored)
+		err = requested.CompareWithStored(stored)
 	}
 	if err != nil {
 		return fmt.Errorf("%s received another change at the same time; repeat the command: %w", id.GetGroupName(), err)

@@ -69,6 +69,16 @@ func (a *Authority) ReplaceIfExpired() (isReplaced bool, err error) {
 // IsExpired reports whether the signing authority's validity has ended.
 func (a *Authority) IsExpired() bool { return time.Now().After(a.signer.Leaf.NotAfter) }
 
+// CheckIssued fails unless the signing authority has issued the certificate in directory.
+func (a *Authority) CheckIssued(directory string) error {
+	path := filepath.Join(directory, identityFileName)
+	keyPair, err := loadKeyPair(path)
+	if err == nil && keyPair.Leaf.CheckSignatureFrom(a.signer.Leaf) != nil {
+		return fmt.Errorf("%s is from an earlier authority", path)
+	}
+	return err
+}
+
 // RemovePredecessors leaves the signing authority as the only trusted one.
 func (a *Authority) RemovePredecessors() error {
 	if _, err := os.Stat(filepath.Join(a.directory, nextAuthorityFileName)); err == nil {
