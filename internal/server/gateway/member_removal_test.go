@@ -1,14 +1,17 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 func TestRefusedRemovalKeepsTokens(t *testing.T) {
@@ -33,18 +36,37 @@ func TestOwnTokenDoesNotUndoRemoval(t *testing.T) {
 	expectError(t, err, notFoundCode, "not a member")
 }
 
-func TestMemberRevocationCoversTokenOfFastClock(t *testing.T) {
-	f, ctx := startFixture(t, singleProcessGroups...), newTestContext(t)
-	f.addMembers(t, "alice")
-	var token string
+// issueTokenOfFastClock returns a token of participant from a clock that is an hour ahead.
+func (f *fixture) issueTokenOfFastClock(t *testing.T, participant string) (token string) {
 	issueTime := time.Now().Add(time.Hour)
 	synctest.Test(t, func(*testing.T) {
 		time.Sleep(time.Until(issueTime))
-		token = f.IssueParticipantToken("alice")
+		token = f.IssueParticipantToken(participant)
 	})
+	return token
+}
+
+func TestMemberRevocationCoversTokenOfFastClock(t *testing.T) {
+	f, ctx := startFixture(t, singleProcessGroups...), newTestContext(t)
+	f.addMembers(t, "alice")
+	token := f.issueTokenOfFastClock(t, "alice")
 	requireNoError(t, getError(f.operator.WithToken(token).GetIdentity(ctx, &pb.GetIdentityRequest{})))
 	requireNoError(t, getError(f.operator.RevokeToken(ctx, &pb.RevokeTokenRequest{Participant: "alice"})))
 	expectRevoked(t, f.operator, token)
+}
+
+func TestKnownIssueMemberRevocationCoversUnusedTokenOfFastClock(t *testing.T) {
+	f, ctx := startFixture(t, singleProcessGroups...), newTestContext(t)
+	f.addMembers(t, "alice")
+	token := f.issueTokenOfFastClock(t, "alice")
+	requireNoError(t, getError(f.operator.RevokeToken(ctx, &pb.RevokeTokenRequest{Participant: "alice"})))
+	_, err := f.operator.WithToken(token).GetIdentity(ctx, &pb.GetIdentityRequest{})
+	if err == nil {
+		err = errors.New("the token is still valid")
+	} else if client.GetError(err).GetCode() == unauthenticatedCode {
+		err = nil
+	}
+	knownissue.ExpectFailure(t, "still valid", err)
 }
 
 func TestNamesWithLongKeysAreChecked(t *testing.T) {
