@@ -44,11 +44,12 @@ type ApplierConfig struct {
 	StateMachine machine.StateMachine
 	// Migration may be nil.
 	Migration machine.Migration
-	// MaxVersion is that of the Config.
-	MaxVersion   uint8
-	OnApplied    func(entry *machine.Entry)
-	OnLeadership func(isLeader bool)
-	OnSettings   func(settings *pb.GroupSettings) error
+	// MaxVersion and FollowsClockSteps are those of the Config.
+	MaxVersion        uint8
+	FollowsClockSteps bool
+	OnApplied         func(entry *machine.Entry)
+	OnLeadership      func(isLeader bool)
+	OnSettings        func(settings *pb.GroupSettings) error
 	// SnapshotBytes is the size of the entries after which a snapshot of a state
 	// of up to baseStateBytes is due. It is scaled with a larger state.
 	SnapshotBytes int64
@@ -142,6 +143,7 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 	if err != nil {
 		return nil, err
 	}
+	previousTimeMS := a.position.TimeMS
 	// Successive leaders' estimates differ, so monotonicity is enforced here.
 	a.position.TimeMS = max(a.position.TimeMS, logEntry.GetTimeMs())
 	if a.position.OriginMS == 0 {
@@ -163,7 +165,12 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 	if !isMigrated(version) {
 		return nil, a.applyOldEntry(entry, logEntry.GetHorizonMs())
 	}
-	responses, err := a.runStateMachine(entry, logEntry.GetHorizonMs())
+	horizonMS := logEntry.GetHorizonMs()
+	if version >= timeGapVersion && !a.config.FollowsClockSteps {
+		horizonMS -= a.position.Gaps.History.advance(previousTimeMS, entry.TimeMS, logEntry.GetTimeMs()-horizonMS)
+		a.position.Gaps.IDs.advance(previousTimeMS, entry.TimeMS, a.position.Settings.GetIdRetentionMs())
+	}
+	responses, err := a.runStateMachine(entry, horizonMS)
 	if err != nil {
 		return nil, err
 	}
@@ -189,7 +196,7 @@ func (a *Applier) runStateMachine(entry *machine.Entry, horizonMS int64) ([][]by
 	history := a.store.History
 	history.BeginEntry(entry.Index, entry.TimeMS, machine.LimitHorizonMS(a.config.StateMachine, horizonMS))
 	if retentionMS := a.position.Settings.GetIdRetentionMs(); retentionMS > 0 {
-		history.ExpireIDs(entry.TimeMS - retentionMS)
+		history.ExpireIDs(entry.TimeMS - retentionMS - a.position.Gaps.IDs.SkippedMS)
 	}
 	if err := a.raiseVersion(entry.Version); err != nil {
 		return nil, err

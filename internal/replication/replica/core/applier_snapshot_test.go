@@ -15,6 +15,8 @@ func TestSnapshotHoldsEveryFieldOfPosition(t *testing.T) {
 	expected := member.applier.GetPosition()
 	expected.TimeMS, expected.OriginMS, expected.Digest = 2, 1, 3
 	expected.Exclusion = Exclusion{blocked: newMemberSet([]uint64{2, 3}), excluded: newMemberSet([]uint64{3})}
+	expected.Version, member.applier.config.MaxVersion = timeGapVersion, timeGapVersion
+	expected.Gaps = TimeGaps{History: TimeGap{SkippedMS: 5, EndMS: 6}, IDs: TimeGap{SkippedMS: 7, EndMS: 8}}
 	expected.Settings = &pb.GroupSettings{IdRetentionMs: 4}
 	// Checkpoint is only compared with peers, and the next interval replaces it.
 	expected.Checkpoint = Checkpoint{}

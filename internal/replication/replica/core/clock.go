@@ -7,6 +7,13 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+const (
+	// maxLagBehindLog is the distance behind the time of a logged entry at which a clock is known to be wrong.
+	maxLagBehindLog = 2 * maxClockStep
+	// maxUncheckedOutage is the longest outage that a majority of the clocks can establish against the others.
+	maxUncheckedOutage = 24 * time.Hour
+)
+
 // observeWallTime updates the estimate of the peer's wall clock. The peer read
 // it between the question and now, which bounds the offset on both sides. The
 // estimate moves only as far as those bounds require, so an answer that was
@@ -45,7 +52,7 @@ func (c *Core) initializeClock() {
 		}
 	}
 	if len(offsets) == 0 {
-		offsets = append(offsets, c.getMedianWallTime()-c.now.Monotonic)
+		offsets = append(offsets, c.chooseStartTime()-c.now.Monotonic)
 		if c.loss.witnessClockOffset != 0 {
 			offsets = append(offsets, c.loss.witnessClockOffset)
 		}
@@ -60,10 +67,30 @@ func (c *Core) initializeClock() {
 	}
 }
 
+// chooseStartTime returns the median of the members' wall clocks, unless that is maxUncheckedOutage beyond the log.
+// So long an outage is believed only as far as every clock agrees that is not known to be wrong.
+func (c *Core) chooseStartTime() time.Duration {
+	startTime, loggedTimeMS := c.getMedianWallTime(), c.getLoggedTimeMS()
+	wallTimes := []time.Duration{c.now.Wall}
+	for _, other := range c.peers {
+		loggedTimeMS = max(loggedTimeMS, other.answer.GetLoggedTimeMs())
+		wallTimes = append(wallTimes, c.now.Monotonic+other.wallOffset)
+	}
+	if loggedTimeMS == 0 || c.convertToGroupTimeMS(startTime)-loggedTimeMS < maxUncheckedOutage.Milliseconds() {
+		return startTime
+	}
+	for _, wallTime := range wallTimes {
+		if c.convertToGroupTimeMS(wallTime) >= loggedTimeMS-maxLagBehindLog.Milliseconds() {
+			startTime = min(startTime, wallTime)
+		}
+	}
+	return startTime
+}
+
 // updateClock also restarts a steady clock that is far behind the log, and so is known to be wrong. A machine that has
 // booted without the date then takes it as soon as its wall clock has it.
 func (c *Core) updateClock() {
-	if c.convertToGroupTimeMS(c.clock.Update(c.now)) < c.getLoggedTimeMS()-2*maxClockStep.Milliseconds() {
+	if c.convertToGroupTimeMS(c.clock.Update(c.now)) < c.getLoggedTimeMS()-maxLagBehindLog.Milliseconds() {
 		c.clock = NewSteadyClock(c.now)
 	}
 }

@@ -3,6 +3,8 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/cervane/cervane/internal/replication/machine"
 )
 
 const wrongClockError = 401 * 24 * time.Hour
@@ -83,5 +85,74 @@ func TestOneSlowClockDoesNotStopTimeWhileAMemberIsDown(t *testing.T) {
 		g.wallErrors[0] = clockError
 		g.runFor(5 * time.Second)
 		g.expectTimeError(idleInterval + 10*testStep)
+	}
+}
+
+func TestOneRightClockDecidesAStartFarBeyondTheLog(t *testing.T) {
+	g := startGroup(t, Config{})
+	g.wallErrors = [3]time.Duration{wrongClockError, wrongClockError}
+	g.restartMembers(1, 2, 3)
+	g.runFor(3 * time.Second)
+	g.expectTimeError(time.Second)
+}
+
+func TestClockBehindTheLogDoesNotShortenALongOutage(t *testing.T) {
+	g := startGroup(t, Config{})
+	g.now += 2 * maxUncheckedOutage
+	g.wallErrors[0] = -wrongClockError
+	g.restartMembers(1, 2, 3)
+	g.runFor(3 * time.Second)
+	g.expectTimeError(time.Second)
+}
+
+// usedIDMachine stores one ID for the first request, and notes at each entry whether it is still there.
+type usedIDMachine struct {
+	machine.StateMachine
+	hasID bool
+}
+
+func (m *usedIDMachine) Apply(entry *machine.Entry, history machine.History) [][]byte {
+	key := machine.NewIDKey('k', "owner", "id")
+	if len(entry.Requests) > 0 {
+		history.PutID(key, machine.IDRecord{Cursor: entry.Index})
+	}
+	_, m.hasID = history.GetID(key)
+	return make([][]byte, len(entry.Requests))
+}
+
+func TestStartWithEveryClockWrongExpiresNothingEarly(t *testing.T) {
+	const retention, idRetention = 10 * time.Second, 20 * time.Second
+	g := startGroup(t, Config{Retention: retention, IDRetention: idRetention})
+	var state *usedIDMachine
+	restartGroup := func() {
+		g.restartMembers(1, 2, 3)
+		for _, m := range g.members {
+			state = &usedIDMachine{}
+			m.applier.config.StateMachine = state
+		}
+		g.runFor(3 * time.Second)
+	}
+	expectKept := func(expectsHistory, expectsID bool, writtenAt time.Duration) {
+		t.Helper()
+		hasHistory := g.members[0].store.History.GetReader().GetHorizonMS() <= writtenAt.Milliseconds()
+		if hasHistory != expectsHistory || state.hasID != expectsID {
+			t.Fatalf("has_history=%t and has_id=%t after %s, expected %t and %t",
+				hasHistory, state.hasID, testEpoch+g.now-writtenAt, expectsHistory, expectsID)
+		}
+	}
+	g.config.MaxVersion = timeGapVersion
+	restartGroup()
+	writtenAt := testEpoch + g.now
+	g.commitCommand()
+
+	g.wallErrors = [3]time.Duration{wrongClockError, wrongClockError, wrongClockError}
+	restartGroup()
+	expectKept(true, true, writtenAt)
+	g.runFor(retention)
+	expectKept(false, true, writtenAt)
+	g.runFor(idRetention)
+	expectKept(false, false, writtenAt)
+	if gaps := g.members[0].applier.GetPosition().Gaps; gaps != (TimeGaps{}) {
+		t.Errorf("gaps = %+v after both retentions, expected none", gaps)
 	}
 }

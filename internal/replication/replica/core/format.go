@@ -52,7 +52,7 @@ func decodeEntryTimeMS(data []byte) int64 {
 }
 
 // snapshotHeader precedes the state machine's bytes in a snapshot. After version 1,
-// the digest and the group's settings follow it.
+// the digest, from version 4 the time gaps, and the group's settings follow it.
 type snapshotHeader struct {
 	Version          uint8
 	TimeMS, OriginMS int64
@@ -65,6 +65,11 @@ func writeSnapshotHeader(writer io.Writer, position Position) error {
 	}
 	if err := binary.Write(writer, binary.LittleEndian, position.Digest); err != nil {
 		return err
+	}
+	if position.Version >= timeGapVersion {
+		if err := binary.Write(writer, binary.LittleEndian, position.Gaps); err != nil {
+			return err
+		}
 	}
 	return writeSettings(writer, position.Settings)
 }
@@ -81,6 +86,11 @@ func (a *Applier) restoreHeader(reader io.Reader) error {
 	}
 	if err := binary.Read(reader, binary.LittleEndian, &a.position.Digest); err != nil {
 		return fmt.Errorf("read snapshot digest: %w", err)
+	}
+	if header.Version >= timeGapVersion {
+		if err := binary.Read(reader, binary.LittleEndian, &a.position.Gaps); err != nil {
+			return fmt.Errorf("read snapshot's time gaps: %w", err)
+		}
 	}
 	return a.restoreSettings(reader)
 }

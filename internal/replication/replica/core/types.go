@@ -132,6 +132,7 @@ type Position struct {
 	Digest     uint64
 	Checkpoint Checkpoint
 	Exclusion  Exclusion
+	Gaps       TimeGaps
 	// Settings is nil until the group has logged its settings. It is never modified, only replaced.
 	Settings *pb.GroupSettings
 }

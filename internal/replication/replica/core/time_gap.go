@@ -1,0 +1,35 @@
+package core
+
+import "time"
+
+const (
+	// timeGapVersion is the first state-machine version in which a gap does not count towards a retention.
+	timeGapVersion = 4
+	// minTimeGap is the least interval between two entries that is a gap.
+	minTimeGap = time.Hour
+)
+
+// TimeGap is the time that the group's clock has skipped within one retention. It is an outage, or a start with wrong
+// clocks, which the group cannot tell apart.
+type TimeGap struct {
+	SkippedMS int64
+	// EndMS is the time of the entry after the latest gap.
+	EndMS int64
+}
+
+// advance takes the times of two consecutive entries, and returns how much longer than retentionMS data is kept.
+// That ends once all that precedes the gap has expired, so a gap adds nothing to the size of what is kept.
+func (g *TimeGap) advance(previousMS, timeMS, retentionMS int64) (extensionMS int64) {
+	switch {
+	case previousMS != 0 && timeMS-previousMS >= minTimeGap.Milliseconds():
+		g.SkippedMS, g.EndMS = g.SkippedMS+timeMS-previousMS, timeMS
+	case timeMS-g.EndMS >= retentionMS:
+		*g = TimeGap{}
+	}
+	return g.SkippedMS
+}
+
+// TimeGaps holds the gap for each retention.
+type TimeGaps struct {
+	History, IDs TimeGap
+}
