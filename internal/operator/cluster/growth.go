@@ -126,6 +126,9 @@ func (a *Access) writeLocalAddition(
 			return err
 		}
 	}
+	if err := a.layout.writeAddedPermits(added); err != nil {
+		return err
+	}
 	return a.layout.saveCluster(grown)
 }
 
@@ -153,6 +156,9 @@ func (a *Access) writeHostAddition(grown *config.Cluster, added []config.Node, h
 			return err
 		}
 	}
+	if err := a.layout.writeAddedPermits(added); err != nil {
+		return err
+	}
 	return a.layout.savePlacement(grown, dataDirectory)
 }
 
@@ -161,8 +167,7 @@ func (a *Access) writeAddedNode(node config.Node, file config.NodeFile) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(a.layout.writeNodeFile(node, file), a.layout.issueNodeCredentials(authority, node),
-		a.layout.writePermits(config.GenesisPermitName, node))
+	return errors.Join(a.layout.writeNodeFile(node, file), a.layout.issueNodeCredentials(authority, node))
 }
 
 // chooseHosts returns nodeCount distinct hosts: the requested ones, or else those with the fewest nodes.

@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,10 +21,33 @@ func (l layout) getPermitDirectory(node config.Node) string {
 
 // writePermits gives the permit called name to each replica among nodes.
 func (l layout) writePermits(name string, nodes ...config.Node) error {
+	return l.writePermitFiles(name, nil, nodes)
+}
+
+// writeAddedPermits starts the logs of a restored cluster's new group above every cursor of the previous cluster,
+// which may have had that group.
+func (l layout) writeAddedPermits(nodes []config.Node) error {
+	var origin Backup
+	err := loadJSON(filepath.Join(l.getDirectory(), originFileName), &origin.Manifest)
+	if errors.Is(err, fs.ErrNotExist) {
+		return l.writePermits(config.GenesisPermitName, nodes...)
+	}
+	var firstIndex uint64
+	if err == nil {
+		firstIndex, err = origin.chooseFirstIndex(time.Now())
+	}
+	if err != nil {
+		return err
+	}
+	return l.writePermitFiles(config.GenesisPermitName, strconv.AppendUint(nil, firstIndex, 10), nodes)
+}
+
+func (l layout) writePermitFiles(name string, content []byte, nodes []config.Node) error {
 	var group errgroup.Group
 	for _, node := range nodes {
 		if node.ID.Role.IsReplicated() {
-			group.Go(func() error { return atomicfile.Write(filepath.Join(l.getPermitDirectory(node), name), nil) })
+			path := filepath.Join(l.getPermitDirectory(node), name)
+			group.Go(func() error { return atomicfile.Write(path, content) })
 		}
 	}
 	return group.Wait()

@@ -123,6 +123,8 @@ type Config struct {
 	Identify func(ctx context.Context) (Caller, error)
 	// Permit is ignored once the member has served.
 	Permit Permit
+	// FirstIndex, with PermitGenesis, is the index at which the log starts, or 0. It is equal on every member.
+	FirstIndex uint64
 	// Successors may be nil if no member is ever replaced.
 	Successors Successors
 	// QueryWitnesses, which may be nil, returns what nodes outside the group know of it. Its duration is bounded.

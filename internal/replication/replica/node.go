@@ -126,11 +126,14 @@ func (n *Node) openStorage() (err error) {
 		// The members of a group then take their snapshots at different times.
 		SnapshotBytes: config.SnapshotBytes + config.SnapshotBytes/8*int64(config.MemberID-1),
 	}, n.store)
+	if n.hasMarker() {
+		config.Permit = PermitNone
+	}
+	if err == nil && config.Permit == PermitGenesis {
+		err = n.applier.SkipIndexes(config.FirstIndex)
+	}
 	if err == nil {
 		coreConfig := config.buildCoreConfig()
-		if n.hasMarker() {
-			config.Permit = PermitNone
-		}
 		coreConfig.HasServedBefore, coreConfig.CommittedTimeMS = config.Permit != PermitGenesis, n.readMarkerTimeMS()
 		n.core, err = core.New(coreConfig, n.store, n.applier.GetPosition(), n.readClocks())
 	}

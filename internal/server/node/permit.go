@@ -1,9 +1,12 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync/atomic"
 
 	"github.com/cervane/cervane/internal/replication/replica"
@@ -32,6 +35,23 @@ func (p *permitFiles) readKind() replica.Permit {
 	default:
 		return replica.PermitNone
 	}
+}
+
+// readFirstIndex returns the content of the genesis permit, or 0 if that is empty or absent.
+func (p *permitFiles) readFirstIndex() (uint64, error) {
+	path := filepath.Join(p.directory, config.GenesisPermitName)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(content) == 0 {
+		return 0, nil
+	}
+	var firstIndex uint64
+	if err == nil {
+		firstIndex, err = strconv.ParseUint(string(content), 10, 64)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("read the first index in %s: %w", path, err)
+	}
+	return firstIndex, nil
 }
 
 // observeEntry runs before the replies to an entry's commands.

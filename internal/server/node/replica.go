@@ -44,7 +44,11 @@ func (e *Environment) StartReplica(
 		}
 	}
 	replicaConfig := e.buildReplicaConfig(stateMachine, hooks)
-	replicaConfig.Migration = migration
+	firstIndex, err := e.permit.readFirstIndex()
+	if err != nil {
+		return nil, err
+	}
+	replicaConfig.Migration, replicaConfig.FirstIndex = migration, firstIndex
 	member, err := replica.Start(replicaConfig)
 	if err != nil {
 		return nil, err

@@ -124,6 +124,8 @@ func newEmpty(config Config) *Ledger {
 
 // Apply fires the timeouts up to the entry's time, then executes its requests.
 func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses [][]byte) {
+	// A ledger that is added to a restored cluster follows a restore of its genesis, which undid no payment.
+	followsBackup := entry.FollowsRestore && l.cursor != 0
 	l.journal.BeginEntry(history, entry.Index, max(l.timeMS, entry.TimeMS))
 	l.journal.SetVersion(l.version, entry.Version)
 	if l.version < 4 && entry.Version >= 4 {
@@ -133,7 +135,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 	l.records.writer, l.journal = l.journal, nil
 	l.debts.entrySequence, l.debts.entryOpenCount = l.debts.lastSequence, l.debts.getOpenCount()
 	l.startWorkers(entry)
-	if entry.FollowsRestore {
+	if followsBackup {
 		l.suspendPayments()
 	}
 	l.advanceTime(entry.TimeMS)
