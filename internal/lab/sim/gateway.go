@@ -126,6 +126,10 @@ func (g *gateway) awaitResponse(timeout time.Duration, call func(done func([]byt
 
 func (g *gateway) GetTime() time.Time { return time.Unix(0, int64(g.world.getWallTime())) }
 
+func (g *gateway) Sleep(_ context.Context, duration time.Duration) {
+	g.awaitCompletion(duration, func(func()) {})
+}
+
 func (g *gateway) RunConcurrently(taskCount, limit int, run func(index int)) {
 	nextIndex, workerCount := 0, min(taskCount, limit)
 	if workerCount == 0 {

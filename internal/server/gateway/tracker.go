@@ -63,6 +63,10 @@ type outcomeEnvironment struct{ gateway *Gateway }
 
 func (outcomeEnvironment) GetTime() time.Time { return time.Now() }
 
+func (outcomeEnvironment) Sleep(ctx context.Context, duration time.Duration) {
+	wait.SleepUnlessDone(ctx, duration)
+}
+
 func (outcomeEnvironment) RunConcurrently(taskCount, limit int, run func(index int)) {
 	var tasks errgroup.Group
 	tasks.SetLimit(limit)

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"math"
+
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -16,9 +18,28 @@ func (m *Machine) raiseBusinessDate(date uint32, caller machine.Role) {
 	}
 }
 
+// openDayVersion is the first version in which the outcomes of an open day do not expire.
+const openDayVersion = 4
+
+func (m *Machine) raiseOpenDayStart(timeMS int64, caller machine.Role) {
+	if caller == machine.RoleGateway && m.entry.Version >= openDayVersion {
+		m.openDayStartMS = max(m.openDayStartMS, timeMS)
+	}
+}
+
+// GetRetainedFromMS implements machine.Retainer. A day starts on the ledgers' clocks, and its
+// first cycle may have been submitted, with the record of its actor, a first timeout earlier.
+func (m *Machine) GetRetainedFromMS() int64 {
+	if m.openDayStartMS == 0 {
+		return math.MaxInt64
+	}
+	return max(m.openDayStartMS-m.policy.GetFirstTimeoutMs()-2*m.policy.GetMaxClockSkewMs(), 0)
+}
+
 // prepareDayQuery tells whether a cycle with a business date up to date may still reserve a leg. Date 0 scans nothing.
 func (m *Machine) prepareDayQuery(date uint32, result *pb.CoordinatorQueryResult) queryStep {
 	result.Day = &pb.ShardDayStatus{BusinessDate: m.businessDate, LedgerCount: uint32(len(m.policy.GetCurrencies()))}
+	result.OpenDayStartMs = m.openDayStartMS
 	if date == 0 {
 		return nil
 	}

@@ -118,11 +118,12 @@ func (m *Machine) applyAbort(record *Record, abort *pb.AbortDecision) {
 }
 
 // finishCycle reports an outcome. An aborted cycle stays until the Driver
-// retires it, so that a new leader also completes its cancellations.
+// retires it, so that a new leader also completes its cancellations. So does a refunded one.
 func (m *Machine) finishCycle(record *Record, status pb.CycleStatus, reason pb.RefusalReason) {
 	m.reportOutcome(record, status, reason)
 	m.records.releaseSubmissionID(record)
-	if record.phase == phaseAborted && !record.isUnadmitted {
+	if record.phase == phaseAborted && !record.isUnadmitted ||
+		status == pb.CycleStatus_CYCLE_STATUS_REFUNDED && m.entry.Version >= unconfirmedRefundVersion {
 		m.endPhase(record, phaseCancelling)
 	} else {
 		m.endPhase(record, phaseRetired)

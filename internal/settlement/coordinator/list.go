@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -185,7 +186,10 @@ func (p *cyclePage) addMatches(reader *wire.OutcomeReader, offsets []uint32, rec
 }
 
 func (m *Machine) prepareFinishedQuery(query *pb.FinishedCyclesQuery) queryStep {
-	return m.preparePage(query, func(p *cyclePage) error { return p.addOutcomes(p.result.Cursor, isAnyOutcome) })
+	return m.preparePage(query, func(p *cyclePage) error {
+		p.position.StartCursor = cmp.Or(p.position.StartCursor, p.result.Cursor)
+		return p.addOutcomes(p.position.StartCursor, isAnyOutcome)
+	})
 }
 
 // addOutcomes adds the selected outcomes from the page's position through lastCursor, as far as there is room.

@@ -9,9 +9,9 @@ import (
 )
 
 // A list of all cycles has those that were in flight at its first page, and then
-// those that had finished by then. Each later page first reads the outcomes since
-// the preceding one, and takes the cycles that finished before the list reached
-// them. A cycle is therefore neither repeated nor missed.
+// those that had finished by then. Each step lists some that are still in flight, and then
+// reads the outcomes since the preceding step, for the cycles that finished before the list
+// reached them. A cycle is therefore neither repeated nor missed, and every step has an end.
 
 // cycleOrder is the sort key of the cycles in flight. An outcome has it too.
 type cycleOrder struct {
@@ -27,7 +27,7 @@ func getRecordOrder(record *Record) cycleOrder {
 	return cycleOrder{record.submittedAtMS, record.terms.SubmissionID}
 }
 
-// isUnlisted reports whether a cycle that had no outcome at the preceding page has yet to be listed.
+// isUnlisted reports whether a cycle that had no outcome at the preceding step has yet to be listed.
 func isUnlisted(position *pb.CycleListPosition, order cycleOrder) bool {
 	return order.submittedAtMS <= position.StartTimeMs &&
 		order.compareTo(cycleOrder{position.LastSubmittedAtMs, position.LastSubmissionId}) > 0
@@ -40,32 +40,53 @@ func (m *Machine) prepareAllQuery(query *pb.AllCyclesQuery) queryStep {
 			position.StartCursor, position.StartTimeMs, position.AfterCursor = result.Cursor, result.TimeMs,
 				result.Cursor
 		}
-		if !position.HasListedInFlight {
-			err := p.addOutcomes(result.Cursor, func(outcome *wire.Outcome) bool {
-				return isUnlisted(position, cycleOrder{outcome.SubmittedAtMS, outcome.ID})
-			})
-			if err != nil || result.NextPageToken != nil || !p.addUnlistedRecords(records) {
+		for !position.HasListedInFlight {
+			if position.Step == nil && p.hasRoom() {
+				p.addUnlistedRecords(records)
+			}
+			if result.NextPageToken != nil {
+				return nil
+			}
+			if err := p.finishStep(); err != nil || result.NextPageToken != nil {
 				return err
 			}
-			position.HasListedInFlight, position.AfterCursor = true, 0
 		}
 		records.Release()
 		return p.addOutcomes(position.StartCursor, isAnyOutcome)
 	})
 }
 
-// addUnlistedRecords reports whether the page had room for all of them.
-func (p *cyclePage) addUnlistedRecords(records recordView) bool {
+// addUnlistedRecords starts a step, with as many cycles in flight as the page has room for.
+func (p *cyclePage) addUnlistedRecords(records recordView) {
 	selected := p.selectRecords(records,
 		func(record *Record) bool { return isUnlisted(p.position, getRecordOrder(record)) })
 	slices.SortFunc(selected,
 		func(left, right *Record) int { return getRecordOrder(left).compareTo(getRecordOrder(right)) })
+	step := &pb.InFlightListStep{Cursor: p.result.Cursor}
+	p.position.Step = step
 	for _, record := range selected {
 		if !p.hasRoom() {
-			return false
+			return
 		}
 		p.addCycle(p.view.describeCycle(record, &p.renderer))
-		p.position.LastSubmittedAtMs, p.position.LastSubmissionId = record.submittedAtMS, record.terms.SubmissionID
+		step.LastSubmittedAtMs, step.LastSubmissionId = record.submittedAtMS, record.terms.SubmissionID
 	}
-	return true
+	step.IsLast = true
+}
+
+// finishStep adds the unlisted cycles that had finished at the start of the step, as far as there is room.
+func (p *cyclePage) finishStep() error {
+	position, step := p.position, p.position.Step
+	err := p.addOutcomes(step.Cursor, func(outcome *wire.Outcome) bool {
+		return isUnlisted(position, cycleOrder{outcome.SubmittedAtMS, outcome.ID})
+	})
+	if err != nil || p.result.NextPageToken != nil {
+		return err
+	}
+	position.LastSubmittedAtMs, position.LastSubmissionId = step.LastSubmittedAtMs, step.LastSubmissionId
+	position.Step = nil
+	if step.IsLast {
+		position.HasListedInFlight, position.AfterCursor = true, 0
+	}
+	return nil
 }

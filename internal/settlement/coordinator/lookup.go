@@ -43,6 +43,9 @@ func (m *Machine) prepareCyclesQuery(query *pb.CyclesQuery) (queryStep, *pb.Erro
 		if err != nil {
 			return nil, err
 		}
+		if query.CancellingOnly {
+			return m.prepareCancellingQuery(hashlock), nil
+		}
 		searches = append(searches, m.prepareHashlockSearch(lookup, hashlock))
 	}
 	return func(history machine.HistoryReader, result *pb.CoordinatorQueryResult) error {

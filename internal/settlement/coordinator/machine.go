@@ -45,6 +45,8 @@ type state struct {
 	finderLease         *pb.FinderLease
 	// businessDate is that of new cycles.
 	businessDate uint32
+	// openDayStartMS is 0 until the first close.
+	openDayStartMS int64
 	// submittedCount is also the sequence of the latest submission.
 	submittedCount, supersededAttemptCount uint64
 	outcomeCounts                          outcomeCounts
@@ -105,6 +107,7 @@ func (m *Machine) applyRequest(encoded machine.Request, response *pb.Coordinator
 		return err
 	}
 	m.raiseBusinessDate(request.BusinessDate, encoded.Caller)
+	m.raiseOpenDayStart(request.OpenDayStartMs, encoded.Caller)
 	if request.DriverUpdate != nil {
 		m.applyUpdate(request.DriverUpdate)
 	}

@@ -104,6 +104,8 @@ func (d *Driver) advanceCycle(c *cycle) {
 		d.advanceUndecided(c)
 	case phase == phaseRevealed:
 		d.advanceRevealed(c)
+	case phase == phaseCancelling && c.record.reason == reasonNone:
+		d.advanceRefunded(c)
 	default:
 		d.advanceAborted(c)
 	}

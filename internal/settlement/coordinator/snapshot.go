@@ -35,6 +35,7 @@ func (m *Machine) Snapshot() func(writer io.Writer) error {
 		IndexBuckets:           slices.Clone(m.index.buckets[:]),
 		IndexValueCount:        m.index.valueCount,
 		BusinessDate:           m.businessDate,
+		OpenDayStartMs:         m.openDayStartMS,
 	}
 	if m.businessDate != 0 {
 		header.FormatVersion = businessDateVersion
@@ -78,7 +79,7 @@ func (m *Machine) LoadSnapshot(snapshot *pb.CoordinatorSnapshot) error {
 	m.EndChanges()
 	m.state = state{
 		cursor: snapshot.Cursor, timeMS: snapshot.TimeMs, eventCursor: snapshot.EventCursor,
-		finderLease: snapshot.FinderLease, businessDate: snapshot.BusinessDate,
+		finderLease: snapshot.FinderLease, businessDate: snapshot.BusinessDate, openDayStartMS: snapshot.OpenDayStartMs,
 		submittedCount: snapshot.SubmittedCount, supersededAttemptCount: snapshot.SupersededAttemptCount,
 	}
 	m.setConditions(snapshot.Policy, snapshot.Admission)

@@ -83,6 +83,9 @@ func (t task) isNeeded() bool {
 	if t.kind == taskReserve || t.kind == taskLock {
 		return t.isCurrent() && t.cycle.record.phase == phaseUndecided && t.cycle.proposal.kind == proposalNone
 	}
+	if t.kind == taskReveal || t.kind == taskClaim {
+		return t.isCurrent() && !t.cycle.record.hasOutcome()
+	}
 	return t.isCurrent()
 }
 

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -10,6 +11,30 @@ import (
 
 // unconfirmedVersion is the first version in which such cycles do not count against the congestion limit.
 const unconfirmedVersion = 3
+
+// unconfirmedRefundVersion is the first version in which a cycle that is refunded after REVEAL can be unconfirmed too.
+const unconfirmedRefundVersion = 4
+
+// advanceRefunded retires such a cycle once each ledger that may hold its escrow is available, and so refunds it.
+func (d *Driver) advanceRefunded(c *cycle) {
+	if c.selectLegs(pb.LegUnknown, pb.LegLocked)&d.selectUnavailableLegs(c) == 0 {
+		d.proposeDecision(c, proposal{kind: proposalRetire})
+	}
+}
+
+// prepareCancellingQuery answers a CyclesQuery with cancelling_only.
+func (m *Machine) prepareCancellingQuery(hashlock []byte) queryStep {
+	records := m.records.captureView()
+	return func(_ machine.HistoryReader, result *pb.CoordinatorQueryResult) error {
+		defer records.Release()
+		isCancelling := false
+		for record := range records.iterateRecords() {
+			isCancelling = isCancelling || record.hasOutcome() && hasAttempt(&record.terms.Hashlock, nil, hashlock)
+		}
+		result.IsCancelling = &isCancelling
+		return nil
+	}
+}
 
 // getUnconfirmedLedgers returns the empty set unless the cycle is unconfirmed.
 func (r *Record) getUnconfirmedLedgers(unavailable wire.LedgerSet) wire.LedgerSet {

@@ -13,7 +13,8 @@ func getHashlockTerm(hashlock *wire.Hash) uint64 {
 	return binary.BigEndian.Uint64(hashlock[:]) >> (64 - hashTermBits)
 }
 
-// CaptureRelayed prepares a search for a swap that a relay has claimed, perhaps without its coordinator.
+// CaptureRelayed prepares a search for a swap that a relay has claimed, perhaps without its coordinator,
+// or whose leg 0 has been claimed on this ledger.
 // The result runs on a view of the same moment, and returns the swap's submission ID or "".
 func (w *Writer) CaptureRelayed(hashlock wire.Hash) func(*View) (submissionID string, err error) {
 	candidates := w.relayed.captureBucket(getHashlockTerm(&hashlock))
@@ -24,7 +25,7 @@ func (w *Writer) CaptureRelayed(hashlock wire.Hash) func(*View) (submissionID st
 				return true
 			}
 			reader.DecodeLeg(leg)
-			if leg.Cause == pb.ReleaseCause_RELEASE_CAUSE_RELAY && sha256.Sum256(leg.Secret[:]) == hashlock {
+			if leg.State == pb.LegClaimed && sha256.Sum256(leg.Secret[:]) == hashlock {
 				submissionID = string(leg.Submission.appendText(nil))
 			}
 			return submissionID == ""

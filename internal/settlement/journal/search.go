@@ -24,6 +24,7 @@ const (
 // SetVersion follows BeginEntry with the versions of the preceding entry and of this one.
 func (w *Writer) SetVersion(previous, current uint8) {
 	w.hasSearchIndexes, w.defersChunks = current >= 3, current >= 3
+	w.indexesFirstLegs = current >= 4
 	if w.hasSearchIndexes && previous < 3 && w.lastCursor > 0 {
 		w.addTerm(&w.activity, termUpgrade)
 	}

@@ -28,6 +28,8 @@ type Writer struct {
 	// defersChunks is true if fullChunks wait for the end of the entry, so that adding a record needs no history.
 	defersChunks bool
 	fullChunks   []fullChunk
+	// indexesFirstLegs is true if each claim of a leg with index 0 is indexed by its hashlock.
+	indexesFirstLegs bool
 	// operatorCursor is the last cursor of termOperator.
 	operatorCursor uint64
 	// activeAccounts lists the set bits of isActive. The activity index has the first indexedCount.
@@ -48,7 +50,7 @@ type state struct {
 	lastSequence            uint64
 	// activity has account numbers, closedIDs the results of hashClosedID, and closings those of getClosingTerm.
 	activity, closedIDs, closings termIndex
-	// relayed has the results of getHashlockTerm for the legs that a relay claimed.
+	// relayed has the results of getHashlockTerm for the legs that a relay claimed, and those of indexesFirstLegs.
 	relayed termIndex
 	claims  claimIndex
 }
@@ -123,7 +125,8 @@ func (w *Writer) AddLeg(leg *Leg) {
 	if leg.State == pb.LegClaimed && strings.HasPrefix(id.Prefix, swap.FinderPrefix) {
 		w.claims.addClaim(id, w.cursor)
 	}
-	if leg.Cause == pb.ReleaseCause_RELEASE_CAUSE_RELAY {
+	if leg.Cause == pb.ReleaseCause_RELEASE_CAUSE_RELAY ||
+		w.indexesFirstLegs && leg.State == pb.LegClaimed && leg.LegIndex == 0 {
 		w.addTerm(&w.relayed, getHashlockTerm(&leg.Terms.Hashlock))
 	}
 }

@@ -55,6 +55,8 @@ func newIsolatedGateway(t *testing.T, cluster *sim.Cluster, unreachableLedgers .
 
 func (g *gateway) GetTime() time.Time { return time.UnixMilli(g.cluster.GetNowMS()) }
 
+func (g *gateway) Sleep(_ context.Context, duration time.Duration) { g.cluster.RunFor(duration) }
+
 func (g *gateway) RunConcurrently(taskCount, _ int, run func(index int)) {
 	for index := range taskCount {
 		run(index)

@@ -18,9 +18,9 @@ func (r *Resolver) FindBySubmissionID(ctx context.Context, submissionID string) 
 		shards = r.layout.ListVisited(submissionID, nil)
 	}
 	query := &pb.CyclesQuery{SubmissionIds: []string{submissionID}, WithActors: true}
-	cycle, hasShardAnswered := r.findInShards(ctx, shards, query)
+	cycle, shard, hasShardAnswered := r.findInShards(ctx, shards, query)
 	if cycle != nil {
-		return r.addLegStatuses(ctx, cycle), true
+		return r.completeCycle(ctx, shard, cycle), true
 	}
 	return r.findInLedgers(ctx, submissionID, hasShardAnswered)
 }
@@ -28,9 +28,9 @@ func (r *Resolver) FindBySubmissionID(ctx context.Context, submissionID string) 
 // FindByHashlock is FindBySubmissionID for the ID of an attempt, which only a shard issues.
 func (r *Resolver) FindByHashlock(ctx context.Context, hashlock []byte) (cycle *pb.Cycle, isConclusive bool) {
 	query := &pb.CyclesQuery{CycleId: swap.FormatCycleID(hashlock), WithActors: true}
-	cycle, isConclusive = r.findInShards(ctx, r.shards, query)
+	cycle, shard, isConclusive := r.findInShards(ctx, r.shards, query)
 	if cycle != nil {
-		return r.addLegStatuses(ctx, cycle), isConclusive
+		return r.completeCycle(ctx, shard, cycle), isConclusive
 	}
 	if isConclusive {
 		return nil, true
@@ -63,23 +63,54 @@ func setUnconfirmedLedgers(cycle *pb.Cycle, views ledgerViews) {
 	}
 }
 
-// findInShards returns the one cycle that query names, or nil.
+// findInShards returns the one cycle that query names and its shard, or nil.
 func (r *Resolver) findInShards(
 	ctx context.Context, shards []int, query *pb.CyclesQuery,
-) (cycle *pb.Cycle, haveAllAnswered bool) {
+) (cycle *pb.Cycle, shard int, haveAllAnswered bool) {
 	results := make([][]*pb.Cycle, len(shards))
 	r.environment.RunConcurrently(len(shards), len(shards), func(index int) {
 		results[index] = r.queryCycles(ctx, shards[index], query, probeTimeout)
 	})
 	haveAllAnswered = true
-	for _, cycles := range results {
+	for index, cycles := range results {
 		if len(cycles) == 0 {
 			haveAllAnswered = false
 		} else if isKnown(cycles[0]) {
-			cycle = cycles[0]
+			cycle, shard = cycles[0], shards[index]
 		}
 	}
-	return cycle, haveAllAnswered
+	return cycle, shard, haveAllAnswered
+}
+
+// completeCycle is addLegStatuses, and keeps the result consistent with the lists, which shard alone answers.
+func (r *Resolver) completeCycle(ctx context.Context, shard int, cycle *pb.Cycle) *pb.Cycle {
+	isLogged := cycle.Status.IsFinal()
+	cycle = r.addLegStatuses(ctx, cycle)
+	if !isLogged && cycle.Status.IsFinal() {
+		r.waitUntilLogged(ctx, shard, cycle.SubmissionId)
+	} else if len(cycle.UnconfirmedLedgers) > 0 && r.isRetired(ctx, shard, cycle.CycleId) {
+		cycle.UnconfirmedLedgers = nil
+	}
+	return cycle
+}
+
+// waitUntilLogged gives shard probeTimeout to log an outcome that the ledgers prove already.
+func (r *Resolver) waitUntilLogged(ctx context.Context, shard int, submissionID string) {
+	query := &pb.CyclesQuery{SubmissionIds: []string{submissionID}}
+	for deadline := r.environment.GetTime().Add(probeTimeout); r.environment.GetTime().Before(deadline); {
+		cycles := r.queryCycles(ctx, shard, query, probeTimeout)
+		if len(cycles) == 0 || cycles[0].Status.IsFinal() {
+			return
+		}
+		r.environment.Sleep(ctx, logPollInterval)
+	}
+}
+
+// isRetired reports whether shard says that no ledger holds an escrow of a cycle whose outcome it has logged.
+func (r *Resolver) isRetired(ctx context.Context, shard int, cycleID string) bool {
+	query := &pb.CoordinatorQuery_Cycles{Cycles: &pb.CyclesQuery{CycleId: cycleID, CancellingOnly: true}}
+	result := r.environment.QueryShard(ctx, shard, &pb.CoordinatorQuery{Kind: query}, probeTimeout)
+	return result != nil && result.IsCancelling != nil && !*result.IsCancelling
 }
 
 // addLegStatuses completes a shard's view of a cycle with that of its ledgers.

@@ -16,12 +16,16 @@ const (
 	probeTimeout = time.Second
 	// queryTimeout covers a leader election.
 	queryTimeout = 5 * time.Second
+	// logPollInterval is the pause between the queries for an outcome that a shard is about to log.
+	logPollInterval = 10 * time.Millisecond
 )
 
 // Environment supplies time, concurrency and the calls to the groups. Ledgers and
 // shards are numbered from 1. No method that blocks is called with a lock held.
 type Environment interface {
 	GetTime() time.Time
+	// Sleep returns after duration, or when ctx ends.
+	Sleep(ctx context.Context, duration time.Duration)
 	// RunConcurrently calls run for each index below taskCount, at most limit at a time, and waits for all.
 	RunConcurrently(taskCount, limit int, run func(index int))
 	// QueryLedger and QueryShard are linearizable reads. They return nil without an answer within timeout.

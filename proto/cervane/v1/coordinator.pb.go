@@ -146,9 +146,12 @@ type CoordinatorRequest struct {
 	// From a gateway: raises the business date of new cycles.
 	BusinessDate uint32 `protobuf:"varint,60,opt,name=business_date,json=businessDate,proto3" json:"business_date,omitempty"`
 	// From a gateway: the token of every submission in submission_batch.
-	Actor         *Actor `protobuf:"bytes,61,opt,name=actor,proto3" json:"actor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Actor *Actor `protobuf:"bytes,61,opt,name=actor,proto3" json:"actor,omitempty"`
+	// From a gateway: the ledger time at which the oldest open day starts, or 1 if no day has closed. From the first such
+	// request on, the outcomes since the greatest of these times do not expire.
+	OpenDayStartMs int64 `protobuf:"varint,62,opt,name=open_day_start_ms,json=openDayStartMs,proto3" json:"open_day_start_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CoordinatorRequest) Reset() {
@@ -221,6 +224,13 @@ func (x *CoordinatorRequest) GetActor() *Actor {
 		return x.Actor
 	}
 	return nil
+}
+
+func (x *CoordinatorRequest) GetOpenDayStartMs() int64 {
+	if x != nil {
+		return x.OpenDayStartMs
+	}
+	return 0
 }
 
 // SubmitterRecord is the history value that names the actor of one submission_batch.
@@ -1436,9 +1446,11 @@ type CyclesQuery struct {
 	// Fills Cycle.actor, at the cost of a read of the history for each cycle.
 	WithActors bool `protobuf:"varint,20,opt,name=with_actors,json=withActors,proto3" json:"with_actors,omitempty"`
 	// Answers with submission_cursors instead, by which a caller can group the IDs of many queries.
-	CursorsOnly   bool `protobuf:"varint,60,opt,name=cursors_only,json=cursorsOnly,proto3" json:"cursors_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CursorsOnly bool `protobuf:"varint,60,opt,name=cursors_only,json=cursorsOnly,proto3" json:"cursors_only,omitempty"`
+	// With cycle_id: answers with is_cancelling instead.
+	CancellingOnly bool `protobuf:"varint,61,opt,name=cancelling_only,json=cancellingOnly,proto3" json:"cancelling_only,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CyclesQuery) Reset() {
@@ -1495,6 +1507,13 @@ func (x *CyclesQuery) GetWithActors() bool {
 func (x *CyclesQuery) GetCursorsOnly() bool {
 	if x != nil {
 		return x.CursorsOnly
+	}
+	return false
+}
+
+func (x *CyclesQuery) GetCancellingOnly() bool {
+	if x != nil {
+		return x.CancellingOnly
 	}
 	return false
 }
@@ -1727,14 +1746,17 @@ type CycleListPosition struct {
 	// continue skipped_count cycles from the end of the record at start_cursor.
 	AfterCursor  uint64 `protobuf:"varint,2,opt,name=after_cursor,json=afterCursor,proto3" json:"after_cursor,omitempty"`
 	SkippedCount uint32 `protobuf:"varint,3,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
-	// For AllCyclesQuery: the state that the first page read, and the last listed cycle in flight.
+	// For AllCyclesQuery: the state that the first page read, and the last listed cycle in flight. FinishedCyclesQuery
+	// also ends at start_cursor.
 	StartCursor       uint64 `protobuf:"varint,4,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
 	StartTimeMs       int64  `protobuf:"varint,5,opt,name=start_time_ms,json=startTimeMs,proto3" json:"start_time_ms,omitempty"`
 	LastSubmittedAtMs int64  `protobuf:"varint,6,opt,name=last_submitted_at_ms,json=lastSubmittedAtMs,proto3" json:"last_submitted_at_ms,omitempty"`
 	LastSubmissionId  string `protobuf:"bytes,7,opt,name=last_submission_id,json=lastSubmissionId,proto3" json:"last_submission_id,omitempty"`
 	HasListedInFlight bool   `protobuf:"varint,8,opt,name=has_listed_in_flight,json=hasListedInFlight,proto3" json:"has_listed_in_flight,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For AllCyclesQuery: set while the list has yet to read the outcomes that precede its latest cycles in flight.
+	Step          *InFlightListStep `protobuf:"bytes,60,opt,name=step,proto3" json:"step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CycleListPosition) Reset() {
@@ -1823,6 +1845,85 @@ func (x *CycleListPosition) GetHasListedInFlight() bool {
 	return false
 }
 
+func (x *CycleListPosition) GetStep() *InFlightListStep {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+// InFlightListStep describes the cycles in flight that one page has listed.
+type InFlightListStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The state that the page read.
+	Cursor uint64 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The last of the cycles.
+	LastSubmittedAtMs int64  `protobuf:"varint,2,opt,name=last_submitted_at_ms,json=lastSubmittedAtMs,proto3" json:"last_submitted_at_ms,omitempty"`
+	LastSubmissionId  string `protobuf:"bytes,3,opt,name=last_submission_id,json=lastSubmissionId,proto3" json:"last_submission_id,omitempty"`
+	// True if the page had room for all.
+	IsLast        bool `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InFlightListStep) Reset() {
+	*x = InFlightListStep{}
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InFlightListStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InFlightListStep) ProtoMessage() {}
+
+func (x *InFlightListStep) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InFlightListStep.ProtoReflect.Descriptor instead.
+func (*InFlightListStep) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *InFlightListStep) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+func (x *InFlightListStep) GetLastSubmittedAtMs() int64 {
+	if x != nil {
+		return x.LastSubmittedAtMs
+	}
+	return 0
+}
+
+func (x *InFlightListStep) GetLastSubmissionId() string {
+	if x != nil {
+		return x.LastSubmissionId
+	}
+	return ""
+}
+
+func (x *InFlightListStep) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
 // RecentCyclesQuery lists the retained outcomes, newest first. A page may be short, or empty, and still have a
 // next_page_token.
 type RecentCyclesQuery struct {
@@ -1837,7 +1938,7 @@ type RecentCyclesQuery struct {
 
 func (x *RecentCyclesQuery) Reset() {
 	*x = RecentCyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1950,7 @@ func (x *RecentCyclesQuery) String() string {
 func (*RecentCyclesQuery) ProtoMessage() {}
 
 func (x *RecentCyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1963,7 @@ func (x *RecentCyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentCyclesQuery.ProtoReflect.Descriptor instead.
 func (*RecentCyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecentCyclesQuery) GetParticipant() string {
@@ -1906,13 +2007,17 @@ type CoordinatorQueryResult struct {
 	Day           *ShardDayStatus    `protobuf:"bytes,60,opt,name=day,proto3" json:"day,omitempty"`
 	// For CyclesQuery.cursors_only: the cursor of the record that a look-up of each ID would read, or 0 for none.
 	SubmissionCursors []uint64 `protobuf:"varint,61,rep,packed,name=submission_cursors,json=submissionCursors,proto3" json:"submission_cursors,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For CyclesQuery.cancelling_only: whether the cycle has an outcome, and a ledger may still hold its escrow.
+	IsCancelling *bool `protobuf:"varint,62,opt,name=is_cancelling,json=isCancelling,proto3,oneof" json:"is_cancelling,omitempty"`
+	// With day: the greatest CoordinatorRequest.open_day_start_ms.
+	OpenDayStartMs int64 `protobuf:"varint,63,opt,name=open_day_start_ms,json=openDayStartMs,proto3" json:"open_day_start_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CoordinatorQueryResult) Reset() {
 	*x = CoordinatorQueryResult{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2029,7 @@ func (x *CoordinatorQueryResult) String() string {
 func (*CoordinatorQueryResult) ProtoMessage() {}
 
 func (x *CoordinatorQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2042,7 @@ func (x *CoordinatorQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorQueryResult.ProtoReflect.Descriptor instead.
 func (*CoordinatorQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CoordinatorQueryResult) GetError() *Error {
@@ -1996,6 +2101,20 @@ func (x *CoordinatorQueryResult) GetSubmissionCursors() []uint64 {
 	return nil
 }
 
+func (x *CoordinatorQueryResult) GetIsCancelling() bool {
+	if x != nil && x.IsCancelling != nil {
+		return *x.IsCancelling
+	}
+	return false
+}
+
+func (x *CoordinatorQueryResult) GetOpenDayStartMs() int64 {
+	if x != nil {
+		return x.OpenDayStartMs
+	}
+	return 0
+}
+
 type CoordinatorStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2022,7 +2141,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2153,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2166,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CoordinatorStatus) GetShard() uint32 {
@@ -2145,7 +2264,7 @@ type OutcomeCount struct {
 
 func (x *OutcomeCount) Reset() {
 	*x = OutcomeCount{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2276,7 @@ func (x *OutcomeCount) String() string {
 func (*OutcomeCount) ProtoMessage() {}
 
 func (x *OutcomeCount) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2289,7 @@ func (x *OutcomeCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeCount.ProtoReflect.Descriptor instead.
 func (*OutcomeCount) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OutcomeCount) GetStatus() CycleStatus {
@@ -2223,7 +2342,7 @@ type CycleRecord struct {
 
 func (x *CycleRecord) Reset() {
 	*x = CycleRecord{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2354,7 @@ func (x *CycleRecord) String() string {
 func (*CycleRecord) ProtoMessage() {}
 
 func (x *CycleRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2367,7 @@ func (x *CycleRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleRecord.ProtoReflect.Descriptor instead.
 func (*CycleRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CycleRecord) GetSequence() uint64 {
@@ -2366,13 +2485,14 @@ type CoordinatorSnapshot struct {
 	IndexBuckets    [][]byte `protobuf:"bytes,14,rep,name=index_buckets,json=indexBuckets,proto3" json:"index_buckets,omitempty"`
 	IndexValueCount uint64   `protobuf:"varint,15,opt,name=index_value_count,json=indexValueCount,proto3" json:"index_value_count,omitempty"`
 	BusinessDate    uint32   `protobuf:"varint,60,opt,name=business_date,json=businessDate,proto3" json:"business_date,omitempty"`
+	OpenDayStartMs  int64    `protobuf:"varint,61,opt,name=open_day_start_ms,json=openDayStartMs,proto3" json:"open_day_start_ms,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CoordinatorSnapshot) Reset() {
 	*x = CoordinatorSnapshot{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[27]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2504,7 @@ func (x *CoordinatorSnapshot) String() string {
 func (*CoordinatorSnapshot) ProtoMessage() {}
 
 func (x *CoordinatorSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[27]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2517,7 @@ func (x *CoordinatorSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorSnapshot.ProtoReflect.Descriptor instead.
 func (*CoordinatorSnapshot) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CoordinatorSnapshot) GetFormatVersion() uint32 {
@@ -2498,19 +2618,27 @@ func (x *CoordinatorSnapshot) GetBusinessDate() uint32 {
 	return 0
 }
 
+func (x *CoordinatorSnapshot) GetOpenDayStartMs() int64 {
+	if x != nil {
+		return x.OpenDayStartMs
+	}
+	return 0
+}
+
 var File_cervane_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ccervane/v1/coordinator.proto\x12\n" +
-	"cervane.v1\x1a\x15cervane/v1/days.proto\x1a\x16cervane/v1/types.proto\"\xc7\x02\n" +
+	"cervane.v1\x1a\x15cervane/v1/days.proto\x1a\x16cervane/v1/types.proto\"\xf2\x02\n" +
 	"\x12CoordinatorRequest\x12)\n" +
 	"\x10submission_batch\x18\x01 \x01(\fR\x0fsubmissionBatch\x12A\n" +
 	"\ffinder_lease\x18\x02 \x01(\v2\x1e.cervane.v1.FinderLeaseRequestR\vfinderLease\x12=\n" +
 	"\rdriver_update\x18\x03 \x01(\v2\x18.cervane.v1.DriverUpdateR\fdriverUpdate\x126\n" +
 	"\brefusals\x18( \x03(\v2\x1a.cervane.v1.DerivedRefusalR\brefusals\x12#\n" +
 	"\rbusiness_date\x18< \x01(\rR\fbusinessDate\x12'\n" +
-	"\x05actor\x18= \x01(\v2\x11.cervane.v1.ActorR\x05actor\"Y\n" +
+	"\x05actor\x18= \x01(\v2\x11.cervane.v1.ActorR\x05actor\x12)\n" +
+	"\x11open_day_start_ms\x18> \x01(\x03R\x0eopenDayStartMs\"Y\n" +
 	"\x0fSubmitterRecord\x12'\n" +
 	"\x05actor\x18\x01 \x01(\v2\x11.cervane.v1.ActorR\x05actor\x12\x1d\n" +
 	"\n" +
@@ -2603,13 +2731,14 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	" \x01(\v2\x1a.cervane.v1.AllCyclesQueryH\x00R\x03all\x122\n" +
 	"\x14undecided_until_date\x18< \x01(\rH\x00R\x12undecidedUntilDateB\x06\n" +
 	"\x04kind\"\x18\n" +
-	"\x16CoordinatorStatusQuery\"\x93\x01\n" +
+	"\x16CoordinatorStatusQuery\"\xbc\x01\n" +
 	"\vCyclesQuery\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x19\n" +
 	"\bcycle_id\x18\x02 \x01(\tR\acycleId\x12\x1f\n" +
 	"\vwith_actors\x18\x14 \x01(\bR\n" +
 	"withActors\x12!\n" +
-	"\fcursors_only\x18< \x01(\bR\vcursorsOnly\"\xbf\x01\n" +
+	"\fcursors_only\x18< \x01(\bR\vcursorsOnly\x12'\n" +
+	"\x0fcancelling_only\x18= \x01(\bR\x0ecancellingOnly\"\xbf\x01\n" +
 	"\x13InFlightCyclesQuery\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12/\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x12\x14\n" +
@@ -2628,7 +2757,7 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xd7\x02\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\x89\x03\n" +
 	"\x11CycleListPosition\x12#\n" +
 	"\rlast_sequence\x18\x01 \x01(\x04R\flastSequence\x12!\n" +
 	"\fafter_cursor\x18\x02 \x01(\x04R\vafterCursor\x12#\n" +
@@ -2637,13 +2766,19 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\rstart_time_ms\x18\x05 \x01(\x03R\vstartTimeMs\x12/\n" +
 	"\x14last_submitted_at_ms\x18\x06 \x01(\x03R\x11lastSubmittedAtMs\x12,\n" +
 	"\x12last_submission_id\x18\a \x01(\tR\x10lastSubmissionId\x12/\n" +
-	"\x14has_listed_in_flight\x18\b \x01(\bR\x11hasListedInFlight\"\x9b\x01\n" +
+	"\x14has_listed_in_flight\x18\b \x01(\bR\x11hasListedInFlight\x120\n" +
+	"\x04step\x18< \x01(\v2\x1c.cervane.v1.InFlightListStepR\x04step\"\xa2\x01\n" +
+	"\x10InFlightListStep\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12/\n" +
+	"\x14last_submitted_at_ms\x18\x02 \x01(\x03R\x11lastSubmittedAtMs\x12,\n" +
+	"\x12last_submission_id\x18\x03 \x01(\tR\x10lastSubmissionId\x12\x17\n" +
+	"\ais_last\x18\x04 \x01(\bR\x06isLast\"\x9b\x01\n" +
 	"\x11RecentCyclesQuery\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12/\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xd9\x02\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xc0\x03\n" +
 	"\x16CoordinatorQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -2652,7 +2787,10 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x06status\x18\x05 \x01(\v2\x1d.cervane.v1.CoordinatorStatusR\x06status\x12)\n" +
 	"\x06cycles\x18\x06 \x03(\v2\x11.cervane.v1.CycleR\x06cycles\x12,\n" +
 	"\x03day\x18< \x01(\v2\x1a.cervane.v1.ShardDayStatusR\x03day\x12-\n" +
-	"\x12submission_cursors\x18= \x03(\x04R\x11submissionCursors\"\xa5\x04\n" +
+	"\x12submission_cursors\x18= \x03(\x04R\x11submissionCursors\x12(\n" +
+	"\ris_cancelling\x18> \x01(\bH\x00R\fisCancelling\x88\x01\x01\x12)\n" +
+	"\x11open_day_start_ms\x18? \x01(\x03R\x0eopenDayStartMsB\x10\n" +
+	"\x0e_is_cancelling\"\xa5\x04\n" +
 	"\x11CoordinatorStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
 	"\x0fin_flight_count\x18\x02 \x01(\x04R\rinFlightCount\x12$\n" +
@@ -2691,7 +2829,7 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"unadmitted\x18< \x01(\bR\n" +
 	"unadmittedB\x15\n" +
 	"\x13_blocking_leg_indexB\x16\n" +
-	"\x14_contended_leg_indexJ\x04\b\x0e\x10\x0f\"\x90\x05\n" +
+	"\x14_contended_leg_indexJ\x04\b\x0e\x10\x0f\"\xbb\x05\n" +
 	"\x13CoordinatorSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x17\n" +
@@ -2707,7 +2845,8 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\arecords\x18\v \x03(\v2\x17.cervane.v1.CycleRecordR\arecords\x12#\n" +
 	"\rindex_buckets\x18\x0e \x03(\fR\findexBuckets\x12*\n" +
 	"\x11index_value_count\x18\x0f \x01(\x04R\x0findexValueCount\x12#\n" +
-	"\rbusiness_date\x18< \x01(\rR\fbusinessDateJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e*\x82\x01\n" +
+	"\rbusiness_date\x18< \x01(\rR\fbusinessDate\x12)\n" +
+	"\x11open_day_start_ms\x18= \x01(\x03R\x0eopenDayStartMsJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e*\x82\x01\n" +
 	"\x13ReservationStrategy\x12$\n" +
 	" RESERVATION_STRATEGY_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cRESERVATION_STRATEGY_ORDERED\x10\x01\x12#\n" +
@@ -2737,7 +2876,7 @@ func file_cervane_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_cervane_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_cervane_v1_coordinator_proto_goTypes = []any{
 	(ReservationStrategy)(0),       // 0: cervane.v1.ReservationStrategy
 	(CyclePhase)(0),                // 1: cervane.v1.CyclePhase
@@ -2763,80 +2902,82 @@ var file_cervane_v1_coordinator_proto_goTypes = []any{
 	(*FinishedCyclesQuery)(nil),    // 21: cervane.v1.FinishedCyclesQuery
 	(*AllCyclesQuery)(nil),         // 22: cervane.v1.AllCyclesQuery
 	(*CycleListPosition)(nil),      // 23: cervane.v1.CycleListPosition
-	(*RecentCyclesQuery)(nil),      // 24: cervane.v1.RecentCyclesQuery
-	(*CoordinatorQueryResult)(nil), // 25: cervane.v1.CoordinatorQueryResult
-	(*CoordinatorStatus)(nil),      // 26: cervane.v1.CoordinatorStatus
-	(*OutcomeCount)(nil),           // 27: cervane.v1.OutcomeCount
-	(*CycleRecord)(nil),            // 28: cervane.v1.CycleRecord
-	(*CoordinatorSnapshot)(nil),    // 29: cervane.v1.CoordinatorSnapshot
-	(*Actor)(nil),                  // 30: cervane.v1.Actor
-	(*CycleSubmission)(nil),        // 31: cervane.v1.CycleSubmission
-	(RefusalReason)(0),             // 32: cervane.v1.RefusalReason
-	(*Error)(nil),                  // 33: cervane.v1.Error
-	(*Cycle)(nil),                  // 34: cervane.v1.Cycle
-	(CycleStatus)(0),               // 35: cervane.v1.CycleStatus
-	(*ShardDayStatus)(nil),         // 36: cervane.v1.ShardDayStatus
-	(*SwapTerms)(nil),              // 37: cervane.v1.SwapTerms
-	(*Leg)(nil),                    // 38: cervane.v1.Leg
+	(*InFlightListStep)(nil),       // 24: cervane.v1.InFlightListStep
+	(*RecentCyclesQuery)(nil),      // 25: cervane.v1.RecentCyclesQuery
+	(*CoordinatorQueryResult)(nil), // 26: cervane.v1.CoordinatorQueryResult
+	(*CoordinatorStatus)(nil),      // 27: cervane.v1.CoordinatorStatus
+	(*OutcomeCount)(nil),           // 28: cervane.v1.OutcomeCount
+	(*CycleRecord)(nil),            // 29: cervane.v1.CycleRecord
+	(*CoordinatorSnapshot)(nil),    // 30: cervane.v1.CoordinatorSnapshot
+	(*Actor)(nil),                  // 31: cervane.v1.Actor
+	(*CycleSubmission)(nil),        // 32: cervane.v1.CycleSubmission
+	(RefusalReason)(0),             // 33: cervane.v1.RefusalReason
+	(*Error)(nil),                  // 34: cervane.v1.Error
+	(*Cycle)(nil),                  // 35: cervane.v1.Cycle
+	(CycleStatus)(0),               // 36: cervane.v1.CycleStatus
+	(*ShardDayStatus)(nil),         // 37: cervane.v1.ShardDayStatus
+	(*SwapTerms)(nil),              // 38: cervane.v1.SwapTerms
+	(*Leg)(nil),                    // 39: cervane.v1.Leg
 }
 var file_cervane_v1_coordinator_proto_depIdxs = []int32{
 	7,  // 0: cervane.v1.CoordinatorRequest.finder_lease:type_name -> cervane.v1.FinderLeaseRequest
 	10, // 1: cervane.v1.CoordinatorRequest.driver_update:type_name -> cervane.v1.DriverUpdate
 	4,  // 2: cervane.v1.CoordinatorRequest.refusals:type_name -> cervane.v1.DerivedRefusal
-	30, // 3: cervane.v1.CoordinatorRequest.actor:type_name -> cervane.v1.Actor
-	30, // 4: cervane.v1.SubmitterRecord.actor:type_name -> cervane.v1.Actor
-	31, // 5: cervane.v1.DerivedRefusal.submission:type_name -> cervane.v1.CycleSubmission
-	32, // 6: cervane.v1.DerivedRefusal.reason:type_name -> cervane.v1.RefusalReason
+	31, // 3: cervane.v1.CoordinatorRequest.actor:type_name -> cervane.v1.Actor
+	31, // 4: cervane.v1.SubmitterRecord.actor:type_name -> cervane.v1.Actor
+	32, // 5: cervane.v1.DerivedRefusal.submission:type_name -> cervane.v1.CycleSubmission
+	33, // 6: cervane.v1.DerivedRefusal.reason:type_name -> cervane.v1.RefusalReason
 	6,  // 7: cervane.v1.CoordinatorResponse.results:type_name -> cervane.v1.SubmissionResult
 	8,  // 8: cervane.v1.CoordinatorResponse.finder_lease:type_name -> cervane.v1.FinderLease
-	33, // 9: cervane.v1.CoordinatorResponse.error:type_name -> cervane.v1.Error
-	33, // 10: cervane.v1.SubmissionResult.error:type_name -> cervane.v1.Error
-	34, // 11: cervane.v1.SubmissionResult.cycle:type_name -> cervane.v1.Cycle
-	34, // 12: cervane.v1.CycleBatch.cycles:type_name -> cervane.v1.Cycle
+	34, // 9: cervane.v1.CoordinatorResponse.error:type_name -> cervane.v1.Error
+	34, // 10: cervane.v1.SubmissionResult.error:type_name -> cervane.v1.Error
+	35, // 11: cervane.v1.SubmissionResult.cycle:type_name -> cervane.v1.Cycle
+	35, // 12: cervane.v1.CycleBatch.cycles:type_name -> cervane.v1.Cycle
 	15, // 13: cervane.v1.DriverUpdate.admission:type_name -> cervane.v1.AdmissionConditions
 	11, // 14: cervane.v1.DriverUpdate.aborts:type_name -> cervane.v1.AbortDecision
 	12, // 15: cervane.v1.DriverUpdate.outcomes:type_name -> cervane.v1.OutcomeDecision
 	13, // 16: cervane.v1.DriverUpdate.overdue:type_name -> cervane.v1.OverdueDecision
 	14, // 17: cervane.v1.DriverUpdate.policy:type_name -> cervane.v1.CoordinatorPolicy
-	32, // 18: cervane.v1.AbortDecision.reason:type_name -> cervane.v1.RefusalReason
-	35, // 19: cervane.v1.OutcomeDecision.status:type_name -> cervane.v1.CycleStatus
-	32, // 20: cervane.v1.OutcomeDecision.reason:type_name -> cervane.v1.RefusalReason
+	33, // 18: cervane.v1.AbortDecision.reason:type_name -> cervane.v1.RefusalReason
+	36, // 19: cervane.v1.OutcomeDecision.status:type_name -> cervane.v1.CycleStatus
+	33, // 20: cervane.v1.OutcomeDecision.reason:type_name -> cervane.v1.RefusalReason
 	0,  // 21: cervane.v1.CoordinatorPolicy.reservation:type_name -> cervane.v1.ReservationStrategy
 	16, // 22: cervane.v1.AdmissionConditions.ledgers:type_name -> cervane.v1.LedgerCondition
 	18, // 23: cervane.v1.CoordinatorQuery.status:type_name -> cervane.v1.CoordinatorStatusQuery
 	19, // 24: cervane.v1.CoordinatorQuery.cycles:type_name -> cervane.v1.CyclesQuery
 	20, // 25: cervane.v1.CoordinatorQuery.in_flight:type_name -> cervane.v1.InFlightCyclesQuery
 	21, // 26: cervane.v1.CoordinatorQuery.finished:type_name -> cervane.v1.FinishedCyclesQuery
-	24, // 27: cervane.v1.CoordinatorQuery.recent:type_name -> cervane.v1.RecentCyclesQuery
+	25, // 27: cervane.v1.CoordinatorQuery.recent:type_name -> cervane.v1.RecentCyclesQuery
 	22, // 28: cervane.v1.CoordinatorQuery.all:type_name -> cervane.v1.AllCyclesQuery
-	35, // 29: cervane.v1.InFlightCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	35, // 30: cervane.v1.FinishedCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	35, // 31: cervane.v1.AllCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	35, // 32: cervane.v1.RecentCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	33, // 33: cervane.v1.CoordinatorQueryResult.error:type_name -> cervane.v1.Error
-	26, // 34: cervane.v1.CoordinatorQueryResult.status:type_name -> cervane.v1.CoordinatorStatus
-	34, // 35: cervane.v1.CoordinatorQueryResult.cycles:type_name -> cervane.v1.Cycle
-	36, // 36: cervane.v1.CoordinatorQueryResult.day:type_name -> cervane.v1.ShardDayStatus
-	27, // 37: cervane.v1.CoordinatorStatus.outcomes:type_name -> cervane.v1.OutcomeCount
-	15, // 38: cervane.v1.CoordinatorStatus.admission:type_name -> cervane.v1.AdmissionConditions
-	8,  // 39: cervane.v1.CoordinatorStatus.finder_lease:type_name -> cervane.v1.FinderLease
-	35, // 40: cervane.v1.OutcomeCount.status:type_name -> cervane.v1.CycleStatus
-	32, // 41: cervane.v1.OutcomeCount.reason:type_name -> cervane.v1.RefusalReason
-	1,  // 42: cervane.v1.CycleRecord.phase:type_name -> cervane.v1.CyclePhase
-	37, // 43: cervane.v1.CycleRecord.terms:type_name -> cervane.v1.SwapTerms
-	38, // 44: cervane.v1.CycleRecord.legs:type_name -> cervane.v1.Leg
-	0,  // 45: cervane.v1.CycleRecord.reservation:type_name -> cervane.v1.ReservationStrategy
-	32, // 46: cervane.v1.CycleRecord.reason:type_name -> cervane.v1.RefusalReason
-	27, // 47: cervane.v1.CoordinatorSnapshot.outcomes:type_name -> cervane.v1.OutcomeCount
-	14, // 48: cervane.v1.CoordinatorSnapshot.policy:type_name -> cervane.v1.CoordinatorPolicy
-	15, // 49: cervane.v1.CoordinatorSnapshot.admission:type_name -> cervane.v1.AdmissionConditions
-	8,  // 50: cervane.v1.CoordinatorSnapshot.finder_lease:type_name -> cervane.v1.FinderLease
-	28, // 51: cervane.v1.CoordinatorSnapshot.records:type_name -> cervane.v1.CycleRecord
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	36, // 29: cervane.v1.InFlightCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	36, // 30: cervane.v1.FinishedCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	36, // 31: cervane.v1.AllCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	24, // 32: cervane.v1.CycleListPosition.step:type_name -> cervane.v1.InFlightListStep
+	36, // 33: cervane.v1.RecentCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	34, // 34: cervane.v1.CoordinatorQueryResult.error:type_name -> cervane.v1.Error
+	27, // 35: cervane.v1.CoordinatorQueryResult.status:type_name -> cervane.v1.CoordinatorStatus
+	35, // 36: cervane.v1.CoordinatorQueryResult.cycles:type_name -> cervane.v1.Cycle
+	37, // 37: cervane.v1.CoordinatorQueryResult.day:type_name -> cervane.v1.ShardDayStatus
+	28, // 38: cervane.v1.CoordinatorStatus.outcomes:type_name -> cervane.v1.OutcomeCount
+	15, // 39: cervane.v1.CoordinatorStatus.admission:type_name -> cervane.v1.AdmissionConditions
+	8,  // 40: cervane.v1.CoordinatorStatus.finder_lease:type_name -> cervane.v1.FinderLease
+	36, // 41: cervane.v1.OutcomeCount.status:type_name -> cervane.v1.CycleStatus
+	33, // 42: cervane.v1.OutcomeCount.reason:type_name -> cervane.v1.RefusalReason
+	1,  // 43: cervane.v1.CycleRecord.phase:type_name -> cervane.v1.CyclePhase
+	38, // 44: cervane.v1.CycleRecord.terms:type_name -> cervane.v1.SwapTerms
+	39, // 45: cervane.v1.CycleRecord.legs:type_name -> cervane.v1.Leg
+	0,  // 46: cervane.v1.CycleRecord.reservation:type_name -> cervane.v1.ReservationStrategy
+	33, // 47: cervane.v1.CycleRecord.reason:type_name -> cervane.v1.RefusalReason
+	28, // 48: cervane.v1.CoordinatorSnapshot.outcomes:type_name -> cervane.v1.OutcomeCount
+	14, // 49: cervane.v1.CoordinatorSnapshot.policy:type_name -> cervane.v1.CoordinatorPolicy
+	15, // 50: cervane.v1.CoordinatorSnapshot.admission:type_name -> cervane.v1.AdmissionConditions
+	8,  // 51: cervane.v1.CoordinatorSnapshot.finder_lease:type_name -> cervane.v1.FinderLease
+	29, // 52: cervane.v1.CoordinatorSnapshot.records:type_name -> cervane.v1.CycleRecord
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_coordinator_proto_init() }
@@ -2856,14 +2997,15 @@ func file_cervane_v1_coordinator_proto_init() {
 		(*CoordinatorQuery_All)(nil),
 		(*CoordinatorQuery_UndecidedUntilDate)(nil),
 	}
-	file_cervane_v1_coordinator_proto_msgTypes[26].OneofWrappers = []any{}
+	file_cervane_v1_coordinator_proto_msgTypes[24].OneofWrappers = []any{}
+	file_cervane_v1_coordinator_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_coordinator_proto_rawDesc), len(file_cervane_v1_coordinator_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
