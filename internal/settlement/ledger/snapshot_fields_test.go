@@ -19,6 +19,7 @@ var unstoredFields = []string{
 	"swapState.isClaimedAtOnce", "Writer.encoder", "Writer.history", "Writer.cursor", "Writer.hasPublicEvent",
 	"Writer.hasSearchIndexes", "Writer.operatorCursor", "Writer.forecast",
 	"Writer.activeAccounts", "Writer.isActive", "Writer.lookup", "Writer.defersChunks", "Writer.fullChunks",
+	"Writer.indexesFirstLegs",
 	"Writer.indexedCount", "debtTable.entrySequence", "debtTable.entryOpenCount", "debtPartition.output",
 	"debtPartition.prefetcher", "debtPartition.allocating", "debtPartition.attributes", "debtPartition.probing",
 	"debtPartition.taskPipeline", "debtPartition.taskPrefetcher",
