@@ -13,7 +13,7 @@ took the most severe ledger's count, while a running one adds up all of them.
 
 **Left.** A ledger stores a count and the last time, so the records do not tell which earlier misses fell in one episode.
 Misses on ledgers {1}, {2}, {1, 2} leave the same records as {1, 2}, {1, 2}. After a restart, such mixed histories can get a
-shorter or a longer back-off (`TestKnownIssueRestartKeepsABackOffFromPartlySharedEpisodes`). An exact sum needs the time of
-every miss in the ledger's state.
+shorter or a longer back-off (`TestKnownIssueRestartKeepsABackOffFromPartlySharedEpisodes`). The longer one is new:
+{1, 2}, {1} gives 80 s instead of 20 s. An exact sum needs the time of every miss in the ledger's state.
 
 **Tests.** `TestConfigurationAfterAMissedProbeEndsNoBackOff`, `TestRestartKeepsABackOffFromSeveralLedgers`.

@@ -88,14 +88,19 @@ func TestRestartKeepsABackOffFromSeveralLedgers(t *testing.T) {
 	}
 }
 
-// A ledger stores only the time of its last miss, so these records also fit two episodes on both ledgers.
+// A ledger stores only the time of its last miss, so the records of each case also fit another history.
 func TestKnownIssueRestartKeepsABackOffFromPartlySharedEpisodes(t *testing.T) {
-	f := newSelfLockingFixture(t)
-	f.missLocks(true, 1)
-	f.missLocks(true, 2)
-	f.missLocks(true, 1, 2)
-	f.restartFinder()
-	knownissue.ExpectFailure(t, "expected 1m20s", f.checkBackOff(80*time.Second))
+	testCases := map[time.Duration][][]uint32{80 * time.Second: {{1}, {2}, {1, 2}}, 20 * time.Second: {{1, 2}, {1}}}
+	for expected, episodes := range testCases {
+		t.Run(fmt.Sprint(episodes), func(t *testing.T) {
+			f := newSelfLockingFixture(t)
+			for _, ledgerIDs := range episodes {
+				f.missLocks(true, ledgerIDs...)
+			}
+			f.restartFinder()
+			knownissue.ExpectFailure(t, "expected "+expected.String(), f.checkBackOff(expected))
+		})
+	}
 }
 
 func TestKnownIssueRejectionOfOneCycleBlocksNoOtherCycle(t *testing.T) {
