@@ -119,7 +119,8 @@ func (c *Closer) AdvanceStatements(ctx context.Context) (isInProgress bool, err 
 		return p.uncut != nil, err
 	}
 	// An added or restored group has missed the earlier closes.
-	err = cmp.Or(c.raiseBusinessDates(ctx, p.cutOffDate), c.retainHistories(ctx, p.calendar))
+	err = cmp.Or(c.retainOutcomes(ctx, p.calendar), c.raiseBusinessDates(ctx, p.cutOffDate),
+		c.retainHistories(ctx, p.calendar))
 	if len(p.unclosed) == 0 {
 		return false, err
 	}
