@@ -23,8 +23,8 @@ const (
 	idObligation = 'o'
 	// idRequest, owner, request ID: the first result of any other write.
 	idRequest = 'r'
-	// idSubmission, submission ID: a client's cycle that this ledger took part in and did not refuse.
-	// It has a cursor if the journal alone holds the submission.
+	// idSubmission, submission ID: a client's cycle that this ledger took part in, or with a verdict a gateway's
+	// refusal marker; see durableRefusalVersion. It has a cursor if the journal alone holds the submission.
 	idSubmission = 's'
 )
 

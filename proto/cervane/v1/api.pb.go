@@ -37,7 +37,7 @@ const (
 	CycleSelection_CYCLE_SELECTION_RECENT CycleSelection = 3
 	// Like RECENT, with next_page_token leading on through all retained outcomes.
 	CycleSelection_CYCLE_SELECTION_NEWEST_FIRST CycleSelection = 4
-	// Aborted cycles that have an outcome while an unreachable ledger has yet to confirm their cancellation.
+	// Refused and refunded cycles that may still hold an escrow on an unreachable ledger.
 	CycleSelection_CYCLE_SELECTION_UNCONFIRMED CycleSelection = 5
 )
 

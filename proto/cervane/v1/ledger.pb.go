@@ -3014,7 +3014,7 @@ func (x *ObligationKeysQuery) GetKeys() []*ObligationKey {
 type SubmissionsQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SubmissionIds []string               `protobuf:"bytes,1,rep,name=submission_ids,json=submissionIds,proto3" json:"submission_ids,omitempty"`
-	// Adds one entry, for a swap that is open or that ended by a relay or a timeout.
+	// Adds one entry, for a swap that is open, that ended by a relay or a timeout, or whose leg 0 was claimed here.
 	Hashlock []byte `protobuf:"bytes,2,opt,name=hashlock,proto3" json:"hashlock,omitempty"`
 	// Answers with submission_cursors instead, by which a caller can group the IDs of many queries.
 	CursorsOnly   bool `protobuf:"varint,60,opt,name=cursors_only,json=cursorsOnly,proto3" json:"cursors_only,omitempty"`
