@@ -61,8 +61,9 @@ type progress struct {
 	cutOffDate uint32
 }
 
+// readProgress returns only a partial calendar with an error.
 func (c *Closer) readProgress(ctx context.Context) (p progress, err *pb.Error) {
-	p.calendar, err = ReadCalendar(ctx, c.environment, c.closedDate+1)
+	p.calendar, err = readPartialCalendar(ctx, c.environment, c.closedDate+1)
 	if err != nil {
 		return p, err
 	}
@@ -93,7 +94,7 @@ func (c *Closer) readProgress(ctx context.Context) (p progress, err *pb.Error) {
 func (c *Closer) AdvanceCutOffs(ctx context.Context) (isInProgress bool, err *pb.Error) {
 	p, err := c.readProgress(ctx)
 	if err != nil {
-		return false, err
+		return false, cmp.Or(err, c.cutOffReachableLedgers(ctx, p.calendar))
 	}
 	calendar := p.calendar
 	if p.uncut != nil {
@@ -146,7 +147,7 @@ func (c *Closer) advanceLedgers(ctx context.Context, day *pb.LedgerDay, phase pb
 func buildAdvance(day *pb.LedgerDay, phase pb.DayPhase) *pb.LedgerDay {
 	return &pb.LedgerDay{
 		Date: day.Date, Phase: phase, PayDue: day.PayDue, LedgerCount: day.LedgerCount,
-		CompleteFromMs: day.CompleteFromMs,
+		CompleteFromMs: day.CompleteFromMs, AllRefuseLaterLegs: day.AllRefuseLaterLegs,
 	}
 }
 
@@ -171,7 +172,7 @@ func (c *Closer) cutOffDay(ctx context.Context, calendar *Calendar, day *pb.Ledg
 	day.LedgerCount = max(day.LedgerCount, uint32(len(calendar.States)))
 	day, err := advanceDay(ctx, c.environment, 1, buildAdvance(day, pb.DayBegun))
 	if err == nil {
-		err = c.advanceLedgers(ctx, day, pb.DayBegun)
+		day, err = c.beginOnLedgers(ctx, day)
 	}
 	if err != nil {
 		return err
@@ -188,6 +189,41 @@ func (c *Closer) cutOffDay(ctx context.Context, calendar *Calendar, day *pb.Ledg
 		return err
 	}
 	return c.raiseBusinessDates(ctx, day.Date)
+}
+
+// beginOnLedgers returns the parameters of day, with AllRefuseLaterLegs.
+func (c *Closer) beginOnLedgers(ctx context.Context, day *pb.LedgerDay) (*pb.LedgerDay, *pb.Error) {
+	begun, refusesLaterLegs := buildAdvance(day, pb.DayBegun), make([]bool, day.LedgerCount)
+	err := c.forEachLedger(day, int(day.LedgerCount), func(ledger uint32) *pb.Error {
+		result, err := c.environment.ExecuteOnLedger(ctx, ledger, pb.NewAdvanceCommand(buildAdvance(day, pb.DayBegun)))
+		refusesLaterLegs[ledger-1] = result.GetDay().GetRefusesLaterLegs()
+		return err
+	})
+	begun.AllRefuseLaterLegs = !slices.Contains(refusesLaterLegs, false)
+	return begun, err
+}
+
+// cutOffReachableLedgers completes the latest cut-off as far as a partial calendar allows. A ledger that has it keeps
+// all later funds from the cycles of that day, so the shards must not wait for the ledger that has failed.
+func (c *Closer) cutOffReachableLedgers(ctx context.Context, calendar *Calendar) *pb.Error {
+	var latest *pb.LedgerDay
+	for _, state := range calendar.States {
+		for _, day := range state.GetDays() {
+			if day.Date > latest.GetDate() && (day.AllRefuseLaterLegs || day.Phase >= pb.DayFenced) {
+				latest = day
+			}
+		}
+	}
+	if latest == nil {
+		return nil
+	}
+	err := forEachGroup(c.environment, len(calendar.States), len(calendar.States), func(ledger uint32) (err *pb.Error) {
+		if own := calendar.States[ledger-1].FindDay(latest.Date); own.GetPhase() == pb.DayBegun && !own.IsReapplied {
+			_, err = advanceDay(ctx, c.environment, ledger, buildAdvance(latest, pb.DayCutOff))
+		}
+		return err
+	})
+	return cmp.Or(err, c.raiseBusinessDates(ctx, latest.Date))
 }
 
 func (c *Closer) forEachShard(ctx context.Context, date uint32, run func(int, *pb.ShardDayStatus) *pb.Error) *pb.Error {

@@ -3,7 +3,8 @@
 // A close has no owner and no state but that of the groups, so any gateway continues it after any failure:
 //
 //  1. Ledger 1 logs the date, and then every ledger does. The due debts are paid, if that was asked for.
-//  2. Each ledger logs its cut-off, and then the shards date new cycles with the next day.
+//  2. Each ledger logs its cut-off, and then the shards date new cycles with the next day. If a ledger fails
+//     meanwhile, they do so without it, and it refuses those cycles until it has its cut-off.
 //  3. Once no shard has an undecided cycle of the day, or after a timeout, each ledger is fenced: it refuses new legs
 //     of the day.
 //  4. Once a ledger has no open leg of the day, its statements are built from its journal, stored and sealed.
@@ -66,24 +67,30 @@ type Calendar struct {
 
 // ReadCalendar needs every ledger.
 func ReadCalendar(ctx context.Context, environment Environment, fromDate uint32) (*Calendar, *pb.Error) {
+	calendar, err := readPartialCalendar(ctx, environment, fromDate)
+	if err != nil {
+		return nil, err
+	}
+	return calendar, nil
+}
+
+// readPartialCalendar also returns a calendar with an error. The state of a ledger that has not answered is nil.
+func readPartialCalendar(ctx context.Context, environment Environment, fromDate uint32) (*Calendar, *pb.Error) {
 	results := make([]*pb.LedgerQueryResult, len(environment.ListLedgers()))
 	query := &pb.DayQuery{Kind: &pb.DayQuery_StateFromDate{StateFromDate: fromDate}}
 	err := forEachGroup(environment, len(results), len(results), func(ledger uint32) (err *pb.Error) {
 		results[ledger-1], err = queryDay(ctx, environment, ledger, query)
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	calendar := &Calendar{timeMS: results[0].TimeMs, fromDate: fromDate}
+	calendar := &Calendar{timeMS: results[0].GetTimeMs(), fromDate: fromDate}
 	for _, result := range results {
-		calendar.States = append(calendar.States, result.Day.GetState())
-		calendar.completeFromMS = max(calendar.completeFromMS, result.CompleteFromMs)
-		if result.Day.GetIsPaused() {
+		calendar.States = append(calendar.States, result.GetDay().GetState())
+		calendar.completeFromMS = max(calendar.completeFromMS, result.GetCompleteFromMs())
+		if result.GetDay().GetIsPaused() {
 			calendar.pausedCount++
 		}
 	}
-	return calendar, nil
+	return calendar, err
 }
 
 // listDates returns the dates that any ledger knows, in order. After a restore, the ledgers may know different ones.

@@ -86,6 +86,7 @@ func (l *Ledger) advanceDay(command *pb.LedgerDay) *pb.LedgerResult {
 	day.Phase = max(day.Phase, min(command.Phase, pb.DayFenced), pb.DayBegun)
 	if previousPhase < pb.DayCutOff && day.Phase >= pb.DayCutOff {
 		day.CutOffCursor, day.CutOffAtMs, day.PostedCount = l.cursor, l.timeMS, l.debts.lastSequence
+		day.AllRefuseLaterLegs = command.AllRefuseLaterLegs && l.version >= 4
 		// A restore repeats the cut-off between the same writes.
 		l.emitRequest(pb.NewAdvanceCommand(&pb.LedgerDay{
 			Date: day.Date, Phase: pb.DayCutOff, PayDue: day.PayDue, LedgerCount: day.LedgerCount, IsReapplied: true,
@@ -99,7 +100,8 @@ func (l *Ledger) advanceDay(command *pb.LedgerDay) *pb.LedgerResult {
 		(day.LeaseHolder == command.LeaseHolder || day.LeaseUntilMs <= l.timeMS) {
 		day.LeaseHolder, day.LeaseUntilMs = command.LeaseHolder, l.timeMS+dayLeaseMS
 	}
-	return &pb.LedgerResult{Duplicate: day.Phase == previousPhase, Day: &pb.DayResult{Day: day}}
+	result := &pb.DayResult{Day: day, RefusesLaterLegs: l.version >= 4}
+	return &pb.LedgerResult{Duplicate: day.Phase == previousPhase, Day: result}
 }
 
 func (l *Ledger) addDay(command *pb.LedgerDay) *pb.LedgerResult {

@@ -60,6 +60,13 @@ func (l *Ledger) getLaterFunds(number int32, businessDate uint32) (amount int64)
 	return amount
 }
 
+// acceptsBusinessDate is false for a fenced date. It is also false for one after a day that lacks its cut-off, because
+// such a leg could fund a transfer of that day.
+func (l *Ledger) acceptsBusinessDate(date uint32) bool {
+	last := l.days.GetLastDay()
+	return date >= l.days.GetMinBusinessDate() && (l.version < 4 || last.GetPhase() != pb.DayBegun || date <= last.Date)
+}
+
 // fenceDay refuses the further legs of date and of earlier days.
 func (l *Ledger) fenceDay(date uint32) {
 	l.days.MinBusinessDate = max(l.days.MinBusinessDate, date+1)

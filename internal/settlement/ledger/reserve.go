@@ -100,7 +100,7 @@ func (l *Ledger) checkNewLeg(state *swapState, target *leg, isResolved bool) pb.
 func (l *Ledger) checkLeg(state *swapState, target *leg, earmarkedCash int64) pb.RefusalReason {
 	payer, cash := l.accounts.records.Get(target.payer), target.getCash(state)
 	switch {
-	case state.businessDate < l.days.GetMinBusinessDate():
+	case !l.acceptsBusinessDate(state.businessDate):
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
 	case l.paused:
 		return pb.RefusalReason_REFUSAL_REASON_LEDGER_PAUSED

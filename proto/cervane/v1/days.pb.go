@@ -1235,9 +1235,12 @@ type LedgerDay struct {
 	// may still repeat its own cut-off.
 	IsReapplied bool `protobuf:"varint,12,opt,name=is_reapplied,json=isReapplied,proto3" json:"is_reapplied,omitempty"`
 	// As in BusinessDay. Only ledger 1 has it.
-	Actor         *Actor `protobuf:"bytes,13,opt,name=actor,proto3" json:"actor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Actor *Actor `protobuf:"bytes,13,opt,name=actor,proto3" json:"actor,omitempty"`
+	// Set with the cut-off if every ledger of the day had reported refuses_later_legs. The shards may then date cycles
+	// with the next day before the last ledger has its cut-off.
+	AllRefuseLaterLegs bool `protobuf:"varint,80,opt,name=all_refuse_later_legs,json=allRefuseLaterLegs,proto3" json:"all_refuse_later_legs,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LedgerDay) Reset() {
@@ -1359,6 +1362,13 @@ func (x *LedgerDay) GetActor() *Actor {
 		return x.Actor
 	}
 	return nil
+}
+
+func (x *LedgerDay) GetAllRefuseLaterLegs() bool {
+	if x != nil {
+		return x.AllRefuseLaterLegs
+	}
+	return false
 }
 
 // DaySeal makes one version of a day's statements the final one.
@@ -1579,7 +1589,8 @@ type isDayCommand_Kind interface {
 
 type DayCommand_Advance struct {
 	// Moves a day to a phase up to FENCED, and creates it if needed. It reads the fields up to complete_from_ms,
-	// lease_holder, is_reapplied and actor. With date 0, it only makes the ledger retain its history.
+	// lease_holder, is_reapplied, actor and all_refuse_later_legs. With date 0, it only makes the ledger retain its
+	// history.
 	Advance *LedgerDay `protobuf:"bytes,1,opt,name=advance,proto3,oneof"`
 }
 
@@ -1975,8 +1986,10 @@ type DayResult struct {
 	IsPaused bool `protobuf:"varint,9,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	// For pay_due: the debtors that were skipped because of preceding_ids.
 	SkippedDebtors []string `protobuf:"bytes,80,rep,name=skipped_debtors,json=skippedDebtors,proto3" json:"skipped_debtors,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For advance: from version 4 on, the ledger refuses the legs of later dates while a day is BEGUN.
+	RefusesLaterLegs bool `protobuf:"varint,81,opt,name=refuses_later_legs,json=refusesLaterLegs,proto3" json:"refuses_later_legs,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DayResult) Reset() {
@@ -2077,6 +2090,13 @@ func (x *DayResult) GetSkippedDebtors() []string {
 		return x.SkippedDebtors
 	}
 	return nil
+}
+
+func (x *DayResult) GetRefusesLaterLegs() bool {
+	if x != nil {
+		return x.RefusesLaterLegs
+	}
+	return false
 }
 
 // ShardDayStatus answers CoordinatorQuery.undecided_until_date.
@@ -2245,7 +2265,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\vLaterChange\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x05R\aaccount\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xdb\x03\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\x8e\x04\n" +
 	"\tLedgerDay\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.cervane.v1.DayPhaseR\x05phase\x12\x17\n" +
@@ -2261,7 +2281,8 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	" \x01(\x03R\fleaseUntilMs\x12'\n" +
 	"\x04seal\x18\v \x01(\v2\x13.cervane.v1.DaySealR\x04seal\x12!\n" +
 	"\fis_reapplied\x18\f \x01(\bR\visReapplied\x12'\n" +
-	"\x05actor\x18\r \x01(\v2\x11.cervane.v1.ActorR\x05actor\"\xcf\x02\n" +
+	"\x05actor\x18\r \x01(\v2\x11.cervane.v1.ActorR\x05actor\x121\n" +
+	"\x15all_refuse_later_legs\x18P \x01(\bR\x12allRefuseLaterLegs\"\xcf\x02\n" +
 	"\aDaySeal\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x121\n" +
 	"\x05index\x18\x02 \x01(\v2\x1b.cervane.v1.ArchiveLocationR\x05index\x12!\n" +
@@ -2303,7 +2324,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\fJournalRange\x12!\n" +
 	"\fafter_cursor\x18\x01 \x01(\x04R\vafterCursor\x12\x1f\n" +
 	"\vlast_cursor\x18\x02 \x01(\x04R\n" +
-	"lastCursor\"\xdc\x02\n" +
+	"lastCursor\"\x8a\x03\n" +
 	"\tDayResult\x12'\n" +
 	"\x03day\x18\x01 \x01(\v2\x15.cervane.v1.LedgerDayR\x03day\x12#\n" +
 	"\rrecord_cursor\x18\x02 \x01(\x04R\frecordCursor\x12*\n" +
@@ -2315,7 +2336,8 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\n" +
 	"paid_count\x18\b \x01(\rR\tpaidCount\x12\x1b\n" +
 	"\tis_paused\x18\t \x01(\bR\bisPaused\x12'\n" +
-	"\x0fskipped_debtors\x18P \x03(\tR\x0eskippedDebtors\"\x8a\x01\n" +
+	"\x0fskipped_debtors\x18P \x03(\tR\x0eskippedDebtors\x12,\n" +
+	"\x12refuses_later_legs\x18Q \x01(\bR\x10refusesLaterLegs\"\x8a\x01\n" +
 	"\x0eShardDayStatus\x12#\n" +
 	"\rbusiness_date\x18\x01 \x01(\rR\fbusinessDate\x120\n" +
 	"\x14has_undecided_cycles\x18\x02 \x01(\bR\x12hasUndecidedCycles\x12!\n" +
