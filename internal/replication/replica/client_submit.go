@@ -11,6 +11,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/replica/core"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -117,7 +118,7 @@ func (c *Client) receiveReplies(stream pb.GroupService_SubmitClient) error {
 			return err
 		}
 		if c.config.OnCommitted != nil {
-			c.config.OnCommitted(batch.GetAppliedTimeMs())
+			c.config.OnCommitted(core.CommitBound{TimeMS: batch.GetAppliedTimeMs(), Term: batch.GetAppliedTerm()})
 		}
 		for _, reply := range batch.GetReplies() {
 			if reply.GetCode() == pb.GroupReplyCode_GROUP_REPLY_CODE_NOT_LEADER {

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -196,8 +197,8 @@ type ClientConfig struct {
 	// SubmitTimeout bounds the wait for a command's reply, over any number of
 	// failovers. It must exceed the commit delay. The default is 3 s.
 	SubmitTimeout time.Duration
-	// OnCommitted, which may be nil, precedes replies. It receives a time that the group has committed with them.
-	OnCommitted func(timeMS int64)
+	// OnCommitted, which may be nil, precedes replies. It receives what the group has committed with them.
+	OnCommitted func(committed core.CommitBound)
 	// Faults.GetCopyCount applies to batches of submitted commands.
 	Faults Faults
 }

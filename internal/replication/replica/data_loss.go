@@ -14,12 +14,13 @@ func (n *Node) queryWitnesses() {
 	report := n.config.QueryWitnesses(n.ctx)
 	if n.config.Permit == PermitRestore {
 		// The groups of a backup capture their snapshots at different times.
-		report.CommittedTimeMs = 0
+		report.CommittedTimeMs, report.CommittedTerm = 0, 0
 	}
 	n.markerMutex.Lock()
 	defer n.markerMutex.Unlock()
-	if report.CommittedTimeMs > n.readMarkerTimeMS() {
-		n.replaceMarker(report.CommittedTimeMs)
+	stored := n.readMarker()
+	if merged := stored.Merge(core.GetCommitBound(report)); merged != stored {
+		n.replaceMarker(merged)
 	}
 	n.driveCore(func(now core.Instant) { n.core.ReceiveWitnessReport(now, report) })
 }
@@ -33,7 +34,7 @@ func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.GroupEmpty) (*pb.Gro
 		isAccepted := false
 		n.driveCore(func(now core.Instant) { isAccepted = n.core.AcceptDataLoss(now) })
 		if isAccepted {
-			n.replaceMarker(0)
+			n.replaceMarker(core.CommitBound{})
 		}
 		return nil
 	})

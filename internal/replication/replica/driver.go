@@ -155,6 +155,7 @@ func (n *Node) runTask(task core.Task, pacer *snapshotPacer) (position core.Posi
 		complete, err = n.applier.Run(task)
 		position = n.applier.GetPosition()
 		n.appliedTimeMS.Store(position.TimeMS)
+		n.appliedTerm.Store(position.Term)
 		if !n.applier.IsSnapshotDue() {
 			pacer.observeNotDue(time.Now())
 		} else if pacer.admitSnapshot(time.Now(), position.Index, n.store.Log.GetBytesAfter) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"path/filepath"
 
+	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/replication/storage/disk"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -24,29 +25,29 @@ func (n *Node) hasMarker() bool {
 	return err == nil
 }
 
-// readMarkerTimeMS returns 0 for a marker that is absent, damaged, or empty like that of release 0.3.0.
-func (n *Node) readMarkerTimeMS() int64 {
+// readMarker returns a zero bound for a marker that is absent, damaged, or empty like that of release 0.3.0.
+func (n *Node) readMarker() core.CommitBound {
 	directory, name := n.locateMarker()
 	report := &pb.WitnessReport{}
 	if _, err := directory.ReadMessage(name, markerFormat, report); err != nil {
-		return 0
+		return core.CommitBound{}
 	}
-	return report.CommittedTimeMs
+	return core.GetCommitBound(report)
 }
 
 func (n *Node) writeMarker() {
 	n.markerMutex.Lock()
 	defer n.markerMutex.Unlock()
 	if !n.hasMarker() {
-		n.replaceMarker(0)
+		n.replaceMarker(core.CommitBound{})
 	}
 }
 
 // replaceMarker only logs a failure: the next start tries again, and the peers' markers serve meanwhile. The caller
 // holds markerMutex.
-func (n *Node) replaceMarker(committedTimeMS int64) {
+func (n *Node) replaceMarker(committed core.CommitBound) {
 	directory, name := n.locateMarker()
-	err := directory.WriteMessage(name, markerFormat, &pb.WitnessReport{CommittedTimeMs: committedTimeMS})
+	err := directory.WriteMessage(name, markerFormat, committed.BuildReport())
 	if err != nil {
 		n.config.Logger.Warn("cannot record that the group is initialized",
 			"path", directory.GetPath(name), "error", err)

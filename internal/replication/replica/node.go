@@ -59,6 +59,7 @@ type Node struct {
 	// markerMutex serializes the writes of the marker.
 	markerMutex   sync.Mutex
 	appliedTimeMS atomic.Int64
+	appliedTerm   atomic.Uint64
 
 	isCaughtUp  atomic.Bool
 	peers       map[uint64]*peerLink
@@ -134,7 +135,7 @@ func (n *Node) openStorage() (err error) {
 	}
 	if err == nil {
 		coreConfig := config.buildCoreConfig()
-		coreConfig.HasServedBefore, coreConfig.CommittedTimeMS = config.Permit != PermitGenesis, n.readMarkerTimeMS()
+		coreConfig.HasServedBefore, coreConfig.Committed = config.Permit != PermitGenesis, n.readMarker()
 		n.core, err = core.New(coreConfig, n.store, n.applier.GetPosition(), n.readClocks())
 	}
 	if err != nil {

@@ -101,7 +101,10 @@ func (s *submitSession) sendReplies(ctx context.Context) error {
 			for bytes := 0; count < len(replies) && bytes < targetMessageBytes; count++ {
 				bytes += replies[count].SizeVT()
 			}
-			batch := &pb.GroupReplyBatch{Replies: replies[:count], AppliedTimeMs: s.node.appliedTimeMS.Load()}
+			batch := &pb.GroupReplyBatch{
+				Replies: replies[:count], AppliedTimeMs: s.node.appliedTimeMS.Load(),
+				AppliedTerm: s.node.appliedTerm.Load(),
+			}
 			if err := s.stream.Send(batch); err != nil {
 				return err
 			}

@@ -14,6 +14,7 @@ import (
 	"github.com/cervane/cervane/internal/base/atomicfile"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
 )
@@ -123,7 +124,7 @@ func (e *Environment) newClient(group config.NodeID) *replica.Client {
 		Group:         group.GetGroupName(),
 		Members:       e.network.GetGroupConnections(group.Role, group.Group),
 		SubmitTimeout: submitTimeout + commitDelay,
-		OnCommitted:   func(timeMS int64) { e.witness.observeCommit(group, timeMS) },
+		OnCommitted:   func(committed core.CommitBound) { e.witness.observeCommit(group, committed) },
 		Faults:        e.getReplicaFaults(),
 	})
 }

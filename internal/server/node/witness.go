@@ -39,12 +39,12 @@ type witnessServer struct {
 
 	mutex sync.Mutex
 	clock core.SteadyClock
-	// committedTimesMS holds, by group, the latest time that has come with a reply to this process.
-	committedTimesMS map[config.NodeID]int64
+	// commits holds, by group, the bound that has come with the replies to this process.
+	commits map[config.NodeID]core.CommitBound
 }
 
 func newWitnessServer(environment *Environment) *witnessServer {
-	server := &witnessServer{environment: environment, committedTimesMS: map[config.NodeID]int64{}}
+	server := &witnessServer{environment: environment, commits: map[config.NodeID]core.CommitBound{}}
 	server.clock = core.NewSteadyClock(server.readClocks())
 	return server
 }
@@ -64,10 +64,10 @@ func (s *witnessServer) readSteadyTime() time.Duration {
 	return s.clock.Update(s.readClocks())
 }
 
-func (s *witnessServer) observeCommit(group config.NodeID, timeMS int64) {
+func (s *witnessServer) observeCommit(group config.NodeID, committed core.CommitBound) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.committedTimesMS[group] = max(s.committedTimesMS[group], timeMS)
+	s.commits[group] = s.commits[group].Merge(committed)
 }
 
 // GetWitnessReport implements the witness service.
@@ -76,15 +76,14 @@ func (s *witnessServer) GetWitnessReport(ctx context.Context, _ *pb.GroupEmpty) 
 	if err != nil {
 		return nil, status.Error(codes.Unauthenticated, err.Error())
 	}
-	report := &pb.WitnessReport{}
+	var watermark core.CommitBound
 	if s.watermarks != nil && caller.Role == config.RoleLedger && caller.Group <= config.MaxLedgerCount {
-		report.CommittedTimeMs = s.readWatermarkMS(ctx, caller.Group)
+		watermark.TimeMS = s.readWatermarkMS(ctx, caller.Group)
 	}
-	report.SteadyTimeNs = int64(s.readSteadyTime())
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	group := config.NodeID{Role: caller.Role, Group: caller.Group}
-	report.CommittedTimeMs = max(report.CommittedTimeMs, s.committedTimesMS[group])
+	report := watermark.Merge(s.commits[config.NodeID{Role: caller.Role, Group: caller.Group}]).BuildReport()
+	s.mutex.Unlock()
+	report.SteadyTimeNs = int64(s.readSteadyTime())
 	return report, nil
 }
 
@@ -125,7 +124,7 @@ func (e *Environment) queryWitnesses(ctx context.Context) *pb.WitnessReport {
 	var (
 		calls        sync.WaitGroup
 		mutex        sync.Mutex
-		merged       pb.WitnessReport
+		committed    core.CommitBound
 		clockOffsets []time.Duration
 	)
 	for _, id := range listWitnesses(e.network.GetCluster().Settings, e.ID) {
@@ -141,14 +140,15 @@ func (e *Environment) queryWitnesses(ctx context.Context) *pb.WitnessReport {
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			merged.CommittedTimeMs = max(merged.CommittedTimeMs, report.CommittedTimeMs)
+			committed = committed.Merge(core.GetCommitBound(report))
 			clockOffsets = append(clockOffsets, time.Duration(report.SteadyTimeNs)-time.Since(e.startTime))
 		})
 	}
 	calls.Wait()
+	merged := committed.BuildReport()
 	if len(clockOffsets) > 0 {
 		slices.Sort(clockOffsets)
 		merged.SteadyTimeNs = int64(clockOffsets[(len(clockOffsets)-1)/2] + time.Since(e.startTime))
 	}
-	return &merged
+	return merged
 }

@@ -137,7 +137,9 @@ type WitnessReport struct {
 	// The group is known to have committed an entry with this time or a later one. 0 if nothing is known.
 	CommittedTimeMs int64 `protobuf:"varint,1,opt,name=committed_time_ms,json=committedTimeMs,proto3" json:"committed_time_ms,omitempty"`
 	// The node's wall clock, without the large steps that it has made since the node started.
-	SteadyTimeNs  int64 `protobuf:"varint,2,opt,name=steady_time_ns,json=steadyTimeNs,proto3" json:"steady_time_ns,omitempty"`
+	SteadyTimeNs int64 `protobuf:"varint,2,opt,name=steady_time_ns,json=steadyTimeNs,proto3" json:"steady_time_ns,omitempty"`
+	// Like committed_time_ms, for the entry's term.
+	CommittedTerm uint64 `protobuf:"varint,3,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +184,13 @@ func (x *WitnessReport) GetCommittedTimeMs() int64 {
 func (x *WitnessReport) GetSteadyTimeNs() int64 {
 	if x != nil {
 		return x.SteadyTimeNs
+	}
+	return 0
+}
+
+func (x *WitnessReport) GetCommittedTerm() uint64 {
+	if x != nil {
+		return x.CommittedTerm
 	}
 	return 0
 }
@@ -443,8 +452,9 @@ func (x *GroupReply) GetResponse() []byte {
 type GroupReplyBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replies []*GroupReply          `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
-	// The time of an entry that the member has applied, no earlier than the entries of the replies.
-	AppliedTimeMs int64 `protobuf:"varint,2,opt,name=applied_time_ms,json=appliedTimeMs,proto3" json:"applied_time_ms,omitempty"`
+	// The time and the term of an entry that the member has applied, no earlier than the entries of the replies.
+	AppliedTimeMs int64  `protobuf:"varint,2,opt,name=applied_time_ms,json=appliedTimeMs,proto3" json:"applied_time_ms,omitempty"`
+	AppliedTerm   uint64 `protobuf:"varint,3,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +499,13 @@ func (x *GroupReplyBatch) GetReplies() []*GroupReply {
 func (x *GroupReplyBatch) GetAppliedTimeMs() int64 {
 	if x != nil {
 		return x.AppliedTimeMs
+	}
+	return 0
+}
+
+func (x *GroupReplyBatch) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
 	}
 	return 0
 }
@@ -1033,8 +1050,10 @@ type MemberReport struct {
 	CommittedTimeMs int64 `protobuf:"varint,41,opt,name=committed_time_ms,json=committedTimeMs,proto3" json:"committed_time_ms,omitempty"`
 	// Set in an answer: the sender has set its clock from its survey.
 	HasInitializedClock bool `protobuf:"varint,42,opt,name=has_initialized_clock,json=hasInitializedClock,proto3" json:"has_initialized_clock,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Like committed_time_ms, for a term.
+	CommittedTerm uint64 `protobuf:"varint,43,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberReport) Reset() {
@@ -1219,6 +1238,13 @@ func (x *MemberReport) GetHasInitializedClock() bool {
 		return x.HasInitializedClock
 	}
 	return false
+}
+
+func (x *MemberReport) GetCommittedTerm() uint64 {
+	if x != nil {
+		return x.CommittedTerm
+	}
+	return 0
 }
 
 type PeerMessage struct {
@@ -1783,10 +1809,11 @@ var File_cervane_v1_replica_proto protoreflect.FileDescriptor
 const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x18cervane/v1/replica.proto\x12\n" +
-	"cervane.v1\"a\n" +
+	"cervane.v1\"\x88\x01\n" +
 	"\rWitnessReport\x12*\n" +
 	"\x11committed_time_ms\x18\x01 \x01(\x03R\x0fcommittedTimeMs\x12$\n" +
-	"\x0esteady_time_ns\x18\x02 \x01(\x03R\fsteadyTimeNs\"\f\n" +
+	"\x0esteady_time_ns\x18\x02 \x01(\x03R\fsteadyTimeNs\x12%\n" +
+	"\x0ecommitted_term\x18\x03 \x01(\x04R\rcommittedTerm\"\f\n" +
 	"\n" +
 	"GroupEmpty\" \n" +
 	"\n" +
@@ -1803,10 +1830,11 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"GroupReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x1a.cervane.v1.GroupReplyCodeR\x04code\x12\x1a\n" +
-	"\bresponse\x18\x03 \x01(\fR\bresponse\"k\n" +
+	"\bresponse\x18\x03 \x01(\fR\bresponse\"\x8e\x01\n" +
 	"\x0fGroupReplyBatch\x120\n" +
 	"\areplies\x18\x01 \x03(\v2\x16.cervane.v1.GroupReplyR\areplies\x12&\n" +
-	"\x0fapplied_time_ms\x18\x02 \x01(\x03R\rappliedTimeMs\"G\n" +
+	"\x0fapplied_time_ms\x18\x02 \x01(\x03R\rappliedTimeMs\x12!\n" +
+	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\"G\n" +
 	"\n" +
 	"GroupQuery\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1f\n" +
@@ -1849,7 +1877,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x13excluded_member_ids\x18\x11 \x03(\x04R\x11excludedMemberIds\x12,\n" +
 	"\x12blocked_member_ids\x18\x12 \x03(\x04R\x10blockedMemberIds\x125\n" +
 	"\bsettings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\x12\x1b\n" +
-	"\tdata_loss\x18( \x01(\tR\bdataLoss\"\x86\a\n" +
+	"\tdata_loss\x18( \x01(\tR\bdataLoss\"\xad\a\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -1876,7 +1904,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x10initial_settings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\x0finitialSettings\x12)\n" +
 	"\x0elogged_time_ms\x18( \x01(\x03H\x00R\floggedTimeMs\x88\x01\x01\x12*\n" +
 	"\x11committed_time_ms\x18) \x01(\x03R\x0fcommittedTimeMs\x122\n" +
-	"\x15has_initialized_clock\x18* \x01(\bR\x13hasInitializedClockB\x11\n" +
+	"\x15has_initialized_clock\x18* \x01(\bR\x13hasInitializedClock\x12%\n" +
+	"\x0ecommitted_term\x18+ \x01(\x04R\rcommittedTermB\x11\n" +
 	"\x0f_logged_time_ms\"_\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x122\n" +

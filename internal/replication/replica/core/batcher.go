@@ -138,7 +138,7 @@ func (c *Core) getOpenBatch() *batch {
 // time and horizon depend on the applied position and settings.
 func (c *Core) canPropose() bool {
 	return c.state.RaftState == raft.StateLeader && c.applied.Term == c.hardState.GetTerm() &&
-		c.raft.BasicStatus().LeadTransferee == raft.None && c.hasAgreedSettings()
+		c.raft.BasicStatus().LeadTransferee == raft.None && c.hasAgreedSettings() && c.leadership.resumedAt == 0
 }
 
 func (c *Core) getBatchDeadline() time.Duration {

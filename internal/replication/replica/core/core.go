@@ -92,6 +92,8 @@ type peer struct {
 	digest     peerDigest
 	// appliedTimeMS is the peer's applied time at its latest answer, or 0 if it was fenced.
 	appliedTimeMS int64
+	// confirmedAt is the time of the last question that the peer has answered unfenced and in this member's term.
+	confirmedAt time.Duration
 
 	contact
 
@@ -123,7 +125,7 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 		applied:   applied,
 		progress:  newProgress(now.Monotonic),
 		settings:  newSettingsState(config),
-		loss:      lossEvidence{committedTimeMS: config.CommittedTimeMS},
+		loss:      lossEvidence{committed: config.Committed},
 	}
 	for id := uint64(1); id <= uint64(config.MemberCount); id++ {
 		if id != config.MemberID {
@@ -213,6 +215,7 @@ func (c *Core) Advance(now Instant) (Output, error) {
 	c.now = now
 	c.updateClock()
 	c.drainRaft()
+	c.observeLeaderPause()
 	c.updateProgress()
 	c.updateThrottling()
 	c.askPeers()

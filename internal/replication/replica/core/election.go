@@ -162,7 +162,9 @@ func (c *Core) getElectionDeadline() time.Duration {
 // raiseTerm has the effect of any stale message of that term from a peer.
 func (c *Core) raiseTerm(term uint64) {
 	if term > c.hardState.GetTerm() {
-		c.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(c.peers[0].id), Term: new(term)})
+		// This is another member, unless the group has only one.
+		senderID := c.config.MemberID%uint64(c.config.MemberCount) + 1
+		c.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(senderID), Term: new(term)})
 	}
 }
 

@@ -86,7 +86,7 @@ func (c *Core) liftFenceIfCaughtUp() {
 }
 
 func (c *Core) askPeers() {
-	if c.hasSuspectedPeer() || c.needsProgressMark() || c.backlog.requestsThrottling {
+	if c.hasSuspectedPeer() || c.needsProgressMark() || c.backlog.requestsThrottling || c.leadership.resumedAt != 0 {
 		c.fence.nextQuestionAt = min(c.fence.nextQuestionAt, c.fence.lastQuestionAt+fencedQuestionInterval)
 	}
 	if c.now.Monotonic < c.fence.nextQuestionAt {
@@ -122,6 +122,9 @@ func (c *Core) receiveReport(sender *peer, report *pb.MemberReport) {
 		c.compareDigests(sender, report)
 		c.observeLeaderLog(sender, report)
 		sender.observeAppliedTime(report)
+		if !report.GetIsFenced() && report.GetTerm() == c.hardState.GetTerm() {
+			sender.confirmedAt = time.Duration(report.GetAskedAtNs())
+		}
 		sender.reportedAbsent = memberSet(report.GetAbsentMembers())
 		sender.reportedAt = time.Duration(report.GetAskedAtNs())
 		if !c.fence.isLifted {
@@ -152,7 +155,8 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 			ConfirmedIndex:   c.getConfirmedIndex(),
 
 			LoggedTimeMs:        new(c.getLoggedTimeMS()),
-			CommittedTimeMs:     c.getCommittedTimeMS(),
+			CommittedTimeMs:     c.getCommitBound().TimeMS,
+			CommittedTerm:       c.getCommitBound().Term,
 			HasInitializedClock: c.isClockInitialized,
 		}})
 	requiredTerm := question.GetRequiredTerm()
@@ -170,7 +174,7 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 // leader can commit an entry that is not on its own disk, and then restart
 // without it; the other peers must be asked after that restart.
 func (c *Core) recordAnswer(sender *peer, answer *pb.MemberReport) {
-	c.loss.committedTimeMS = max(c.loss.committedTimeMS, answer.GetCommittedTimeMs())
+	c.loss.committed = c.loss.committed.Merge(GetCommitBound(answer))
 	if answer.GetIncarnation() != sender.incarnation {
 		sender.incarnation = answer.GetIncarnation()
 		c.RestartSurvey(c.now)
@@ -241,7 +245,8 @@ func (c *Core) getMinimumLog() logPosition {
 }
 
 func (c *Core) completeSurvey() {
-	highestTerm := c.hardState.GetTerm()
+	// After an accepted loss, the witnesses may know a term that no member has.
+	highestTerm := max(c.hardState.GetTerm(), c.loss.committed.Term)
 	c.fence.requiredLog, c.fence.isSurveyComplete = logPosition{}, true
 	for _, other := range c.peers {
 		highestTerm = max(highestTerm, other.answer.GetTerm())

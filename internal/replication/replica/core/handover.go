@@ -25,7 +25,7 @@ func (c *Core) handOverIfUnreachable() {
 	heard := c.selectPeers(func(other *peer) bool { return other.lastHeardAt >= l.lastTickAt })
 	l.lastTickAt = c.now.Monotonic
 	l.silentTickCount++
-	if 2*(1+bits.OnesCount8(uint8(heard))) > c.config.MemberCount {
+	if c.isQuorumWith(heard) {
 		l.silentTickCount = 0
 	}
 	if l.silentTickCount != maxSilentTicks {
@@ -43,6 +43,11 @@ func (c *Core) handOverIfUnreachable() {
 			Term: new(c.hardState.GetTerm()),
 		})
 	}
+}
+
+// isQuorumWith reports whether this member and peers are a majority.
+func (c *Core) isQuorumWith(peers memberSet) bool {
+	return 2*(1+bits.OnesCount8(uint8(peers))) > c.config.MemberCount
 }
 
 func (p *peer) observeAppliedTime(answer *pb.MemberReport) {

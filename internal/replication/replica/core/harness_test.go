@@ -72,6 +72,8 @@ type testGroup struct {
 	allowsFailures bool
 	// wallErrors holds the error of each member's wall clock, by member ID - 1.
 	wallErrors [3]time.Duration
+	// witnessedTerm is the committed term that runWithWitnesses reports.
+	witnessedTerm uint64
 	// observe sees each message, and returns false to lose it.
 	observe func(Message) bool
 }

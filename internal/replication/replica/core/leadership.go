@@ -29,6 +29,8 @@ type leadership struct {
 	// silentTickCount is the number of consecutive ticks before which the leader has heard no quorum.
 	silentTickCount int
 	lastTickAt      time.Duration
+	// resumedAt is the end of a pause of this leader, until a quorum has confirmed its term since. Otherwise it is 0.
+	resumedAt time.Duration
 }
 
 // GetLeadership returns the member's term and whether it admits commands.

@@ -2,13 +2,40 @@ package core
 
 import (
 	"fmt"
-	"math"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// CommitBound is a lower bound on the time and on the term of a group's last committed entry. Either may be 0.
+type CommitBound struct {
+	TimeMS int64
+	Term   uint64
+}
+
+// CommitReport is a member's or a witness's report.
+type CommitReport interface {
+	GetCommittedTimeMs() int64
+	GetCommittedTerm() uint64
+}
+
+// GetCommitBound returns the bound in report.
+func GetCommitBound(report CommitReport) CommitBound {
+	return CommitBound{TimeMS: report.GetCommittedTimeMs(), Term: report.GetCommittedTerm()}
+}
+
+// Merge returns the bound that follows from b and other.
+func (b CommitBound) Merge(other CommitBound) CommitBound {
+	return CommitBound{TimeMS: max(b.TimeMS, other.TimeMS), Term: max(b.Term, other.Term)}
+}
+
+// BuildReport returns a report without a reading of a clock.
+func (b CommitBound) BuildReport() *pb.WitnessReport {
+	return &pb.WitnessReport{CommittedTimeMs: b.TimeMS, CommittedTerm: b.Term}
+}
 
 // lossEvidence is what a fenced member knows about entries that no log may hold any more. The group's time stands for
 // a log position, because other ledgers store it, and because it does not advance while the group refuses to serve.
@@ -16,8 +43,8 @@ import (
 type lossEvidence struct {
 	// loggedTimeMS is the latest time of an entry that has been in the member's log since its start.
 	loggedTimeMS int64
-	// committedTimeMS is the latest time that a peer or a witness knows the group to have committed.
-	committedTimeMS int64
+	// committed is what peers and witnesses know the group to have committed.
+	committed CommitBound
 	// description is the loss that the survey shows, or empty.
 	description string
 	// isAccepted is true once the operator has accepted a loss.
@@ -36,12 +63,13 @@ func (l *lossEvidence) observeEntries(entries []*raftpb.Entry) {
 
 func (c *Core) getLoggedTimeMS() int64 { return max(c.loss.loggedTimeMS, c.applied.TimeMS) }
 
-// getCommittedTimeMS returns the value of MemberReport.committed_time_ms.
-func (c *Core) getCommittedTimeMS() int64 {
+// getCommitBound returns the value for the member's answers.
+func (c *Core) getCommitBound() CommitBound {
+	applied := CommitBound{TimeMS: c.applied.TimeMS, Term: c.applied.Term}
 	if c.fence.isLifted || c.loss.isAccepted {
-		return c.applied.TimeMS
+		return applied
 	}
-	return max(c.loss.committedTimeMS, c.applied.TimeMS)
+	return applied.Merge(c.loss.committed)
 }
 
 // requestWitnessReport reports whether the survey waits for nodes outside the group. It needs them if a majority is
@@ -66,7 +94,7 @@ func (c *Core) requestWitnessReport() bool {
 func (c *Core) ReceiveWitnessReport(now Instant, report *pb.WitnessReport) {
 	c.now = now
 	c.loss.isWitnessReportPending, c.loss.hasWitnessReport = false, true
-	c.loss.committedTimeMS = max(c.loss.committedTimeMS, report.GetCommittedTimeMs())
+	c.loss.committed = c.loss.committed.Merge(GetCommitBound(report))
 	if steadyTime := time.Duration(report.GetSteadyTimeNs()); steadyTime != 0 {
 		c.loss.witnessClockOffset = steadyTime - now.Monotonic
 	}
@@ -87,35 +115,53 @@ func (c *Core) detectDataLoss() bool {
 }
 
 func (c *Core) describeDataLoss() string {
-	emptyCount, loggedTimeMS := 0, c.getLoggedTimeMS()
-	hasServed := c.config.HasServedBefore || c.loss.committedTimeMS != 0
-	if !c.HasLog() {
-		emptyCount++
-	}
+	committed, hasServed := c.loss.committed, c.config.HasServedBefore || c.loss.committed.TimeMS != 0
+	// The member's own log is examined like an answer.
+	logs := []*pb.MemberReport{{LastTerm: c.last.term, LoggedTimeMs: new(c.getLoggedTimeMS())}}
 	for _, other := range c.peers {
-		switch answer := other.answer; {
-		case answer == nil:
-		case answer.LastTerm == 0:
-			emptyCount++
-			// This is the peer's getMinimumLog.
-			hasServed = hasServed || answer.LastIndex != 0
-		case answer.LoggedTimeMs == nil:
-			loggedTimeMS = math.MaxInt64
-		default:
-			loggedTimeMS = max(loggedTimeMS, *answer.LoggedTimeMs)
+		if other.answer != nil {
+			logs = append(logs, other.answer)
 		}
 	}
-	// An entry with a time follows a commit, so a majority has had a log.
-	hasServed = hasServed || loggedTimeMS != 0
+	emptyCount, hasCommit := 0, committed == CommitBound{}
+	for _, log := range logs {
+		if log.LastTerm == 0 {
+			emptyCount++
+			// This is a peer's getMinimumLog.
+			hasServed = hasServed || log.LastIndex != 0
+			continue
+		}
+		// An entry with a time follows a commit, so a majority has had a log. Release 0.3.0 reports no time.
+		isUnknown := log.LoggedTimeMs == nil
+		hasServed = hasServed || isUnknown || log.GetLoggedTimeMs() != 0
+		// The last entries of a deposed leader can be later than a commit of its successor, but have an earlier term.
+		hasCommit = hasCommit || log.LastTerm >= committed.Term && (isUnknown || *log.LoggedTimeMs >= committed.TimeMS)
+	}
 	switch {
 	case hasServed && 2*emptyCount > c.config.MemberCount:
 		return fmt.Sprintf("%d of %d members have no log, and the group has no permit to start empty",
 			emptyCount, c.config.MemberCount)
-	case loggedTimeMS < c.loss.committedTimeMS:
-		return fmt.Sprintf("the members' logs end at time_ms=%d, but the group has committed time_ms=%d",
-			loggedTimeMS, c.loss.committedTimeMS)
+	case !hasCommit:
+		return fmt.Sprintf("no log reaches time_ms=%d and term=%d, but the group has committed them",
+			committed.TimeMS, committed.Term)
 	default:
 		return ""
+	}
+}
+
+// observeLeaderPause keeps a leader from stamping an entry after a pause, until it knows that it has not been deposed.
+// The entry's time would stand for the commits of its successor, which a watermark does not tell from its own.
+func (c *Core) observeLeaderPause() {
+	l := &c.leadership
+	if c.wasPaused() {
+		l.resumedAt = c.now.Monotonic
+	}
+	if l.resumedAt == 0 {
+		return
+	}
+	confirmed := c.selectPeers(func(other *peer) bool { return other.confirmedAt >= l.resumedAt })
+	if c.state.RaftState != raft.StateLeader || c.isQuorumWith(confirmed) {
+		l.resumedAt = 0
 	}
 }
 

@@ -33,8 +33,10 @@ func (g *testGroup) runWithWitnesses(committedTimeMS int64) {
 	g.runFor(time.Second)
 	for _, m := range g.members {
 		if m.core.loss.isWitnessReportPending {
-			m.core.ReceiveWitnessReport(g.getInstant(),
-				&pb.WitnessReport{CommittedTimeMs: committedTimeMS, SteadyTimeNs: int64(testEpoch + g.now)})
+			m.core.ReceiveWitnessReport(g.getInstant(), &pb.WitnessReport{
+				CommittedTimeMs: committedTimeMS, CommittedTerm: g.witnessedTerm,
+				SteadyTimeNs: int64(testEpoch + g.now),
+			})
 		}
 	}
 	g.runFor(time.Second)
@@ -123,5 +125,48 @@ func TestWitnessRevealsARollbackOfEveryMember(t *testing.T) {
 		} else {
 			g.expectServing(1, g.members...)
 		}
+	}
+}
+
+// The two others confirm a command while the leader is away, and are then rolled back.
+func TestDeposedLeadersEntriesDoNotHideARollback(t *testing.T) {
+	for name, isPaused := range map[string]bool{"pause and watermark": true, "partition and reply": false} {
+		t.Run(name, func(t *testing.T) {
+			g := startGroup(t, Config{})
+			deposed, holders := g.getRoles()
+			disks := []vfs.FS{g.copyDisk(holders[0]), g.copyDisk(holders[1])}
+			deposed.isPaused = isPaused
+			g.observe = func(message Message) bool {
+				return message.From != deposed.getID() && message.To != deposed.getID()
+			}
+			g.runFor(testElectionTimeout + 100*time.Millisecond)
+			committed := holders[0].applier.GetPosition()
+			if committed.Term == deposed.applier.GetPosition().Term {
+				t.Fatalf("term=%d has no successor", committed.Term)
+			}
+			g.witnessedTerm = committed.Term
+			if isPaused {
+				g.runFor(time.Second)
+				committed, g.witnessedTerm = holders[0].applier.GetPosition(), 0
+			}
+			deposed.isPaused = false
+			g.runFor(idleInterval)
+
+			g.config.HasWitnesses, g.observe = true, func(Message) bool { return true }
+			for index, m := range holders {
+				holders[index] = g.startMember(m.getID(), disks[index])
+			}
+			g.runWithWitnesses(committed.TimeMS)
+			g.expectDataLoss("but the group has committed", holders...)
+
+			for _, m := range holders {
+				m.core.AcceptDataLoss(g.getInstant())
+			}
+			g.runFor(2 * time.Second)
+			// The same witness has nothing against the group's next start.
+			g.restartMembers(1, 2, 3)
+			g.runWithWitnesses(committed.TimeMS)
+			g.expectServing(0, g.members...)
+		})
 	}
 }

@@ -52,8 +52,8 @@ type Config struct {
 	MaxVersion uint8
 	// HasServedBefore is false only if the group is known to be new. Otherwise it never starts from an empty log.
 	HasServedBefore bool
-	// CommittedTimeMS is a time that the group is known, from outside the store, to have committed, or 0.
-	CommittedTimeMS int64
+	// Committed is what the group is known, from outside the store, to have committed.
+	Committed CommitBound
 	// HasWitnesses is true if the driver answers Output.NeedsWitnessReport.
 	HasWitnesses bool
 	// FollowsClockSteps makes the member believe every step of Instant.Wall, by which a script sets the time.
