@@ -9,8 +9,7 @@ applied twice, and its time then stood still. A jump on ledger 1 also closed a f
 
 **Fix.** The median is taken over steady clocks, which follow a step of over 30 s by only a tenth of the time that passes.
 A starting member sets its steady clock from a running peer, and is not counted before. If the whole group starts, it takes the
-earlier of its own median and that of the other nodes' steady clocks. If its median is a day beyond the log, one member whose
-clock is earlier, and not behind the log, prevails.
+earlier of its own median and that of the other nodes' steady clocks.
 
 From version 4, an interval of an hour or more between two entries does not count towards the retention of history and used IDs.
 So even a jump that is adopted expires nothing. The extension ends when all that precedes the gap has expired, because a lasting
@@ -20,11 +19,13 @@ A steady clock that is a minute behind the log is known to
 be wrong and follows its wall clock, so a machine that boots without the date is not stuck with it.
 
 **Not kept.** Following every step at half speed would change the effect of the small skews that fault tests inject, and gains
-an hour in two. Never following a large step would leave a cluster wrong for good after a true correction.
+an hour in two. Never following a large step would leave a cluster wrong for good after a true correction. Letting one earlier clock
+overrule the median after a gap of a day was built and [removed](bug-start-time-regressions.md).
 
 ## What cannot be prevented
 
-If every node that answers has started with a wrong clock, the disks and clocks are those of a true outage of that length, after
+If the whole cluster starts with a majority of wrong clocks, the disks and clocks are those of a true outage of that length with a
+minority of stale clocks, after
 which timeouts must fire and the time must be the present. So that jump is adopted: timeouts fire, debts fall due, and a date can
 close. The group's time then stays ahead, and only a restore takes it back.
 
@@ -32,9 +33,9 @@ close. The group's time then stays ahead, and only a restore takes it back.
 
 A true step of over 30 s takes ten times its size to follow, unless every node is stopped and started. That includes the time for
 which every machine was suspended, as the monotonic clock omits it. Wrong clocks still gain 30 s, or a tenth of their duration.
-After an outage of over a day, one slow clock can start the group's time too early. Snapshots of version 4 have 32 more bytes.
+Snapshots of version 4 have 32 more bytes.
 
 **Tests.** `TestLargeStepOfAMajorityOfClocksIsNotFollowed`, `TestLastingStepOfEveryClockIsFollowedInTheEnd`,
-`TestOneRightClockDecidesAStartFarBeyondTheLog`, `TestStartWithEveryClockWrongExpiresNothingEarly` and
+`TestStartWithEveryClockWrongExpiresNothingEarly` and
 `TestGroupThatStartsWithoutTheDateTakesItAtOnce`. Two tests moved a
 ledger's time with one large step: one now takes steps of 25 s, and the other restarts the ledger alone.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -62,4 +63,11 @@ func (c *Client) AcceptDataLoss(ctx context.Context) (evidence string, err error
 		}
 	}
 	return evidence, err
+}
+
+// GetMedianTime returns the group's clock since the Unix epoch, without its skew and drift, or 0 during a start.
+func (n *Node) GetMedianTime() time.Duration {
+	n.coreMutex.Lock()
+	defer n.coreMutex.Unlock()
+	return n.core.GetMedianTime(n.readClocks())
 }

@@ -84,6 +84,11 @@ func (s *witnessServer) GetWitnessReport(ctx context.Context, _ *pb.GroupEmpty) 
 	report := watermark.Merge(s.commits[config.NodeID{Role: caller.Role, Group: caller.Group}]).BuildReport()
 	s.mutex.Unlock()
 	report.SteadyTimeNs = int64(s.readSteadyTime())
+	if member := s.environment.replica; member != nil {
+		if median := member.GetMedianTime(); median != 0 {
+			report.SteadyTimeNs, report.IsGroupTime = int64(median), true
+		}
+	}
 	return report, nil
 }
 
@@ -117,15 +122,16 @@ func listWitnesses(settings config.Settings, own config.NodeID) []config.NodeID 
 	})
 }
 
-// queryWitnesses returns the latest commit that a witness knows, and the median of the witnesses' clocks.
+// queryWitnesses returns the latest commit that a witness knows, and the median of the witnesses' clocks. Those of
+// running groups take precedence, because cycles need the groups' clocks to agree.
 func (e *Environment) queryWitnesses(ctx context.Context) *pb.WitnessReport {
 	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
 	var (
-		calls        sync.WaitGroup
-		mutex        sync.Mutex
-		committed    core.CommitBound
-		clockOffsets []time.Duration
+		calls                      sync.WaitGroup
+		mutex                      sync.Mutex
+		committed                  core.CommitBound
+		clockOffsets, groupOffsets []time.Duration
 	)
 	for _, id := range listWitnesses(e.network.GetCluster().Settings, e.ID) {
 		calls.Go(func() {
@@ -141,11 +147,18 @@ func (e *Environment) queryWitnesses(ctx context.Context) *pb.WitnessReport {
 			mutex.Lock()
 			defer mutex.Unlock()
 			committed = committed.Merge(core.GetCommitBound(report))
-			clockOffsets = append(clockOffsets, time.Duration(report.SteadyTimeNs)-time.Since(e.startTime))
+			offset := time.Duration(report.SteadyTimeNs) - time.Since(e.startTime)
+			clockOffsets = append(clockOffsets, offset)
+			if report.IsGroupTime {
+				groupOffsets = append(groupOffsets, offset)
+			}
 		})
 	}
 	calls.Wait()
 	merged := committed.BuildReport()
+	if len(groupOffsets) > 0 {
+		clockOffsets = groupOffsets
+	}
 	if len(clockOffsets) > 0 {
 		slices.Sort(clockOffsets)
 		merged.SteadyTimeNs = int64(clockOffsets[(len(clockOffsets)-1)/2] + time.Since(e.startTime))

@@ -140,6 +140,8 @@ type WitnessReport struct {
 	SteadyTimeNs int64 `protobuf:"varint,2,opt,name=steady_time_ns,json=steadyTimeNs,proto3" json:"steady_time_ns,omitempty"`
 	// Like committed_time_ms, for the entry's term.
 	CommittedTerm uint64 `protobuf:"varint,3,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
+	// steady_time_ns is the median of the node's group, which has outlasted the restarts of its members.
+	IsGroupTime   bool `protobuf:"varint,4,opt,name=is_group_time,json=isGroupTime,proto3" json:"is_group_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +195,13 @@ func (x *WitnessReport) GetCommittedTerm() uint64 {
 		return x.CommittedTerm
 	}
 	return 0
+}
+
+func (x *WitnessReport) GetIsGroupTime() bool {
+	if x != nil {
+		return x.IsGroupTime
+	}
+	return false
 }
 
 type GroupEmpty struct {
@@ -1809,11 +1818,12 @@ var File_cervane_v1_replica_proto protoreflect.FileDescriptor
 const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x18cervane/v1/replica.proto\x12\n" +
-	"cervane.v1\"\x88\x01\n" +
+	"cervane.v1\"\xac\x01\n" +
 	"\rWitnessReport\x12*\n" +
 	"\x11committed_time_ms\x18\x01 \x01(\x03R\x0fcommittedTimeMs\x12$\n" +
 	"\x0esteady_time_ns\x18\x02 \x01(\x03R\fsteadyTimeNs\x12%\n" +
-	"\x0ecommitted_term\x18\x03 \x01(\x04R\rcommittedTerm\"\f\n" +
+	"\x0ecommitted_term\x18\x03 \x01(\x04R\rcommittedTerm\x12\"\n" +
+	"\ris_group_time\x18\x04 \x01(\bR\visGroupTime\"\f\n" +
 	"\n" +
 	"GroupEmpty\" \n" +
 	"\n" +

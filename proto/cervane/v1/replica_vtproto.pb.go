@@ -49,6 +49,16 @@ func (m *WitnessReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsGroupTime {
+		i--
+		if m.IsGroupTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.CommittedTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedTerm))
 		i--
@@ -1496,6 +1506,9 @@ func (m *WitnessReport) SizeVT() (n int) {
 	if m.CommittedTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommittedTerm))
 	}
+	if m.IsGroupTime {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2152,6 +2165,26 @@ func (m *WitnessReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsGroupTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsGroupTime = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

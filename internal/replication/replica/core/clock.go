@@ -7,12 +7,8 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const (
-	// maxLagBehindLog is the distance behind the time of a logged entry at which a clock is known to be wrong.
-	maxLagBehindLog = 2 * maxClockStep
-	// maxUncheckedOutage is the longest outage that a majority of the clocks can establish against the others.
-	maxUncheckedOutage = 24 * time.Hour
-)
+// maxLagBehindLog is the distance behind the time of a logged entry at which a clock is known to be wrong.
+const maxLagBehindLog = 2 * maxClockStep
 
 // observeWallTime updates the estimate of the peer's wall clock. The peer read
 // it between the question and now, which bounds the offset on both sides. The
@@ -53,9 +49,6 @@ func (c *Core) initializeClock() {
 	}
 	if len(offsets) == 0 {
 		offsets = append(offsets, c.chooseStartTime()-c.now.Monotonic)
-		if c.loss.witnessClockOffset != 0 {
-			offsets = append(offsets, c.loss.witnessClockOffset)
-		}
 	}
 	// The group's clock cannot take back an excess.
 	offset := slices.Min(offsets)
@@ -67,30 +60,37 @@ func (c *Core) initializeClock() {
 	}
 }
 
-// chooseStartTime returns the median of the members' wall clocks, unless that is maxUncheckedOutage beyond the log.
-// So long an outage is believed only as far as every clock agrees that is not known to be wrong.
+// chooseStartTime returns the earlier of the members' median and the witnesses' clock, unless the log shows that one
+// of them is wrong.
 func (c *Core) chooseStartTime() time.Duration {
-	startTime, loggedTimeMS := c.getMedianWallTime(), c.getLoggedTimeMS()
-	wallTimes := []time.Duration{c.now.Wall}
-	for _, other := range c.peers {
-		loggedTimeMS = max(loggedTimeMS, other.answer.GetLoggedTimeMs())
-		wallTimes = append(wallTimes, c.now.Monotonic+other.wallOffset)
+	median, witnessed := c.getMedianWallTime(), c.now.Monotonic+c.loss.witnessClockOffset
+	switch {
+	case c.loss.witnessClockOffset == 0 || c.isBehindLog(witnessed):
+		return median
+	case c.isBehindLog(median):
+		return witnessed
+	default:
+		return min(median, witnessed)
 	}
-	if loggedTimeMS == 0 || c.convertToGroupTimeMS(startTime)-loggedTimeMS < maxUncheckedOutage.Milliseconds() {
-		return startTime
+}
+
+func (c *Core) isBehindLog(wallTime time.Duration) bool {
+	return c.convertToGroupTimeMS(wallTime) < c.getLoggedTimeMS()-maxLagBehindLog.Milliseconds()
+}
+
+// GetMedianTime returns the group's clock without its skew and drift, or 0 before the member's first survey has ended.
+func (c *Core) GetMedianTime(now Instant) time.Duration {
+	c.now = now
+	if !c.isClockInitialized {
+		return 0
 	}
-	for _, wallTime := range wallTimes {
-		if c.convertToGroupTimeMS(wallTime) >= loggedTimeMS-maxLagBehindLog.Milliseconds() {
-			startTime = min(startTime, wallTime)
-		}
-	}
-	return startTime
+	return c.getMedianWallTime()
 }
 
 // updateClock also restarts a steady clock that is far behind the log, and so is known to be wrong. A machine that has
 // booted without the date then takes it as soon as its wall clock has it.
 func (c *Core) updateClock() {
-	if c.convertToGroupTimeMS(c.clock.Update(c.now)) < c.getLoggedTimeMS()-maxLagBehindLog.Milliseconds() {
+	if c.isBehindLog(c.clock.Update(c.now)) {
 		c.clock = NewSteadyClock(c.now)
 	}
 }

@@ -88,20 +88,22 @@ func TestOneSlowClockDoesNotStopTimeWhileAMemberIsDown(t *testing.T) {
 	}
 }
 
-func TestOneRightClockDecidesAStartFarBeyondTheLog(t *testing.T) {
+func TestOneStaleClockDoesNotShortenALongOutage(t *testing.T) {
+	const outage = 3 * 24 * time.Hour
 	g := startGroup(t, Config{})
-	g.wallErrors = [3]time.Duration{wrongClockError, wrongClockError}
+	g.now += outage
+	g.wallErrors[0] = -outage
 	g.restartMembers(1, 2, 3)
 	g.runFor(3 * time.Second)
 	g.expectTimeError(time.Second)
 }
 
-func TestClockBehindTheLogDoesNotShortenALongOutage(t *testing.T) {
+func TestWitnessesCorrectAStartBehindTheLog(t *testing.T) {
 	g := startGroup(t, Config{})
-	g.now += 2 * maxUncheckedOutage
-	g.wallErrors[0] = -wrongClockError
+	g.config.HasWitnesses = true
+	g.wallErrors = [3]time.Duration{-time.Hour, -time.Hour, -time.Hour}
 	g.restartMembers(1, 2, 3)
-	g.runFor(3 * time.Second)
+	g.runWithWitnesses(0)
 	g.expectTimeError(time.Second)
 }
 

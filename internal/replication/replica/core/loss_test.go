@@ -33,7 +33,8 @@ func (g *testGroup) runWithWitnesses(committedTimeMS int64) {
 	g.runFor(time.Second)
 	for _, m := range g.members {
 		if m.core.loss.isWitnessReportPending {
-			m.core.ReceiveWitnessReport(g.getInstant(), &pb.WitnessReport{
+			now := Instant{Monotonic: g.now, Wall: testEpoch + g.now + g.wallErrors[m.getID()-1]}
+			m.core.ReceiveWitnessReport(now, &pb.WitnessReport{
 				CommittedTimeMs: committedTimeMS, CommittedTerm: g.witnessedTerm,
 				SteadyTimeNs: int64(testEpoch + g.now),
 			})
