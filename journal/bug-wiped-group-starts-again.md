@@ -11,11 +11,12 @@ deposit again, and was ready.
 `cluster up` and `cluster add` write. A successor gets none. A restore gives another kind, so a restored cluster whose data was
 not copied stays fenced too.
 
-The operator's tools cannot write to a machine's data directory, so the permit is beside `node.toml`, and a distribution of the
+The operator's tools cannot write to a machine's data directory, so the permit is among the node's credentials, and a distribution of the
 files can bring it back. Four rules cover that: a running node deletes it again, `replica.initialized` overrides it, the tools
 delete their copy when they see the node ready, and a [witness](bug-two-disks-lost.md) that knows a commit overrides it too.
 
-**Not kept.** A failure to delete the permit was to be fatal, but then no group could ever start from a read-only configuration.
+**Not kept.** The permit was first beside `node.toml`, which broke deployments that write that file themselves and copy only the
+credentials. A failure to delete the permit was to be fatal, but then no group could ever start from a read-only configuration.
 The node serves, and is not ready until the file is gone.
 
 **What is left.** If every machine is set up again from a copy of the files that predates the first start, nothing distinguishes

@@ -26,8 +26,7 @@ const (
 //	cluster.toml
 //	credentials/             the authority, the token keys and the admin's certificate
 //	nodes/NAME/node.toml
-//	nodes/NAME/credentials/
-//	nodes/NAME/permits/      of a replica, until its group has served
+//	nodes/NAME/credentials/  with a replica's permits/, until its group has served
 //	nodes/NAME/data/         in a local cluster
 //	nodes/NAME/node.log      in a local cluster
 //

@@ -16,7 +16,7 @@ import (
 )
 
 func (l layout) getPermitDirectory(node config.Node) string {
-	return config.GetPermitDirectory(l.getHostLayout(node).getNodePath(node.ID, nodeFileName))
+	return config.GetPermitDirectory(l.getNodeCredentials(node))
 }
 
 // writePermits gives the permit called name to each replica among nodes.

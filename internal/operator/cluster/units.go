@@ -35,7 +35,7 @@ PrivateDevices=yes
 %s
 ProtectSystem=strict
 ReadWritePaths=%s
-ReadWritePaths=-/etc/cervane/nodes/%%i/permits
+ReadWritePaths=-/etc/cervane/nodes/%%i/credentials/permits
 `
 
 // targetTemplate takes one Wants line for each node.

@@ -16,9 +16,10 @@ const (
 	RestorePermitName = "restore"
 )
 
-// GetPermitDirectory returns the directory of the permits of the node that nodeFile describes.
-func GetPermitDirectory(nodeFile string) string {
-	return filepath.Join(filepath.Dir(nodeFile), "permits")
+// GetPermitDirectory returns the directory of a node's permits. It is inside the credentials directory, which is the only
+// one that every kind of deployment copies from the operator's files.
+func GetPermitDirectory(credentialsDirectory string) string {
+	return filepath.Join(credentialsDirectory, "permits")
 }
 
 // RemovePermits durably empties a result of GetPermitDirectory. The directory stays, because it may be a mount point.

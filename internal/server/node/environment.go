@@ -82,7 +82,8 @@ func newEnvironment(ctx context.Context, options Options) (*Environment, error) 
 		return nil, err
 	}
 	e.successors = newSuccessorTracker(e)
-	e.permit, e.witness = &permitFiles{directory: config.GetPermitDirectory(options.ConfigFile)}, newWitnessServer(e)
+	e.permit = &permitFiles{directory: config.GetPermitDirectory(e.CredentialsDirectory)}
+	e.witness = newWitnessServer(e)
 	e.ctx, e.cancel = context.WithCancelCause(ctx)
 	return e, nil
 }
