@@ -29,7 +29,7 @@ Let E1 be a run in which a write is confirmed, and every disk and process that h
 is then rolled back, restarted or cut off. Let E2 be the run in which the write was never sent, with the same restarts and cuts.
 Every reachable node has the same state in both, and the group must serve in E2, so it serves in E1. Only the client knows more.
 
-The fix stops short of that bound in three ways. It waits only 2 s for a witness, because otherwise one dead gateway would stop
+The fix stops short of that bound in three ways. It waits only 2 s for a silent witness, because otherwise one dead gateway would stop
 every restart. It asks two other ledgers, not all. And a shard's only witnesses are the processes that it has replied to.
 
 ## Cost

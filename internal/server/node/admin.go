@@ -16,7 +16,10 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-var errStopRequested = errors.New("the admin requested a stop")
+var (
+	errStopRequested = errors.New("the admin requested a stop")
+	errStarting      = errors.New("starting")
+)
 
 func (e *Environment) registerAdminServices() {
 	pb.RegisterAdminServiceServer(e.Server, &adminServer{environment: e})
@@ -30,7 +33,7 @@ func (e *Environment) registerAdminServices() {
 // getReadiness returns why the node cannot do its job now, or nil.
 func (e *Environment) getReadiness() error {
 	if !e.isStarted.Load() {
-		return errors.New("starting")
+		return errStarting
 	}
 	if e.ctx.Err() != nil {
 		return errors.New("stopping")

@@ -141,7 +141,9 @@ type WitnessReport struct {
 	// Like committed_time_ms, for the entry's term.
 	CommittedTerm uint64 `protobuf:"varint,3,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
 	// steady_time_ns is the median of the node's group, which has outlasted the restarts of its members.
-	IsGroupTime   bool `protobuf:"varint,4,opt,name=is_group_time,json=isGroupTime,proto3" json:"is_group_time,omitempty"`
+	IsGroupTime bool `protobuf:"varint,4,opt,name=is_group_time,json=isGroupTime,proto3" json:"is_group_time,omitempty"`
+	// The node is a ledger's replica that has yet to replay its log, and so will know more.
+	IsReplaying   bool `protobuf:"varint,5,opt,name=is_replaying,json=isReplaying,proto3" json:"is_replaying,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +202,13 @@ func (x *WitnessReport) GetCommittedTerm() uint64 {
 func (x *WitnessReport) GetIsGroupTime() bool {
 	if x != nil {
 		return x.IsGroupTime
+	}
+	return false
+}
+
+func (x *WitnessReport) GetIsReplaying() bool {
+	if x != nil {
+		return x.IsReplaying
 	}
 	return false
 }
@@ -1818,12 +1827,13 @@ var File_cervane_v1_replica_proto protoreflect.FileDescriptor
 const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x18cervane/v1/replica.proto\x12\n" +
-	"cervane.v1\"\xac\x01\n" +
+	"cervane.v1\"\xcf\x01\n" +
 	"\rWitnessReport\x12*\n" +
 	"\x11committed_time_ms\x18\x01 \x01(\x03R\x0fcommittedTimeMs\x12$\n" +
 	"\x0esteady_time_ns\x18\x02 \x01(\x03R\fsteadyTimeNs\x12%\n" +
 	"\x0ecommitted_term\x18\x03 \x01(\x04R\rcommittedTerm\x12\"\n" +
-	"\ris_group_time\x18\x04 \x01(\bR\visGroupTime\"\f\n" +
+	"\ris_group_time\x18\x04 \x01(\bR\visGroupTime\x12!\n" +
+	"\fis_replaying\x18\x05 \x01(\bR\visReplaying\"\f\n" +
 	"\n" +
 	"GroupEmpty\" \n" +
 	"\n" +

@@ -49,6 +49,16 @@ func (m *WitnessReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsReplaying {
+		i--
+		if m.IsReplaying {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsGroupTime {
 		i--
 		if m.IsGroupTime {
@@ -1509,6 +1519,9 @@ func (m *WitnessReport) SizeVT() (n int) {
 	if m.IsGroupTime {
 		n += 2
 	}
+	if m.IsReplaying {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2185,6 +2198,26 @@ func (m *WitnessReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsGroupTime = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReplaying", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReplaying = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
