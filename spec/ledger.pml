@@ -35,13 +35,17 @@ inline report_locks(ledger) {
   }
 }
 
+/* The guard's proof that no secret was revealed needs no later time than the first timeout. */
+#define IS_REFUND_DUE(ledger, leg) \
+  (clock[ledger] >= (GUARD -> FIRST_TIMEOUT : TIMEOUT(leg)) || FLAW == REFUND_WITHOUT_OWN_CLOCK)
+
 inline expire_legs(ledger) {
   for (attempt_index : 0 .. ATTEMPT_COUNT - 1) {
     for (leg_index : 0 .. LEG_COUNT - 1) {
       if
       :: ledger_of[leg_index] == ledger &&
          (IS_LOCKED(attempt_index, leg_index) ->
-            clock[ledger] >= TIMEOUT(leg_index) && !ANY_LEDGER(IS_AWAITED, ledger) :
+            IS_REFUND_DUE(ledger, leg_index) && !ANY_LEDGER(IS_AWAITED, ledger) :
             clock[ledger] >= FIRST_TIMEOUT && FLAW != NO_LEASE) ->
          release_leg(attempt_index, leg_index)
       :: else
@@ -92,7 +96,9 @@ inline claim_legs(ledger, time) {
 inline claim(ledger, has_not_after, is_follow_up) {
   claimed_legs = 0;
   if
-  :: !(has_not_after) || IS_BEFORE(clock[ledger], FIRST_TIMEOUT) -> claim_legs(ledger, clock[ledger])
+  :: !(has_not_after) || IS_BEFORE(clock[ledger], FIRST_TIMEOUT) ->
+     /* A follow-up proves a reveal before the first timeout. */
+     claim_legs(ledger, (GUARD && is_follow_up && !(has_not_after) -> 0 : clock[ledger]))
   :: else
   fi;
   if

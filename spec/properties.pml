@@ -119,7 +119,7 @@ inline report_outcomes() {
 }
 
 #define IS_LOCKED_OR_CLAIMED(a, leg) (STATE(a, leg) == LOCKED || IS_CLAIMED(a, leg))
-#define MAY_STILL_HOLD(unused, ledger) (clock[ledger] < TIMEOUT(0) || \
+#define MAY_STILL_HOLD(unused, ledger) (clock[ledger] < (GUARD -> FIRST_TIMEOUT : TIMEOUT(0)) || \
   IS_AWAITED(ledger, 0) || (ledger_count > 1 && IS_AWAITED(ledger, 1)) || (ledger_count > 2 && IS_AWAITED(ledger, 2)))
 
 inline check_properties() {

@@ -43,6 +43,8 @@
 #define REFUNDED_IF_ANY_LOCKED 12
 #define ABORT_REPORTED_WITHOUT_MARKER 13
 #define REFUNDED_WITHOUT_LOCK_REPORTS 14
+#define REFUND_WITHOUT_OWN_CLOCK 15
+#define CANCEL_AFTER_ONE_EXPIRY 16
 
 /* The lease ends at the first timeout, which is its latest possible end. */
 #define FIRST_TIMEOUT 1
@@ -61,6 +63,7 @@ bool has_set_off;
 /* The shard. */
 byte attempt;
 mtype:decision phase = UNDECIDED;
+byte expired_ledgers; /* One bit for each ledger that has answered the reveal with EXPIRED. */
 
 /* The ledgers. The watermarks matter only in whether they have reached the first timeout. */
 byte clock[3];

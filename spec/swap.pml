@@ -43,6 +43,16 @@ end:
        phase == REVEALED && (ledger == ledger_of[LEG_COUNT - 1] || GUARD || FLAW == UNGUARDED_REVEAL_ANYWHERE) ->
        claim(ledger, FLAW != NO_NOT_AFTER, FLAW == REVEAL_NOT_RELAYED)
      }
+  /* The reveal's answer EXPIRED, and the cancellation once no ledger can make the first claim (S2). */
+  :: d_step {
+       GUARD && phase == REVEALED && clock[ledger] >= FIRST_TIMEOUT && !ANY_LEG(IS_CLAIMED_ON, ledger) ->
+       expired_ledgers = expired_ledgers | (1 << ledger)
+     }
+  :: d_step {
+       (expired_ledgers & (1 << ledger)) &&
+       (expired_ledgers == (1 << ledger_count) - 1 || ANY_LEG(IS_REFUNDED, attempt) || FLAW == CANCEL_AFTER_ONE_EXPIRY) ->
+       cancel(ledger, attempt, false)
+     }
   /* The coordinator's follow-up claim. */
   :: d_step { ANY_LEG(IS_CLAIMED, attempt) -> claim(ledger, false, true) }
   /* Any participant's claim, at any time after the secret has become public. */

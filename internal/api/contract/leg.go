@@ -12,6 +12,6 @@ func DescribeLeg(terms *pb.SwapTerms, leg *pb.Leg, status *pb.LegStatus) *pb.Ope
 		Leg:       leg,
 		Status:    status,
 		CycleId:   swap.FormatCycleID(terms.Hashlock),
-		TimeoutMs: swap.GetLegTimeoutMS(terms, int(status.LegIndex)),
+		TimeoutMs: swap.GetClaimTimeoutMS(terms, int(status.LegIndex), leg.GetSetOff()),
 	}
 }

@@ -17,7 +17,7 @@ import (
 var isSweepEnabled = flag.Bool("sweep", false, "run TestSweepOutages, which takes several CPU minutes")
 
 // documentedOutage is the longest outage of one ledger that docs/guarantees.md promises to tolerate.
-const documentedOutage = 29 * time.Second
+const documentedOutage = 54 * time.Second
 
 // outageCase is an outage of one ledger during a cycle of two self-locking payers whose shard is dead.
 // Leg 0 is on ledger 2.
@@ -146,7 +146,8 @@ func TestReachableLedgerProvesTheOutcome(t *testing.T) {
 }
 
 func TestAuditSeesTheRefundOfADeadLedgerAsLate(t *testing.T) {
-	testCase := outageCase{ledger: 2, isKill: true, slowClock: 1, start: -time.Second, length: 50 * time.Second}
+	// Ledger 2 dies after its own first timeout, and before the slower ledger 1 lets it refund.
+	testCase := outageCase{ledger: 2, isKill: true, slowClock: 1, start: -28 * time.Second, length: 77 * time.Second}
 	if release, outcome := testCase.measureLateness(t); release < 19*time.Second || outcome > 0 {
 		t.Errorf("the release is %s late and the outcome %s, expected at least 19s and 0s", release, outcome)
 	}

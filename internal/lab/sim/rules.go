@@ -135,7 +135,8 @@ func (r *rules) checkCoordinatorCall(ledger uint32, commands []wire.Command) {
 		if r.world.isTestDriven {
 			r.checkCurrentCommand(command)
 		}
-		if command.Kind == wire.CommandCancel && !r.getAttempt(command.Terms.Hashlock[:]).isAborted {
+		if command.Kind == wire.CommandCancel && !r.getAttempt(command.Terms.Hashlock[:]).isAborted &&
+			!r.hasFailedReveal(&command.Terms) {
 			r.world.failRun("S2", "submission_id=%s is cancelled before ABORT has committed", id)
 		}
 		if command.Kind != wire.CommandClaim {
@@ -158,6 +159,16 @@ func (r *rules) checkCoordinatorCall(ledger uint32, commands []wire.Command) {
 	}
 }
 
+// hasFailedReveal reports whether a guarded attempt is revealed, and has reached its
+// first timeout on each of its ledgers without a claim, so that none can follow.
+func (r *rules) hasFailedReveal(terms *wire.Terms) bool {
+	a := r.getAttempt(terms.Hashlock[:])
+	return a.isRevealed && terms.RefundGuard && a.revealLedger == 0 &&
+		!slices.ContainsFunc(terms.GetLedgers(), func(ledger uint8) bool {
+			return r.world.ledgers[ledger-1].reference.timeMS < terms.FirstTimeoutMS
+		})
+}
+
 // checkCurrentCommand holds for a driver that has seen every commit of its shard.
 func (r *rules) checkCurrentCommand(command *wire.Command) {
 	switch terms := &command.Terms; {
@@ -173,7 +184,7 @@ func (r *rules) checkCurrentCommand(command *wire.Command) {
 			r.world.failRun("S2", "the secret of submission_id=%s is sent in phase=%s",
 				terms.SubmissionID, record.GetPhase())
 		}
-	case command.Kind == wire.CommandCancel:
+	case command.Kind == wire.CommandCancel && !r.hasFailedReveal(terms):
 		record := r.getLastRecord(terms.SubmissionID)
 		phase, isSuperseded := record.GetPhase(), uint32(terms.Attempt) < record.GetTerms().GetAttempt()
 		isAborted := phase == pb.CyclePhase_CYCLE_PHASE_ABORTED || phase == pb.CyclePhase_CYCLE_PHASE_CANCELLING

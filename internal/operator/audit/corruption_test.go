@@ -189,7 +189,13 @@ var atomicityCorruptions = []corruption{
 		h.nowMS = cycle.terms.LeaseUntilMs
 		h.moveLegs(cycle, locked, 0)
 	}},
+	{"guarded refund before the first timeout", checkTimeout, func(h *testHistory, cycle *testCycle) {
+		h.moveAllLegs(cycle, locked)
+		h.nowMS = cycle.terms.FirstTimeoutMs - 1
+		h.moveLegs(cycle, refunded, 1)[0].Cause = pb.ReleaseCause_RELEASE_CAUSE_TIMEOUT
+	}},
 	{"refund before the timeout", checkTimeout, func(h *testHistory, cycle *testCycle) {
+		cycle.terms.RefundGuard = false
 		h.moveAllLegs(cycle, locked)
 		h.nowMS = getLegTimeoutMS(cycle.terms, 1) - 1
 		h.moveLegs(cycle, refunded, 1)[0].Cause = pb.ReleaseCause_RELEASE_CAUSE_TIMEOUT

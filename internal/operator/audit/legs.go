@@ -142,14 +142,19 @@ func (l *ledgerAudit) observeLeg(event *legEvent, timeMS int64) {
 // checkLegTime checks the deadlines on which the staggered schedule rests.
 func (l *ledgerAudit) checkLegTime(event *legEvent, timeMS int64) {
 	state, timeoutMS := event.Status.State, getLegTimeoutMS(event.Terms, event.Status.LegIndex)
+	refundFromMS := timeoutMS
+	if event.Terms.RefundGuard {
+		// The guard has then proven that no leg is claimed, which the check of atomicity verifies.
+		refundFromMS = event.Terms.FirstTimeoutMs
+	}
 	switch {
 	case isOpenState(state) && timeMS >= event.Terms.LeaseUntilMs:
 		l.addViolation(checkTimeout, "%s is %s at time_ms=%d, not before lease_until_ms=%d",
 			describeLeg(event), state, timeMS, event.Terms.LeaseUntilMs)
 	case state == pb.LegState_LEG_STATE_REFUNDED && event.Cause != pb.ReleaseCause_RELEASE_CAUSE_CANCEL &&
-		timeMS < timeoutMS:
+		timeMS < refundFromMS:
 		l.addViolation(checkTimeout, "%s is refunded at time_ms=%d, before timeout_ms=%d", describeLeg(event), timeMS,
-			timeoutMS)
+			refundFromMS)
 	case state == pb.LegState_LEG_STATE_CLAIMED && timeMS >= timeoutMS && !event.Terms.RefundGuard && !event.Leg.SetOff:
 		// With the guard, a timed-out escrow stays claimable by a secret that was
 		// revealed in time. A set-off leg shares the fate of the leg that funds it.

@@ -61,6 +61,8 @@ type attemptProgress struct {
 	views                   map[uint32]swap.LedgerView
 	hasNewView              bool
 	unavailableAtDerivation legSet
+	// expiredLegs holds the legs of each ledger that has passed the first timeout with none of them claimed.
+	expiredLegs legSet
 }
 
 // deadline is a time that is fixed by the first check.

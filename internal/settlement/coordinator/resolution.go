@@ -28,12 +28,30 @@ func (d *Driver) advanceRevealed(c *cycle) {
 		return
 	case claimed == 0:
 		d.requestOnLedgers(c, taskReveal, d.selectRevealLegs(c))
+		d.cancelFailedReveal(c, open)
 	default:
 		// The answer to a reveal reports every leg of its ledger, so those need no other claim.
 		d.requestOnLedgers(c, taskClaim, open&^(c.requested[taskReveal]&^c.answered[taskReveal]))
 	}
 	d.pollLegs(c, open)
 	d.flagIfOverdue(c, open)
+}
+
+// observeExpiry takes a leg of a reveal's answer EXPIRED. Only its state proves that it was never claimed.
+func (c *cycle) observeExpiry(status *wire.LegStatus) {
+	if status.State == pb.LegLocked || status.State == pb.LegRefunded {
+		c.expiredLegs |= selectLeg(int(status.LegIndex)) & c.allLegs
+	}
+}
+
+// cancelFailedReveal refunds the open legs without the watchers, once no ledger can make the first claim (S2, S3): each
+// has answered the reveal with EXPIRED, or the guard has proven that by a refund. A ledger gets the cancellation only
+// after its own such answer, because before the first timeout it would write a refusal marker.
+func (d *Driver) cancelFailedReveal(c *cycle, open legSet) {
+	isProven := c.expiredLegs == c.allLegs || c.selectLegs(pb.LegRefunded, pb.LegRefunded) != 0
+	if c.record.terms.RefundGuard && isProven {
+		d.requestOnLedgers(c, taskCancel, open&c.expiredLegs)
+	}
 }
 
 // isRefundFinal lets a cycle end without the refunds of its unreachable ledgers.
@@ -48,7 +66,7 @@ func (d *Driver) isRefundFinal(c *cycle, open legSet) bool {
 // any ledger before the first timeout reaches all the others.
 func (d *Driver) selectRevealLegs(c *cycle) legSet {
 	lastLeg := selectLeg(int(c.record.terms.HopCount) - 1)
-	if c.record.terms.RefundGuard && d.selectUnavailableLegs(c)&lastLeg != 0 {
+	if c.record.terms.RefundGuard && (d.selectUnavailableLegs(c)|c.expiredLegs)&lastLeg != 0 {
 		return c.allLegs
 	}
 	return lastLeg

@@ -108,6 +108,9 @@ func (d *Driver) appendCommand(batch []byte, t task) []byte {
 		command.Kind = wire.CommandLock
 	case taskCancel:
 		command.Kind, command.Reason = wire.CommandCancel, record.reason
+		if record.phase == phaseRevealed {
+			command.Reason = pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
+		}
 	default:
 		command.Kind, command.Reason, command.Superseded = wire.CommandCancel, reasonContention, true
 		command.Terms.Attempt--
@@ -136,6 +139,9 @@ func (t task) applyResult(result wire.Result, legs []wire.LegStatus) {
 	}
 	for index := range legs {
 		c.observeLeg(&legs[index])
+		if t.kind == taskReveal && result.ErrorCode == pb.ErrorCode_ERROR_CODE_EXPIRED {
+			c.observeExpiry(&legs[index])
+		}
 	}
 	// The ledger found the command itself invalid, so it cannot serve this cycle.
 	if (t.kind == taskReserve || t.kind == taskLock) && len(legs) == 0 {

@@ -26,8 +26,13 @@ func (l *Ledger) claimSwap(state *swapState, command *wire.Command) swapResult {
 			l.config.ID)
 	}
 	result, isLate := swapResult{swap: state}, command.NotAfterMS != 0 && l.timeMS >= command.NotAfterMS
+	revealMS, cause := l.timeMS, pb.ReleaseCause_RELEASE_CAUSE_CLAIM
+	if command.FollowUp && l.timeMS >= state.firstTimeoutMS && l.hasProvenRelease(state) {
+		// The shard has seen a claim, which preceded the first timeout (S3). It relays that in place of a watcher.
+		revealMS, cause = state.firstTimeoutMS-1, pb.ReleaseCause_RELEASE_CAUSE_RELAY
+	}
 	switch {
-	case !isLate && l.claimLegs(state, &command.Secret, l.timeMS, pb.ReleaseCause_RELEASE_CAUSE_CLAIM):
+	case !isLate && l.claimLegs(state, &command.Secret, revealMS, cause):
 		if !command.FollowUp {
 			l.recordReveal(state, &command.Secret)
 		}

@@ -5,26 +5,9 @@ import (
 	"testing"
 
 	"github.com/cervane/cervane/internal/replication/machine"
-	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
 )
-
-func TestKnownIssueSetOffLegIsNotClaimedAfterItsTimeout(t *testing.T) {
-	const setOffLegIndex = 1
-	f := newFundedFixture(t)
-	terms := buildTerms("s", 60, 1, 1, 2)
-	lockChain(f, terms, "alice", "bob", "carol")
-	timeoutMS := swap.GetLegTimeoutMS(terms, setOffLegIndex)
-	f.advanceTo(timeoutMS + 100)
-	f.executeCommand(buildClaim("s"))
-
-	var err error
-	if f.getSubmission("s").Swaps[0].Legs[setOffLegIndex].Status.State == pb.LegClaimed {
-		err = fmt.Errorf("the set-off leg was claimed at time_ms=%d, after its timeout_ms=%d", f.timeMS, timeoutMS)
-	}
-	knownissue.ExpectFailure(t, "the set-off leg was claimed", err)
-}
 
 // Funded debts of a cycle arrive for two minutes, and netting takes none of them.
 func TestKnownIssueBacklogOfPostsLevelsOffWhileNettingIsBehind(t *testing.T) {

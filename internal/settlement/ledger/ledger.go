@@ -52,7 +52,7 @@ type Ledger struct {
 	swaps      swapTable
 	tombstones tombstoneSet
 	timers     swapTimers
-	// heldSwaps has the index of each swap with a timed-out escrow that the refund guard has not released.
+	// heldSwaps has the index of each swap past its first timeout with an escrow that the refund guard holds.
 	heldSwaps map[int32]struct{}
 	// queues has an entry for the number of each account with a waiting leg.
 	queues        map[int32]*waitQueue

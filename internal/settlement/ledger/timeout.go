@@ -10,6 +10,10 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+// provenReleaseVersion is the first version in which the guard's proofs release an escrow at any time from the
+// first timeout on: the absence of a reveal refunds it, and a shard's follow-up claim pays it.
+const provenReleaseVersion = 4
+
 // advanceTime moves the clock to timeMS and fires the deadlines up to it, in their
 // order and before any command of the entry. Their effects carry timeMS, the time
 // at which they commit, which after an outage is later than the deadline.
@@ -36,7 +40,7 @@ func (l *Ledger) expireLegs(state *swapState) {
 		case legState == pb.LegReserved && l.timeMS >= state.leaseUntilMS:
 			l.releaseLeg(state, target, pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED, cause)
 			l.indexHashlock(state)
-		case legState == pb.LegLocked && l.timeMS >= state.getTimeoutMS(target.legIndex):
+		case legState == pb.LegLocked && l.timeMS >= l.getRefundTimeMS(state, target):
 			l.flagIfOverdue(state, target)
 			if l.getAwaitedLedgers(state) != 0 {
 				continue
@@ -47,6 +51,18 @@ func (l *Ledger) expireLegs(state *swapState) {
 		}
 	}
 	l.updateTimer(state)
+}
+
+// getRefundTimeMS returns the time from which an escrow is refunded, once the guard awaits no ledger.
+func (l *Ledger) getRefundTimeMS(state *swapState, target *leg) int64 {
+	if l.hasProvenRelease(state) {
+		return state.firstTimeoutMS
+	}
+	return state.getTimeoutMS(target.legIndex)
+}
+
+func (l *Ledger) hasProvenRelease(state *swapState) bool {
+	return state.refundGuard && l.version >= provenReleaseVersion
 }
 
 // getAwaitedLedgers is the refund guard. The first claim of a cycle commits before
@@ -77,7 +93,7 @@ func (l *Ledger) flagIfOverdue(state *swapState, target *leg) {
 	l.emitLeg(state, target, legTransition{previousState: pb.LegLocked})
 }
 
-// refundHeldSwaps refunds the timed-out escrows that the guard no longer holds.
+// refundHeldSwaps refunds the escrows that are due and that the guard no longer holds.
 func (l *Ledger) refundHeldSwaps() {
 	var releasable []*swapState
 	for index := range l.heldSwaps {
@@ -91,7 +107,8 @@ func (l *Ledger) refundHeldSwaps() {
 	}
 }
 
-// updateTimer schedules the next deadline of state, and tracks whether the guard holds it.
+// updateTimer schedules the next deadline of state, and tracks whether the guard holds it. Neither
+// depends on the version, because a snapshot stores neither, and a later version's first entry does not update them.
 func (l *Ledger) updateTimer(state *swapState) {
 	deadlineMS, isHeld := int64(noDeadline), false
 	if state.legsByState[pb.LegReserved] != 0 {
@@ -101,6 +118,7 @@ func (l *Ledger) updateTimer(state *swapState) {
 	timedLegs := state.legsByState[pb.LegQueued]
 	if l.timeMS >= state.firstTimeoutMS {
 		timedLegs |= state.legsByState[pb.LegLocked]
+		isHeld = state.refundGuard && state.legsByState[pb.LegLocked] != 0
 	} else if state.legsByState[pb.LegLocked] != 0 {
 		deadlineMS = min(deadlineMS, state.firstTimeoutMS)
 	}

@@ -47,6 +47,21 @@ func GetLegTimeoutMS(terms *pb.SwapTerms, legIndex int) int64 {
 	return terms.FirstTimeoutMs + int64(len(terms.Ledgers)-1-legIndex)*terms.StaggerMs
 }
 
+// GetClaimTimeoutMS is GetLegTimeoutMS for a leg that may be set off. The guard holds such a leg past its own
+// timeout, and it is claimed with the leg that funds it, so it has that leg's. In a cycle on one ledger it has the first.
+func GetClaimTimeoutMS(terms *pb.SwapTerms, legIndex int, isSetOff bool) int64 {
+	if !isSetOff || !terms.RefundGuard {
+		return GetLegTimeoutMS(terms, legIndex)
+	}
+	if slices.Min(terms.Ledgers) == slices.Max(terms.Ledgers) {
+		return terms.FirstTimeoutMs
+	}
+	for legIndex > 0 && terms.Ledgers[legIndex-1] == terms.Ledgers[legIndex] {
+		legIndex--
+	}
+	return GetLegTimeoutMS(terms, legIndex)
+}
+
 // GetFinalTimeoutMS returns the latest timeout of the cycle, that of leg 0.
 func GetFinalTimeoutMS(terms *pb.SwapTerms) int64 {
 	return GetLegTimeoutMS(terms, 0)

@@ -108,6 +108,10 @@ func (v *verifier) checkLegTiming(attempt *attempt, event *pb.LegEvent, timeMS i
 		claimTimeoutMS = attempt.getSetOffTimeoutMS(int(legIndex))
 		refundTimeoutMS = min(refundTimeoutMS, claimTimeoutMS)
 	}
+	if attempt.terms.RefundGuard {
+		// The guard has then proven that no leg is claimed, which the check of atomicity verifies.
+		refundTimeoutMS = attempt.terms.FirstTimeoutMs
+	}
 	switch event.Status.State {
 	case pb.LegState_LEG_STATE_CLAIMED:
 		hash := sha256.Sum256(event.Secret)

@@ -94,13 +94,14 @@ func TestShardNamesTheLedgersThatAnOverdueCycleAwaits(t *testing.T) {
 	record, release := startRevealedTriangle(cluster)
 	setWatcherLag(cluster, 5*time.Minute)
 	runUntilReleaseBound(cluster, record.Terms)
-	release()
 	cluster.RunFor(10 * time.Second)
 	cycle := cluster.Shard.GetCycle(triangleID)
 	if cycle.Status != inDoubt || !slices.Equal(cycle.AwaitedLedgers, []uint32{1, 2, 3}) ||
 		cluster.Shard.GetStatus().InDoubtCount != 1 {
 		t.Fatalf("cycle=%v, expected IN_DOUBT on ledgers 1, 2 and 3", cycle)
 	}
+	// The answers to the late reveal then end the cycle.
+	release()
 	cluster.RequireOutcome(triangleID, 5*time.Minute, refunded)
 	requireTriangleResult(t, cluster, refunded)
 }
