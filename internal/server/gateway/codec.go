@@ -86,11 +86,25 @@ func (jsonCodec) Unmarshal(data []byte, value any) error {
 	if !isMessage {
 		return fmt.Errorf("decode %T: expected a protobuf message", value)
 	}
+	objectCount, itemCount := countJSONObjects(data)
+	// A batch that is too large gets empty items, for which its handler answers BATCH_TOO_LARGE.
+	isTooLarge := itemCount > contract.MaxBatchItems && itemCount <= maxSubmissionObjects
 	maxObjectCount := maxJSONObjects
-	if _, isSubmissions := message.(*pb.SubmitCyclesRequest); isSubmissions {
+	switch request := message.(type) {
+	case *pb.SubmitCyclesRequest:
 		maxObjectCount = maxSubmissionObjects
+	case *pb.WriteBatchRequest:
+		if isTooLarge {
+			request.Writes = make([]*pb.Write, itemCount)
+			return nil
+		}
+	case *pb.PostObligationsRequest:
+		if isTooLarge {
+			request.Obligations = make([]*pb.PostObligationRequest, itemCount)
+			return nil
+		}
 	}
-	if countJSONObjects(data) > maxObjectCount {
+	if objectCount > maxObjectCount {
 		return errTooManyItems
 	}
 	if err := protojson.Unmarshal(data, message); err != nil {
@@ -99,18 +113,23 @@ func (jsonCodec) Unmarshal(data []byte, value any) error {
 	return checkJSONAmounts(data, message.ProtoReflect().Descriptor())
 }
 
-// countJSONObjects counts the opening braces outside strings.
-func countJSONObjects(data []byte) (count int) {
-	isInString := false
+// countJSONObjects counts all objects, and those that are directly inside the outermost one.
+func countJSONObjects(data []byte) (objectCount, itemCount int) {
+	isInString, depth := false, 0
 	for index := 0; index < len(data); index++ {
 		switch character := data[index]; {
 		case character == '"':
 			isInString = !isInString
 		case character == '\\':
 			index++
-		case character == '{' && !isInString:
-			count++
+		case isInString:
+		case character == '{':
+			if objectCount, depth = objectCount+1, depth+1; depth == 2 {
+				itemCount++
+			}
+		case character == '}':
+			depth--
 		}
 	}
-	return count
+	return objectCount, itemCount
 }

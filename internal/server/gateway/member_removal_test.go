@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
@@ -78,6 +79,19 @@ func TestNamesWithLongKeysAreChecked(t *testing.T) {
 	response, err := f.newParticipantClient("alice").CheckObligations(newTestContext(t), request)
 	requireNoError(t, err)
 	expectError(t, response.Results[0].Error, notFoundCode)
+}
+
+func TestDepositedMemberIsKnownWithoutRegistryAfterRemoval(t *testing.T) {
+	f, ctx := startFixture(t, twoGateways...), newTestContext(t)
+	f.operator = f.newGatewayClient(t, 0)
+	f.addMembers(t, "alice", "removed")
+	requireNoError(t, getError(f.operator.RemoveMember(ctx, &pb.RemoveMemberRequest{Participant: "removed"})))
+	_, resume := f.InjectFault(fault.Fault{Action: fault.ActionPause, Target: "gateway-2"})
+	f.applyWrites(t, newDeposit(1, "bob", "wire", 5))
+	f.killNodes("coordinator")
+	resume()
+	post := newPost(1, "alice", "1", "bob", 5).GetPost()
+	requireNoError(t, getError(f.newGatewayClient(t, 1).PostObligation(ctx, post)))
 }
 
 func TestNewGatewayKnowsEveryMemberWithoutRegistry(t *testing.T) {

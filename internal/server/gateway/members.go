@@ -53,6 +53,8 @@ type memberDirectory struct {
 	cache     memberCache
 	// postsAddMembers is the setting operator_posts_add_members.
 	postsAddMembers bool
+	// keySlots has one slot for each caller.
+	keySlots *keyedSemaphore
 
 	// isImported is true once the registry is known to hold every ledger's names.
 	isImported atomic.Bool
@@ -70,6 +72,7 @@ func newMemberDirectory(config Config, shards []*shardGroup, ledgers []*ledgerGr
 	return &memberDirectory{
 		host: &shards[registry.HostShard-1].group, ledgers: ledgers, clusterID: config.Cluster.ID,
 		postsAddMembers:   config.GetSettings().OperatorPostsAddMembers,
+		keySlots:          newKeyedSemaphore(1),
 		accountPageTokens: make([][]byte, len(ledgers)),
 	}
 }
@@ -164,6 +167,23 @@ func newMemberName(name string) *pb.MemberName {
 	return member
 }
 
+// buildMemberNames gives the caller in ctx one processor, because the keys of a name can cost far more than its post.
+func (d *memberDirectory) buildMemberNames(ctx context.Context, names []string) ([]*pb.MemberName, *pb.Error) {
+	release, err := d.keySlots.acquireSlot(ctx, getCaller(ctx).getShareKey())
+	if err != nil {
+		return nil, d.host.convertError(err)
+	}
+	defer release()
+	members := make([]*pb.MemberName, len(names))
+	for index, name := range names {
+		if err := ctx.Err(); err != nil {
+			return nil, d.host.convertError(err)
+		}
+		members[index] = newMemberName(name)
+	}
+	return members, nil
+}
+
 // requireImport fails unless the registry holds the names of every ledger's accounts.
 func (d *memberDirectory) requireImport(ctx context.Context) *pb.Error {
 	if !d.isImported.Load() {
@@ -202,9 +222,12 @@ func (d *memberDirectory) matchPage(
 ) (map[string]memberMatch, *pb.Error) {
 	action := newActionTemplate(ctx)
 	var newNames, lookupNames []*pb.MemberName
-	for _, name := range names {
-		member := newMemberName(name)
-		if addition, isNew := additions[name]; isNew {
+	members, err := d.buildMemberNames(ctx, names)
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range members {
+		if addition, isNew := additions[member.Name]; isNew {
 			member.RequestKey = addition.requestKey
 			member.ListsAddition = addition.isAddition || addition.listsAddition
 			// A member's own token, which lasts until the end of its removal, must not undo that.
@@ -217,7 +240,6 @@ func (d *memberDirectory) matchPage(
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
 	var registered, found *pb.RegistryResult
-	var err *pb.Error
 	if len(newNames) > 0 {
 		kind := &pb.RegistryCommand_RegisterMembers{RegisterMembers: &pb.MemberNames{Names: newNames}}
 		registered, err = d.executeCommand(ctx, &pb.RegistryCommand{Kind: kind, Action: action})
@@ -246,8 +268,8 @@ func (d *memberDirectory) matchPage(
 	}
 	d.cache.addNames(registered.GetRemovalSequence(), registered.GetMatches()...)
 	d.cache.addNames(found.GetRemovalSequence(), found.GetMatches()...)
-	// A deposit opens an account, which shows that a name is a member unless it was once removed.
-	getsAccount := func(name string) bool { return additions[name].requestKey != "" && !d.cache.hasRemoval(name) }
+	// A deposit opens an account, which shows that a name is a member until the first removal of any name.
+	getsAccount := func(name string) bool { return additions[name].requestKey != "" && registered.RemovalSequence == 0 }
 	d.noteMembers(ctx, registered.GetRemovalSequence(), slices.DeleteFunc(registered.GetMatches(), getsAccount))
 	return matches, nil
 }

@@ -1,13 +1,17 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/server/auth"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -120,4 +124,39 @@ func TestPausedGatewayRefusesRemovedMember(t *testing.T) {
 	go func() { errs <- getError(bob.PostObligation(ctx, newPost(1, "", "after", "leaver", 1).GetPost())) }()
 	resume()
 	expectError(t, <-errs, notFoundCode)
+}
+
+func TestUnlistedIssuerIsRevocableByID(t *testing.T) {
+	f := startFixture(t, singleProcessGroups...)
+	// Like one that has expired, the command line's own token has no record.
+	token, claims, err := f.IssueToken(auth.ScopeOperator, auth.AdminID.String(), time.Hour)
+	requireNoError(t, err)
+	child := issueOperatorToken(t, f.operator.WithToken(token), "child")
+	requireNoError(t, getError(f.operator.RevokeToken(t.Context(), &pb.RevokeTokenRequest{TokenId: claims.TokenID})))
+	expectRevoked(t, f.operator, child.Token)
+}
+
+func TestRevocationCoversRenewalWithoutAncestors(t *testing.T) {
+	f := startFixture(t, singleProcessGroups...)
+	parent := issueOperatorToken(t, f.operator, "parent")
+	child := issueOperatorToken(t, f.operator.WithToken(parent.Token), "child").Identity
+	config, err := f.NewClientConfig()
+	requireNoError(t, err)
+	issuer, err := auth.LoadTokenIssuer(filepath.Dir(config.CAFile))
+	requireNoError(t, err)
+	// A gateway of release 0.3.0 renews a token with only the claims that it knows.
+	renewal, _, err := issuer.RenewToken(auth.Claims{
+		TokenID: child.TokenId, Scope: auth.ScopeOperator, Subject: child.Subject,
+		ExpiresAt: time.UnixMilli(child.ExpiresAtMs).Add(time.Hour),
+	})
+	requireNoError(t, err)
+	requireNoError(t, getError(f.operator.WithToken(renewal).GetIdentity(t.Context(), &pb.GetIdentityRequest{})))
+	// The call may omit a token that a loaded registry reports too late.
+	clustertest.WaitUntil(t, func() error {
+		requireNoError(t, getError(f.operator.RevokeToken(t.Context(), &pb.RevokeTokenRequest{Token: parent.Token})))
+		if _, err := f.operator.WithToken(renewal).GetIdentity(t.Context(), &pb.GetIdentityRequest{}); err == nil {
+			return errors.New("the renewal is still valid")
+		}
+		return nil
+	})
 }

@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"context"
+	"slices"
 
+	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -34,19 +36,13 @@ func (g *Gateway) revokeTokens(ctx context.Context, id, participant string) (*pb
 	revocation, response := g.buildRevocation(ctx, id, participant), &pb.RevokeTokenResponse{}
 	// The token must not outlast this call here, even if it keeps every ledger from answering.
 	g.addRevocations(0, revocation)
-	commands := []*pb.LedgerCommand{newRevokeCommand(revocation)}
 	if participant == "" {
 		response.TokenId = id
-	} else {
-		for _, postdated := range g.listPostdatedRevocations(ctx, participant, revocation.ExpiresAtMs) {
-			g.addRevocations(0, postdated)
-			commands = append(commands, newRevokeCommand(postdated))
-		}
 	}
+	further := g.listFurtherRevocations(ctx, revocation, participant)
+	g.addRevocations(0, further...)
 	errs := mapConcurrently(g.ledgers, func(ledger *ledgerGroup) *pb.Error {
-		return getFirstError(mapConcurrently(commands, func(command *pb.LedgerCommand) *pb.Error {
-			return ledger.executeCommand(ctx, command).Error
-		})...)
+		return ledger.storeRevocations(append([]*pb.RevokedToken{revocation}, further...))
 	})
 	for index, err := range errs {
 		if err != nil {
@@ -65,28 +61,49 @@ func (g *Gateway) revokeTokens(ctx context.Context, id, participant string) (*pb
 	return response, nil
 }
 
-// listPostdatedRevocations returns a revocation for each listed token of participant that is still valid, because a
-// clock that is ahead of this gateway's has dated its issue. It omits those that the registry does not report in time.
-func (g *Gateway) listPostdatedRevocations(
-	ctx context.Context, participant string, expiresAtMS int64,
-) (revocations []*pb.RevokedToken) {
+// storeRevocations stops at the first batch that fails.
+func (l *ledgerGroup) storeRevocations(revocations []*pb.RevokedToken) *pb.Error {
+	for batch := range slices.Chunk(revocations, maxCopiedRevocations) {
+		commands, responses := make([]*pb.LedgerCommand, len(batch)), make(chan *pb.LedgerResponse, 1)
+		for index, revocation := range batch {
+			commands[index] = newRevokeCommand(revocation)
+		}
+		l.submitCommands(commands, replica.PriorityHigh, func(response *pb.LedgerResponse) { responses <- response })
+		if err := (<-responses).Results[0].Error; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listFurtherRevocations revokes by ID the listed tokens whose own claims may hide them from revocation. Those are
+// participant's tokens from a clock that is ahead or, without participant, the descendants of the revoked token,
+// which lose their ancestors if a gateway of release 0.3.0 renews them. It omits what the registry reports too late.
+func (g *Gateway) listFurtherRevocations(
+	ctx context.Context, revocation *pb.RevokedToken, participant string,
+) (further []*pb.RevokedToken) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	query := &pb.TokensQuery{Subject: participant, Limit: maxRecordedTokens}
+	if participant == "" {
+		query.AncestorId = revocation.TokenId
+	}
 	for {
 		records, _ := g.findTokens(ctx, query)
 		for _, record := range records {
 			claims := convertTokenRecord(record)
-			if claims.Scope == auth.ScopeParticipant && !g.tokens.isRevoked(claims) {
-				revocations = append(revocations, &pb.RevokedToken{
+			isPostdated := claims.Subject == participant && claims.Scope == auth.ScopeParticipant &&
+				!g.tokens.isRevoked(claims)
+			if isPostdated || slices.Contains(claims.AncestorIDs, revocation.TokenId) {
+				further = append(further, &pb.RevokedToken{
 					TokenId:     claims.TokenID,
-					ExpiresAtMs: max(expiresAtMS, claims.IssuedAtMS+auth.MaxTokenLifetime.Milliseconds()),
+					ExpiresAtMs: max(revocation.ExpiresAtMs, claims.IssuedAtMS+auth.MaxTokenLifetime.Milliseconds()),
 				})
 			}
 			query.AfterTokenId = record.TokenId
 		}
 		if len(records) < maxRecordedTokens {
-			return revocations
+			return further
 		}
 	}
 }
@@ -122,9 +139,13 @@ func (g *Gateway) findRevokedID(ctx context.Context, request *pb.RevokeTokenRequ
 		}
 		records, err := g.findTokens(ctx, &pb.TokensQuery{TokenId: given})
 		if err == nil && len(records) == 0 {
+			// The record of an expired token is dropped, while the tokens that it has issued may be valid.
+			records, err = g.findTokens(ctx, &pb.TokensQuery{AncestorId: given, Limit: 1})
+		}
+		if err == nil && len(records) == 0 {
 			err = pb.NewError(codeNotFound,
-				"no gateway has issued or seen token_id=%q; revoke an unused token by its text or its participant",
-				given)
+				"token_id=%q has expired, or no gateway has issued or seen it; "+
+					"revoke an unused token by its text or its participant", given)
 		}
 		return given, err
 	case request.Participant:

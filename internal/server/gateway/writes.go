@@ -49,7 +49,8 @@ func (g *Gateway) PostObligations(
 	ctx context.Context, request *pb.PostObligationsRequest,
 ) (*pb.WriteBatchResponse, error) {
 	writes := make([]*pb.Write, len(request.Obligations))
-	for index, obligation := range request.Obligations {
+	// executeBatch refuses a longer batch without reading it.
+	for index, obligation := range request.Obligations[:min(len(writes), contract.MaxBatchItems)] {
 		writes[index] = &pb.Write{Kind: &pb.Write_Post{Post: obligation}}
 	}
 	return g.executeBatch(ctx, "obligations", writes)

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/google/btree"
 
@@ -45,6 +46,10 @@ func (t *tokenTable) recordTokens(records []*pb.TokenRecord, timeMS int64) {
 	for _, record := range records {
 		previous, _ := t.byID.Get(record)
 		if record.ExpiresAtMs > previous.GetExpiresAtMs() {
+			if len(previous.GetAncestorIds()) > 0 {
+				// A renewal by a gateway of release 0.3.0 has neither field.
+				record.AncestorIds, record.RenewableUntilMs = previous.AncestorIds, previous.RenewableUntilMs
+			}
 			t.byID.ReplaceOrInsert(record)
 			t.bySubject.ReplaceOrInsert(record)
 		}
@@ -84,7 +89,8 @@ func (t *tokenTable) findTokens(query *pb.TokensQuery) (matches []*pb.TokenRecor
 		if query.Subject != "" && record.Subject != query.Subject {
 			return false
 		}
-		if record.TokenId != query.AfterTokenId && record.ExpiresAtMs > query.ValidAtMs {
+		if record.TokenId != query.AfterTokenId && record.ExpiresAtMs > query.ValidAtMs &&
+			(query.AncestorId == "" || slices.Contains(record.AncestorIds, query.AncestorId)) {
 			matches = append(matches, record)
 		}
 		return len(matches) < pageSize

@@ -536,12 +536,14 @@ func (x *TokenRecords) GetTokens() []*TokenRecord {
 
 // TokensQuery selects one token by token_id, or else a page of those that expire after valid_at_ms.
 type TokensQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TokenId       string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	Subject       string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
-	AfterTokenId  string                 `protobuf:"bytes,3,opt,name=after_token_id,json=afterTokenId,proto3" json:"after_token_id,omitempty"`
-	ValidAtMs     int64                  `protobuf:"varint,4,opt,name=valid_at_ms,json=validAtMs,proto3" json:"valid_at_ms,omitempty"`
-	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	TokenId      string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	Subject      string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	AfterTokenId string                 `protobuf:"bytes,3,opt,name=after_token_id,json=afterTokenId,proto3" json:"after_token_id,omitempty"`
+	ValidAtMs    int64                  `protobuf:"varint,4,opt,name=valid_at_ms,json=validAtMs,proto3" json:"valid_at_ms,omitempty"`
+	Limit        uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Limits a page to the tokens with this ancestor.
+	AncestorId    string `protobuf:"bytes,6,opt,name=ancestor_id,json=ancestorId,proto3" json:"ancestor_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +611,13 @@ func (x *TokensQuery) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *TokensQuery) GetAncestorId() string {
+	if x != nil {
+		return x.AncestorId
+	}
+	return ""
 }
 
 type RegistryQuery struct {
@@ -999,13 +1008,15 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\fancestor_ids\x18\a \x03(\tR\vancestorIds\x12,\n" +
 	"\x12renewable_until_ms\x18\b \x01(\x03R\x10renewableUntilMs\"?\n" +
 	"\fTokenRecords\x12/\n" +
-	"\x06tokens\x18\x01 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\"\x9e\x01\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\"\xbf\x01\n" +
 	"\vTokensQuery\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12$\n" +
 	"\x0eafter_token_id\x18\x03 \x01(\tR\fafterTokenId\x12\x1e\n" +
 	"\vvalid_at_ms\x18\x04 \x01(\x03R\tvalidAtMs\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"\xf6\x01\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1f\n" +
+	"\vancestor_id\x18\x06 \x01(\tR\n" +
+	"ancestorId\"\xf6\x01\n" +
 	"\rRegistryQuery\x12.\n" +
 	"\x12members_from_index\x18\x01 \x01(\rH\x00R\x10membersFromIndex\x12<\n" +
 	"\ffind_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\vfindMembers\x121\n" +
