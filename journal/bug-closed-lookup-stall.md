@@ -25,7 +25,7 @@ further record for each entry, however many commands that has.
 
 **Cost.** A debt that closed before version 4 is answered as if its history had expired: a second cancellation under a new
 request ID gets `OBLIGATION_CLOSED` instead of a duplicate, and the creditor's hold `NOT_FOUND` instead of
-`OBLIGATION_CLOSED`. A cancellation writes one more history key. A shard that returns after 30 s learns of claims 1 s later.
+`OBLIGATION_CLOSED`. A cancellation writes one more history key. A shard that returns after 30 s needs a query to learn of claims.
 
 **Tests.** `TestCommandsReadNoEarlierBatch` in `internal/settlement/ledger` counts the reads, for records of both versions.
 `TestLateLockAndClaimReportTheClaimedLeg` in `internal/server/gateway` covers the gateway's query.

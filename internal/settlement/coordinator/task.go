@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
@@ -142,6 +143,10 @@ func (t task) applyResult(result wire.Result, legs []wire.LegStatus) {
 		if t.kind == taskReveal && result.ErrorCode == pb.ErrorCode_ERROR_CODE_EXPIRED {
 			c.observeExpiry(&legs[index])
 		}
+	}
+	if (t.kind == taskReveal || t.kind == taskClaim) && result.ErrorCode == pb.ErrorCode_ERROR_CODE_NOT_FOUND {
+		// The swap has ended, and only a query reports its legs.
+		c.pollDeadline = deadline{timeMS: math.MinInt64, isStarted: true}
 	}
 	// The ledger found the command itself invalid, so it cannot serve this cycle.
 	if (t.kind == taskReserve || t.kind == taskLock) && len(legs) == 0 {
