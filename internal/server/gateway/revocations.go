@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
@@ -30,7 +32,9 @@ func getMemberRevocationID(participant string) string {
 }
 
 func newRevokeCommand(revocation *pb.RevokedToken) *pb.LedgerCommand {
-	return &pb.LedgerCommand{Kind: &pb.LedgerCommand_RevokeToken{RevokeToken: revocation}}
+	sent := proto.CloneOf(revocation)
+	sent.SentAtMs = time.Now().UnixMilli()
+	return &pb.LedgerCommand{Kind: &pb.LedgerCommand_RevokeToken{RevokeToken: sent}}
 }
 
 func isRevocationExpired(revocation *pb.RevokedToken, now time.Time) bool {

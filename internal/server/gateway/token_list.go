@@ -49,7 +49,7 @@ func convertTokenRecord(record *pb.TokenRecord) auth.Claims {
 func (g *Gateway) recordIssue(ctx context.Context, claims auth.Claims) *pb.Error {
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
-	records := &pb.TokenRecords{Tokens: []*pb.TokenRecord{buildTokenRecord(claims)}}
+	records := &pb.TokenRecords{Tokens: []*pb.TokenRecord{buildTokenRecord(claims)}, SentAtMs: time.Now().UnixMilli()}
 	_, err := g.members.executeCommand(ctx, &pb.RegistryCommand{
 		Kind: &pb.RegistryCommand_RecordTokens{RecordTokens: records}, Action: newActionTemplate(ctx),
 	})
@@ -64,7 +64,8 @@ func (g *Gateway) recordTokens(ctx context.Context) *pb.Error {
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
 	for batch := range slices.Chunk(records, maxRecordedTokens) {
-		kind := &pb.RegistryCommand_RecordTokens{RecordTokens: &pb.TokenRecords{Tokens: batch}}
+		sent := &pb.TokenRecords{Tokens: batch, SentAtMs: time.Now().UnixMilli()}
+		kind := &pb.RegistryCommand_RecordTokens{RecordTokens: sent}
 		if _, err := g.members.executeCommand(ctx, &pb.RegistryCommand{Kind: kind}); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -73,8 +74,14 @@ func (l *Ledger) revokeToken(token *pb.RevokedToken) *pb.LedgerResult {
 	}
 	token.Sequence = l.revocations.lastSequence + 1
 	isPurgeDue := len(l.revokedTokens) < revocationsPerPurge || token.Sequence%revocationsPerPurge == 0
-	if isPurgeDue && slices.ContainsFunc(l.revokedTokens, l.isRevocationExpired) {
-		l.revokedTokens = slices.DeleteFunc(slices.Clone(l.revokedTokens), l.isRevocationExpired)
+	// Gateways end a token by their own clocks, and the ledger's can be far ahead after a start with wrong clocks.
+	sentAtMS := cmp.Or(token.SentAtMs, l.timeMS)
+	token.SentAtMs = 0
+	isExpired := func(other *pb.RevokedToken) bool {
+		return l.isRevocationExpired(other) && other.ExpiresAtMs < sentAtMS-revocationSlackMS
+	}
+	if isPurgeDue && slices.ContainsFunc(l.revokedTokens, isExpired) {
+		l.revokedTokens = slices.DeleteFunc(slices.Clone(l.revokedTokens), isExpired)
 		l.revocations = newRevocationIndex(l.revokedTokens)
 	}
 	l.revokedTokens = append(l.revokedTokens, token)

@@ -54,7 +54,11 @@ func (s *state) applyCommand(
 		if entry.Version >= 3 {
 			s.recordIssues(recorder, kind.RecordTokens.GetTokens())
 		}
-		s.tokens.recordTokens(kind.RecordTokens.GetTokens(), entry.TimeMS)
+		timeMS := entry.TimeMS
+		if sentAtMS := kind.RecordTokens.GetSentAtMs(); sentAtMS != 0 && entry.Version >= 4 {
+			timeMS = min(timeMS, sentAtMS)
+		}
+		s.tokens.recordTokens(kind.RecordTokens.GetTokens(), timeMS)
 	case *pb.RegistryCommand_RecordActions:
 		if entry.Version < 3 {
 			return &pb.RegistryResult{Error: newInvalidArgumentError("record_actions needs version 3 on every member")}

@@ -1525,7 +1525,9 @@ type RevokedToken struct {
 	// The entry's number on the ledger that reports it, from 1. Only version 4 numbers the entries.
 	Sequence uint64 `protobuf:"varint,70,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The operator's action that made the entry. Each gateway that reads it has the registry record it.
-	Action        *OperatorAction `protobuf:"bytes,71,opt,name=action,proto3" json:"action,omitempty"`
+	Action *OperatorAction `protobuf:"bytes,71,opt,name=action,proto3" json:"action,omitempty"`
+	// Set only in a command: the wall clock of the gateway that sends it. No revocation expires beyond that time.
+	SentAtMs      int64 `protobuf:"varint,40,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1600,6 +1602,13 @@ func (x *RevokedToken) GetAction() *OperatorAction {
 		return x.Action
 	}
 	return nil
+}
+
+func (x *RevokedToken) GetSentAtMs() int64 {
+	if x != nil {
+		return x.SentAtMs
+	}
+	return 0
 }
 
 // AbandonCommand records a refusal marker if the ledger has never seen the submission. The ledger then refuses
@@ -4394,14 +4403,16 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fresume_payments\x18\x04 \x01(\bR\x0eresumePayments\x12\x1d\n" +
 	"\n" +
 	"for_backup\x18P \x01(\bR\tforBackupB\v\n" +
-	"\t_lease_ms\"\xef\x01\n" +
+	"\t_lease_ms\"\x8d\x02\n" +
 	"\fRevokedToken\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x12%\n" +
 	"\x0eremoved_member\x18\x03 \x01(\tR\rremovedMember\x12)\n" +
 	"\x10removal_sequence\x18\x04 \x01(\x04R\x0fremovalSequence\x12\x1a\n" +
 	"\bsequence\x18F \x01(\x04R\bsequence\x122\n" +
-	"\x06action\x18G \x01(\v2\x1a.cervane.v1.OperatorActionR\x06action\"\xfd\x01\n" +
+	"\x06action\x18G \x01(\v2\x1a.cervane.v1.OperatorActionR\x06action\x12\x1c\n" +
+	"\n" +
+	"sent_at_ms\x18( \x01(\x03R\bsentAtMs\"\xfd\x01\n" +
 	"\x0eAbandonCommand\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x12(\n" +

@@ -1524,6 +1524,13 @@ func (m *RevokedToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.SentAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentAtMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.RemovalSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalSequence))
 		i--
@@ -4735,6 +4742,9 @@ func (m *RevokedToken) SizeVT() (n int) {
 	}
 	if m.RemovalSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovalSequence))
+	}
+	if m.SentAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SentAtMs))
 	}
 	if m.Sequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Sequence))
@@ -9541,6 +9551,25 @@ func (m *RevokedToken) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RemovalSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAtMs", wireType)
+			}
+			m.SentAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SentAtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

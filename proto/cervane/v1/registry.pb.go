@@ -491,8 +491,10 @@ func (x *TokenRecord) GetRenewableUntilMs() int64 {
 }
 
 type TokenRecords struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tokens        []*TokenRecord         `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tokens []*TokenRecord         `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	// The wall clock of the gateway that sends the command. From version 4, no record expires beyond that time.
+	SentAtMs      int64 `protobuf:"varint,40,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -532,6 +534,13 @@ func (x *TokenRecords) GetTokens() []*TokenRecord {
 		return x.Tokens
 	}
 	return nil
+}
+
+func (x *TokenRecords) GetSentAtMs() int64 {
+	if x != nil {
+		return x.SentAtMs
+	}
+	return 0
 }
 
 // TokensQuery selects one token by token_id, or else a page of those that expire after valid_at_ms.
@@ -1006,9 +1015,11 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\rexpires_at_ms\x18\x05 \x01(\x03R\vexpiresAtMs\x12\x16\n" +
 	"\x06issuer\x18\x06 \x01(\tR\x06issuer\x12!\n" +
 	"\fancestor_ids\x18\a \x03(\tR\vancestorIds\x12,\n" +
-	"\x12renewable_until_ms\x18\b \x01(\x03R\x10renewableUntilMs\"?\n" +
+	"\x12renewable_until_ms\x18\b \x01(\x03R\x10renewableUntilMs\"]\n" +
 	"\fTokenRecords\x12/\n" +
-	"\x06tokens\x18\x01 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\"\xbf\x01\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\x12\x1c\n" +
+	"\n" +
+	"sent_at_ms\x18( \x01(\x03R\bsentAtMs\"\xbf\x01\n" +
 	"\vTokensQuery\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12$\n" +
