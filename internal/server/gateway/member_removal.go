@@ -52,6 +52,9 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 		err = cmp.Or(registryError, err)
 	}
 	if err == nil {
+		err = g.checkRemoved(ctx, name)
+	}
+	if err == nil {
 		// This step cannot be undone, so it comes last.
 		_, err = g.revokeTokens(ctx, getMemberRevocationID(name), name)
 	}
@@ -60,6 +63,15 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 	}
 	g.logAction(ctx, "member removed", "participant", name)
 	return &pb.RemoveMemberResponse{}, nil
+}
+
+// checkRemoved fails if an operator has added name again, perhaps with a token that must not be revoked.
+func (g *Gateway) checkRemoved(ctx context.Context, name string) *pb.Error {
+	matches, err := g.members.matchNames(ctx, []string{name}, nil)
+	if err == nil && !matches[name].isRemoved {
+		return pb.NewError(codeUnavailable, "participant=%q has been added again during the call", name)
+	}
+	return err
 }
 
 // publishRemoval removes name from the registry, and records that among every ledger's revocations. A gateway that can

@@ -29,6 +29,25 @@ func TestRefusedRemovalKeepsTokens(t *testing.T) {
 	requireNoError(t, getError(alice.PostObligation(ctx, newPost(1, "", "2", "bob", 5).GetPost())))
 }
 
+func TestAdditionDuringRemovalKeepsItsToken(t *testing.T) {
+	f, ctx := startFixture(t, singleProcessGroups...), newTestContext(t)
+	f.addMembers(t, "alice")
+	api, removed := f.newClientWithoutRetries(t), make(chan error, 1)
+	go func() { removed <- getError(api.RemoveMember(ctx, &pb.RemoveMemberRequest{Participant: "alice"})) }()
+	clustertest.WaitUntil(t, func() error {
+		if f.isMember(t, "alice") {
+			return errors.New("the removal has not begun")
+		}
+		return nil
+	})
+	request := &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: "alice"}
+	issued := f.issueThroughGateway(t, request)
+	removalError := <-removed
+	if _, err := api.WithToken(issued.Token).GetIdentity(ctx, &pb.GetIdentityRequest{}); err != nil {
+		t.Errorf("the new token has error=%v after a removal with error=%v, expected none", err, removalError)
+	}
+}
+
 func TestOwnTokenDoesNotUndoRemoval(t *testing.T) {
 	f, ctx := startFixture(t, singleProcessGroups...), newTestContext(t)
 	f.addMembers(t, "alice", "bob")
