@@ -8,7 +8,6 @@ time stood still.
 **Cause.** Neither member had a reading of the third clock, and the earlier of two was taken.
 
 **Fix.** Every member has a value for every clock from the end of its survey, and a [steady clock](bug-clock-jump.md) does not
-follow such a step. The two members also [wait for the third](bug-two-disks-lost.md) now, so the original test cannot reach
-its second step. Its replacement lets the third answer, and then stops it again.
+follow such a step. If the clock is already wrong at the restart, and so is behind the log, the other one is taken.
 
 **Test.** `TestOneSlowClockDoesNotStopTimeWhileAMemberIsDown`.

@@ -9,7 +9,7 @@
 
 | Cause | Fix |
 |---|---|
-| A survey believed an exclusion that two fenced logs had. Both can be rollbacks, while the skipped member holds the commit | Only an unfenced answer lets a survey skip a member. `spec/fence.pml` loses a commit with the old rule, and passes 1.0 and 2.4 million states with the new one |
+| A survey believed an exclusion that two fenced logs had. Both can be rollbacks, while the skipped member holds the commit | A fenced log counts only if it matches a mark in `/dev/shm`, which its member removes before it writes the end of an exclusion. `spec/fence.pml` loses a commit with the old rule, and passes 1.1 and 2.5 million states with the new one |
 | Two empty members elected the third log, however old | A majority without logs stays fenced |
 | A member forgot that a peer had applied more, once that peer restarted without it | Members keep and pass on the latest time that they know to be committed. Some log must reach it |
 | A group that is rolled back as a whole equals its own past | When a majority is fenced, it asks nodes outside the group for such a time |
@@ -19,7 +19,8 @@
 The evidence is a time and not a log position, because other ledgers already store it as a watermark, and because a group that
 refuses stamps no entry, so the comparison stays valid.
 
-**Not kept.** Watermarks alone are up to a second old, and so miss the deposit of the test that showed the bug. Each batch of
+**Not kept.** Believing no fenced log at all was built first. It stopped a group whenever two processes restarted together
+while the third member was down, which the previous release survived. Watermarks alone are up to a second old, and so miss the deposit of the test that showed the bug. Each batch of
 replies therefore carries a time, which makes the gateway that confirmed a write its witness. Keeping the longest *log* that a
 survey has ever heard was rejected on paper: its tail may be uncommitted, and one bad disk could then stop a group.
 
@@ -34,8 +35,8 @@ every restart. It asks two other ledgers, not all. And a shard's only witnesses 
 
 ## Cost
 
-- Two members that restart together while the third is down wait until it returns or is replaced. Before, they went on if it was
-  excluded. A test of one slow clock in that state can no longer be set up as it was; see [bug-one-slow-clock.md](bug-one-slow-clock.md).
+- Two members whose machines reboot together while the third is down wait until it returns or is replaced. Before, they went on
+  if it was excluded. A mark is left in `/dev/shm` if a cluster ends for good during an exclusion.
 - Two wiped or quarantined members need an operator, even if the third has everything. So does one, while another has
   not received its first entry yet. The simulation found that in 2 of 1,000 seeds, and now accepts the loss in that state only.
   Believing that member's permit would also believe two machines that were set up again from old files.
@@ -44,5 +45,4 @@ every restart. It asks two other ledgers, not all. And a shard's only witnesses 
 
 **Tests.** `TestTwoRolledBackLogsDoNotSkipTheMemberWithACommit`, `TestEmptyMajorityStaysFencedUntilTheLossIsAccepted`,
 `TestEvidenceOfACommitOutlastsThePeerThatGaveIt`, `TestWitnessRevealsARollbackOfEveryMember`, and on real processes
-`TestRollbackOfEveryMemberIsNoticed`. Three tests restarted two members together while the third was down, and now do so in turn
-or expect the wait.
+`TestRollbackOfEveryMemberIsNoticed`.

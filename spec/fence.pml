@@ -102,7 +102,9 @@ typedef Member {
   byte highest_term;
   byte required_log;
   bool has_unfenced_answer;
-  /* excluding_log_count counts the answers that exclude a member. */
+  /* has_lost_standing is true from a rollback past a change of standing until the fence lifts. It has no mark then. */
+  bool has_lost_standing;
+  /* excluding_log_count counts the answers that exclude a member, and have a mark. */
   byte excluding_log_count;
   /* skipped_with_fenced_count is the number of fenced members when the survey skipped one. */
   byte skipped_with_fenced_count
@@ -131,6 +133,8 @@ hidden byte is_commit_kept, is_leader_unique, is_fence_allowed, is_live;
 #define IS_BLOCKED(log, id) (STANDING(log, id) != INCLUDED)
 #define ACCEPTS_TERM(member, t) (!member.is_fenced || member.required_term != 0 && t >= member.required_term)
 #define COUNT(b) ((b >> 1 & 1) + (b >> 2 & 1) + (b >> 3 & 1) + (b >> 4 & 1) + (b >> 5 & 1))
+#define HAS_MARK(member) (entries[member.last].standing == EXCLUDED && \
+  (!member.has_lost_standing || FLAW == TRUST_TWO_LOGS || FLAW == TRUST_ANY_LOG))
 #define HAS_QUORUM (2 * COUNT(M.supporters) > MEMBER_COUNT)
 #define IS_LAST_COMMITTED (entries[M.last].term == M.term && HAS_QUORUM)
 #define CAN_APPEND (M.role == LEADER && entry_count < ENTRY_COUNT)
@@ -172,7 +176,7 @@ inline lift_fence(id) {
   is_fence_allowed = members[id].skipped_with_fenced_count != FORBIDDEN_FENCED_COUNT;
   assert(is_fence_allowed);
   members[id].is_fenced = false; members[id].required_term = 0; members[id].required_log = 0;
-  members[id].skipped_with_fenced_count = 0;
+  members[id].skipped_with_fenced_count = 0; members[id].has_lost_standing = false;
   damaged = (damaged == id -> 0 : damaged)
 }
 
@@ -211,17 +215,17 @@ inline record_answer() {
   M.highest_term = (P.term > M.highest_term -> P.term : M.highest_term);
   M.required_log = (COVERS(P.last, M.required_log) -> P.last : M.required_log);
   M.has_unfenced_answer = M.has_unfenced_answer || !P.is_fenced;
-  M.excluding_log_count = M.excluding_log_count + (entries[P.last].standing == EXCLUDED)
+  M.excluding_log_count = M.excluding_log_count + HAS_MARK(P)
 }
 
 /* select_skipped sets skipped to the members whose answers the survey does not need. */
 inline select_skipped() {
   best = (COVERS(M.last, M.required_log) -> M.last : M.required_log);
-  count = M.excluding_log_count + (entries[M.last].standing == EXCLUDED);
+  count = M.excluding_log_count + HAS_MARK(M);
   if
   :: FLAW == SKIP_ANY_MEMBER || FLAW == TRUST_ANY_LOG && count > 0 -> skipped = BIT(MEMBER_COUNT)
   :: FLAW == SKIP_SUSPENDED && entries[best].standing == SUSPENDED -> skipped = BIT(entries[best].subject)
-  :: entries[best].standing == EXCLUDED && (M.has_unfenced_answer || FLAW == TRUST_TWO_LOGS && count >= 2) ->
+  :: entries[best].standing == EXCLUDED && (M.has_unfenced_answer || count >= 2) ->
      skipped = BIT(entries[best].subject)
   :: else -> skipped = 0
   fi
@@ -263,6 +267,13 @@ inline forget_lost_commits() {
   committed = (LOSES_ANY_DISKS -> best : committed)
 }
 
+/* compare_standings notes whether the entries that a rollback to entry removes have changed a standing. */
+inline compare_standings(entry) {
+  for (count : entry + 1 .. entry_count - 1) {
+    M.has_lost_standing = M.has_lost_standing || CONTAINS(M.last, count) && entries[count].standing != entries[entry].standing
+  }
+}
+
 /* A majority without logs stays fenced by a rule that is not modelled, so a second disk is rolled back but not wiped. */
 #define CAN_LOSE_DATA(entry) (damaged == 0 || damaged == m || LOSES_ANY_DISKS && entry != 0)
 #define CAN_RESTART (restart_count < MAX_RESTART_COUNT && m <= LAST_RESTARTABLE && !IS_CONNECTED(m))
@@ -270,8 +281,8 @@ inline forget_lost_commits() {
 #define ROLL_BACK(entry) d_step { \
   CAN_RESTART && CAN_LOSE_DATA(entry) && entry < entry_count && \
     (entry == 0 || CONTAINS(M.last, entry)) -> \
-  restart_member(); damaged = m; M.last = entry; M.term = entries[entry].term; M.has_voted = false; \
-  forget_lost_commits() }
+  restart_member(); compare_standings(entry); damaged = m; M.last = entry; M.term = entries[entry].term; \
+  M.has_voted = false; forget_lost_commits() }
 
 proctype run_member(byte m) provided (!has_checked_liveness) {
 end:

@@ -43,6 +43,8 @@ type member struct {
 	killCount int
 	// hasServed is true once an incarnation has caught up.
 	hasServed bool
+	// exclusionMark survives everything but a power loss.
+	exclusionMark core.ExclusionMark
 
 	// incarnationState is nil while the member is down.
 	*incarnationState
@@ -102,7 +104,7 @@ func (m *member) startIncarnation() {
 	}
 	config := m.group.config
 	config.MemberID, config.Entropy, config.Logger = m.id, w.entropy, w.logger.With("process", m.name)
-	config.MaxVersion = machine.NewestVersion
+	config.MaxVersion, config.ExclusionMark = machine.NewestVersion, m.exclusionMark
 	m.core, err = core.New(config, m.store, m.applier.GetPosition(), m.readClocks())
 	if !m.checkStorage(err) {
 		m.wakeCore()
@@ -118,7 +120,7 @@ func (m *member) onApplied(entry *machine.Entry) {
 func (m *member) stopIncarnation(isPowerLoss bool) {
 	keptPercent := 100
 	if isPowerLoss {
-		keptPercent = 0
+		keptPercent, m.exclusionMark = 0, core.ExclusionMark{}
 	}
 	m.disk = cloneDisk(m.disk, keptPercent)
 	m.crashIncarnation()
@@ -172,6 +174,7 @@ func (m *member) driveCore(input func(now core.Instant)) {
 	if m.checkStorage(err) {
 		return
 	}
+	m.exclusionMark = m.core.GetExclusionMark()
 	m.group.reference.checkMember(m)
 	for _, message := range output.Messages {
 		receiver := m.group.members[message.To-1]

@@ -72,8 +72,8 @@ func TestRestartsWhileOneMemberOfEveryGroupIsDown(t *testing.T) {
 	}
 	restartNodes(second, false)
 	restartNodes(first, true)
-	// Two members that restart together wait for the third.
-	killNodes(started, slices.Concat(first, second))()
+	restartNodes(slices.Concat(first, second), false)
+
 	releaseThird()
 	started.RequireReady()
 	killNodes(started, first)

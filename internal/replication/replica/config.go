@@ -126,6 +126,9 @@ type Config struct {
 	Permit Permit
 	// FirstIndex, with PermitGenesis, is the index at which the log starts, or 0. It is equal on every member.
 	FirstIndex uint64
+	// MarkPath, unless empty, is where the member keeps its core.ExclusionMark. It must be in memory, so that it cannot
+	// be rolled back with a disk.
+	MarkPath string
 	// Successors may be nil if no member is ever replaced.
 	Successors Successors
 	// QueryWitnesses, which may be nil, returns what nodes outside the group know of it. Its duration is bounded.

@@ -33,6 +33,10 @@ func (n *Node) driveCore(input func(now core.Instant)) bool {
 		n.cancel(err)
 	}
 	n.tasks.push(output.Tasks...)
+	if err := n.storeExclusionMark(); err != nil {
+		n.cancel(err)
+		return true
+	}
 	n.writes.push(output.Writes...)
 	for _, message := range output.Messages {
 		n.peers[message.To].enqueueMessage(message)

@@ -55,6 +55,8 @@ type Node struct {
 
 	// generationSum is that of the successors at the last message. coreMutex guards it.
 	generationSum uint32
+	// storedMark is the content of Config.MarkPath. coreMutex guards it.
+	storedMark core.ExclusionMark
 
 	// markerMutex serializes the writes of the marker.
 	markerMutex   sync.Mutex
@@ -136,6 +138,8 @@ func (n *Node) openStorage() (err error) {
 	if err == nil {
 		coreConfig := config.buildCoreConfig()
 		coreConfig.HasServedBefore, coreConfig.Committed = config.Permit != PermitGenesis, n.readMarker()
+		n.storedMark = readExclusionMark(config.MarkPath)
+		coreConfig.ExclusionMark = n.storedMark
 		n.core, err = core.New(coreConfig, n.store, n.applier.GetPosition(), n.readClocks())
 	}
 	if err != nil {

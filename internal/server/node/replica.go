@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -158,6 +159,7 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 
 		Permit:         e.permit.readKind(),
 		Successors:     e.successors,
+		MarkPath:       e.getMarkPath(),
 		QueryWitnesses: e.queryWitnesses,
 	}
 	e.setGroupSettings(&replicaConfig, e.Cluster.Settings)
@@ -165,6 +167,16 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 		replicaConfig.FS = e.options.Faults.WrapFileSystem(vfs.Default)
 	}
 	return replicaConfig
+}
+
+// getMarkPath returns a file in memory that no other replica uses. On a system without /dev/shm it is never written.
+func (e *Environment) getMarkPath() string {
+	directory, err := filepath.Abs(e.file.DataDirectory)
+	if err != nil {
+		return ""
+	}
+	digest := sha256.Sum256(fmt.Append(nil, e.Cluster.ID, e.ID, e.node.Generation, directory))
+	return fmt.Sprintf("/dev/shm/cervane-%x", digest[:16])
 }
 
 func identifyCaller(ctx context.Context) (replica.Caller, error) {

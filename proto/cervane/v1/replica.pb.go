@@ -1070,8 +1070,10 @@ type MemberReport struct {
 	HasInitializedClock bool `protobuf:"varint,42,opt,name=has_initialized_clock,json=hasInitializedClock,proto3" json:"has_initialized_clock,omitempty"`
 	// Like committed_time_ms, for a term.
 	CommittedTerm uint64 `protobuf:"varint,43,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set in an answer: the sender knows that its log has not been rolled back past the start of excluded_members.
+	HasCurrentExclusion bool `protobuf:"varint,44,opt,name=has_current_exclusion,json=hasCurrentExclusion,proto3" json:"has_current_exclusion,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MemberReport) Reset() {
@@ -1263,6 +1265,13 @@ func (x *MemberReport) GetCommittedTerm() uint64 {
 		return x.CommittedTerm
 	}
 	return 0
+}
+
+func (x *MemberReport) GetHasCurrentExclusion() bool {
+	if x != nil {
+		return x.HasCurrentExclusion
+	}
+	return false
 }
 
 type PeerMessage struct {
@@ -1897,7 +1906,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x13excluded_member_ids\x18\x11 \x03(\x04R\x11excludedMemberIds\x12,\n" +
 	"\x12blocked_member_ids\x18\x12 \x03(\x04R\x10blockedMemberIds\x125\n" +
 	"\bsettings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\x12\x1b\n" +
-	"\tdata_loss\x18( \x01(\tR\bdataLoss\"\xad\a\n" +
+	"\tdata_loss\x18( \x01(\tR\bdataLoss\"\xe1\a\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -1925,7 +1934,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x0elogged_time_ms\x18( \x01(\x03H\x00R\floggedTimeMs\x88\x01\x01\x12*\n" +
 	"\x11committed_time_ms\x18) \x01(\x03R\x0fcommittedTimeMs\x122\n" +
 	"\x15has_initialized_clock\x18* \x01(\bR\x13hasInitializedClock\x12%\n" +
-	"\x0ecommitted_term\x18+ \x01(\x04R\rcommittedTermB\x11\n" +
+	"\x0ecommitted_term\x18+ \x01(\x04R\rcommittedTerm\x122\n" +
+	"\x15has_current_exclusion\x18, \x01(\bR\x13hasCurrentExclusionB\x11\n" +
 	"\x0f_logged_time_ms\"_\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x122\n" +

@@ -867,6 +867,18 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasCurrentExclusion {
+		i--
+		if m.HasCurrentExclusion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.CommittedTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedTerm))
 		i--
@@ -1885,6 +1897,9 @@ func (m *MemberReport) SizeVT() (n int) {
 	}
 	if m.CommittedTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommittedTerm))
+	}
+	if m.HasCurrentExclusion {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4526,6 +4541,26 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasCurrentExclusion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasCurrentExclusion = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

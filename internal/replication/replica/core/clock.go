@@ -64,6 +64,10 @@ func (c *Core) initializeClock() {
 // of them is wrong.
 func (c *Core) chooseStartTime() time.Duration {
 	median, witnessed := c.getMedianWallTime(), c.now.Monotonic+c.loss.witnessClockOffset
+	if wallTimes := c.appendWallTimes(nil); len(wallTimes)%2 == 0 && c.isBehindLog(median) {
+		// Without an excluded member's clock, the median is the earlier of the two middle ones.
+		median = wallTimes[len(wallTimes)/2]
+	}
 	switch {
 	case c.loss.witnessClockOffset == 0 || c.isBehindLog(witnessed):
 		return median
@@ -108,14 +112,20 @@ func (c *Core) getSteadyTime() time.Duration {
 // minority of wrong clocks cannot move outside the range of the right ones. The
 // estimate for a silent peer runs on with this member's monotonic clock.
 func (c *Core) getMedianWallTime() time.Duration {
-	wallTimes := append(make([]time.Duration, 0, 8), c.getSteadyTime())
+	wallTimes := c.appendWallTimes(make([]time.Duration, 0, 8))
+	return wallTimes[(len(wallTimes)-1)/2]
+}
+
+// appendWallTimes fills an empty slice with the members' clocks that are known, in ascending order.
+func (c *Core) appendWallTimes(wallTimes []time.Duration) []time.Duration {
+	wallTimes = append(wallTimes, c.getSteadyTime())
 	for _, other := range c.peers {
 		if other.hasWallOffset {
 			wallTimes = append(wallTimes, c.now.Monotonic+other.wallOffset)
 		}
 	}
 	slices.Sort(wallTimes)
-	return wallTimes[(len(wallTimes)-1)/2]
+	return wallTimes
 }
 
 // getTimeMSAt returns the group's clock at a monotonic time near c.now.

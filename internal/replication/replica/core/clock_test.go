@@ -70,21 +70,21 @@ func TestGroupThatStartsWithoutTheDateTakesItAtOnce(t *testing.T) {
 	g.expectTimeError(idleInterval + 10*testStep)
 }
 
-// The two members have restarted together. They wait for the third, which then goes down again.
 func TestOneSlowClockDoesNotStopTimeWhileAMemberIsDown(t *testing.T) {
-	for _, clockError := range []time.Duration{-time.Hour, -10 * time.Second} {
-		g := startGroup(t, Config{})
-		g.crashMember(g.members[2])
-		g.runFor(time.Second)
-		g.restartMembers(1, 2)
-		g.runFor(2 * time.Second)
-		g.expectAwaited(g.members[0], 3)
-		g.restartMembers(3)
-		g.runFor(time.Second)
-		g.crashMember(g.members[2])
-		g.wallErrors[0] = clockError
-		g.runFor(5 * time.Second)
-		g.expectTimeError(idleInterval + 10*testStep)
+	for name, errors := range map[string]struct{ atRestart, later time.Duration }{
+		"at the restart": {-time.Hour, -time.Hour}, "large step": {0, -time.Hour}, "small step": {0, -10 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := startGroup(t, Config{})
+			g.crashMember(g.members[2])
+			g.runFor(time.Second)
+			g.wallErrors[0] = errors.atRestart
+			g.restartMembers(1, 2)
+			g.runFor(2 * time.Second)
+			g.wallErrors[0] = errors.later
+			g.runFor(5 * time.Second)
+			g.expectTimeError(idleInterval + 10*testStep)
+		})
 	}
 }
 

@@ -68,6 +68,7 @@ type Core struct {
 	settings   settingsState
 	digests    digestState
 	loss       lossEvidence
+	mark       markedExclusion
 
 	clock              SteadyClock
 	isClockInitialized bool
@@ -135,6 +136,7 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 	if err := c.loadExclusions(); err != nil {
 		return nil, err
 	}
+	c.restoreExclusionMark()
 	c.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        config.MemberID,
 		ElectionTick:              checkQuorumTicks,

@@ -58,6 +58,7 @@ func TestGroupSurvivesRestartsWhileAMemberIsDown(t *testing.T) {
 		{name: "leader", downIndex: 2, restartedIndexes: []int{0}},
 		{name: "leader is down", downIndex: 0, restartedIndexes: []int{1}},
 		{name: "wiped leader", downIndex: 2, restartedIndexes: []int{0}, isWiped: true},
+		{name: "both", downIndex: 2, restartedIndexes: []int{0, 1}},
 		{name: "streams do not end", downIndex: 2, restartedIndexes: []int{1}, isSilent: true},
 	}
 	for _, testCase := range testCases {
@@ -154,8 +155,8 @@ func TestExclusionSurvivesASnapshot(t *testing.T) {
 	for _, m := range []*testMember{leader, followers[1]} {
 		g.requireNoError(m.applier.BeginSnapshot()())
 		restarted = append(restarted, g.startMember(m.getID(), m.disk))
-		g.runFor(time.Second)
 	}
+	g.runFor(time.Second)
 	g.commitCommand()
 	g.expectServing(1, restarted...)
 }

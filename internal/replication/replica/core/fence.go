@@ -157,6 +157,7 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 			LoggedTimeMs:        new(c.getLoggedTimeMS()),
 			CommittedTimeMs:     c.getCommitBound().TimeMS,
 			CommittedTerm:       c.getCommitBound().Term,
+			HasCurrentExclusion: c.GetExclusionMark() != ExclusionMark{},
 			HasInitializedClock: c.isClockInitialized,
 		}})
 	requiredTerm := question.GetRequiredTerm()
@@ -214,11 +215,11 @@ func getAnsweredLog(answer *pb.MemberReport) logPosition {
 }
 
 // selectAwaited returns the peers that have not answered, less those that the most complete log excludes. That log may
-// have been rolled back, like that of any fenced member, so an exclusion also needs an answer from an unfenced member.
+// have been rolled back, so an exclusion also needs an answer from an unfenced member, or two members with an ExclusionMark.
 func (c *Core) selectAwaited() memberSet {
 	bestLog, excluded := c.last, c.exclusions.getLast().excluded
-	var silent memberSet
-	hasUnfencedAnswer := false
+	var silent, corroborated memberSet
+	marked := c.GetExclusionMark().exclusion.excluded
 	for _, other := range c.peers {
 		if other.answer == nil {
 			silent |= selectMember(other.id)
@@ -227,12 +228,15 @@ func (c *Core) selectAwaited() memberSet {
 		if position := getAnsweredLog(other.answer); position.coversLog(bestLog) {
 			bestLog, excluded = position, memberSet(other.answer.GetExcludedMembers())
 		}
-		hasUnfencedAnswer = hasUnfencedAnswer || !other.answer.GetIsFenced()
+		switch {
+		case !other.answer.GetIsFenced():
+			corroborated = ^memberSet(0)
+		case other.answer.GetHasCurrentExclusion():
+			corroborated |= marked & memberSet(other.answer.GetExcludedMembers())
+			marked |= memberSet(other.answer.GetExcludedMembers())
+		}
 	}
-	if !hasUnfencedAnswer {
-		return silent
-	}
-	return silent &^ excluded
+	return silent &^ (excluded & corroborated)
 }
 
 // getMinimumLog returns a position that any log but an empty one covers, if the

@@ -54,6 +54,9 @@ type testMember struct {
 	pending Output
 	inbox   []Message
 
+	// mark is what the next process of the member finds in memory.
+	mark ExclusionMark
+
 	leadershipCalls []bool
 	// err is the failure that stopped the member, if the group allows failures.
 	err error
@@ -94,10 +97,11 @@ func (g *testGroup) getInstant() Instant { return Instant{Monotonic: g.now, Wall
 
 // startMember replaces the member's process.
 func (g *testGroup) startMember(id uint64, disk vfs.FS) *testMember {
+	m := &testMember{disk: disk, state: &recordingMachine{group: g}}
 	if previous := g.members[id-1]; previous != nil {
 		g.requireNoError(previous.store.Close())
+		m.mark = previous.mark
 	}
-	m := &testMember{disk: disk, state: &recordingMachine{group: g}}
 	var err error
 	m.store, err = storage.Open(storage.Options{
 		FS: disk, Directory: "data", Group: "group", Member: id, Synchronous: true,
@@ -110,7 +114,7 @@ func (g *testGroup) startMember(id uint64, disk vfs.FS) *testMember {
 	}, m.store)
 	g.requireNoError(err)
 	config := g.config
-	config.MemberID = id
+	config.MemberID, config.ExclusionMark = id, m.mark
 	m.core, err = New(config, m.store, m.applier.GetPosition(), g.getInstant())
 	g.requireNoError(err)
 	g.members[id-1] = m
@@ -150,6 +154,7 @@ func (g *testGroup) stepMember(m *testMember) []Message {
 	if g.stopOnError(m, err) {
 		return nil
 	}
+	m.mark = m.core.GetExclusionMark()
 	m.pending.Writes = append(m.pending.Writes, output.Writes...)
 	m.pending.Tasks = append(m.pending.Tasks, output.Tasks...)
 	if !m.isApplyStalled {

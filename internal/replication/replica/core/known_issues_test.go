@@ -33,9 +33,10 @@ func TestKnownIssueTwoRunningMembersCommit(t *testing.T) {
 			g.crashMember(g.members[2])
 			g.restartMembers(2)
 		},
-		"both restart after the exclusion": func(g *testGroup) {
+		"both machines reboot after the exclusion": func(g *testGroup) {
 			g.crashMember(g.members[2])
 			g.runFor(2 * time.Second)
+			g.members[0].mark, g.members[1].mark = ExclusionMark{}, ExclusionMark{}
 			g.restartMembers(1, 2)
 		},
 		"an excluded member returns as another fails": func(g *testGroup) {

@@ -44,6 +44,11 @@ func (g *testGroup) runWithWitnesses(committedTimeMS int64) {
 }
 
 func TestTwoRolledBackLogsDoNotSkipTheMemberWithACommit(t *testing.T) {
+	t.Run("after a readmission", func(t *testing.T) { rollBackIntoExclusion(t, false) })
+	t.Run("after a second exclusion", func(t *testing.T) { rollBackIntoExclusion(t, true) })
+}
+
+func rollBackIntoExclusion(t *testing.T, isExcludedAgain bool) {
 	g := startGroup(t, Config{})
 	leader, followers := g.getRoles()
 	holder, other := followers[0], followers[1]
@@ -55,6 +60,9 @@ func TestTwoRolledBackLogsDoNotSkipTheMemberWithACommit(t *testing.T) {
 	g.commitCommand()
 
 	holder.isPaused = true
+	if isExcludedAgain {
+		g.runFor(exclusionTimeouts*testElectionTimeout + time.Second)
+	}
 	leader, other = g.startMember(leader.getID(), leaderDisk), g.startMember(other.getID(), otherDisk)
 	g.runFor(2 * time.Second)
 	g.expectAwaited(leader, holder.getID())

@@ -54,6 +54,8 @@ type Config struct {
 	HasServedBefore bool
 	// Committed is what the group is known, from outside the store, to have committed.
 	Committed CommitBound
+	// ExclusionMark is the last result of GetExclusionMark in an earlier run, if no rollback can have affected it.
+	ExclusionMark ExclusionMark
 	// HasWitnesses is true if the driver answers Output.NeedsWitnessReport.
 	HasWitnesses bool
 	// FollowsClockSteps makes the member believe every step of Instant.Wall, by which a script sets the time.
