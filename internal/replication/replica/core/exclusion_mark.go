@@ -31,7 +31,9 @@ func DecodeExclusionMark(data []byte) ExclusionMark {
 	}
 	return ExclusionMark{
 		exclusion: Exclusion{blocked: memberSet(data[0]), excluded: memberSet(data[1])},
-		since:     logPosition{term: binary.LittleEndian.Uint64(data[2:]), index: binary.LittleEndian.Uint64(data[10:])},
+		since: logPosition{
+			term: binary.LittleEndian.Uint64(data[2:]), index: binary.LittleEndian.Uint64(data[10:]),
+		},
 	}
 }
 

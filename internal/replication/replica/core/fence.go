@@ -215,7 +215,8 @@ func getAnsweredLog(answer *pb.MemberReport) logPosition {
 }
 
 // selectAwaited returns the peers that have not answered, less those that the most complete log excludes. That log may
-// have been rolled back, so an exclusion also needs an answer from an unfenced member, or two members with an ExclusionMark.
+// have been rolled back, so an exclusion also needs an answer from an unfenced member, or two members
+// with an ExclusionMark.
 func (c *Core) selectAwaited() memberSet {
 	bestLog, excluded := c.last, c.exclusions.getLast().excluded
 	var silent, corroborated memberSet
@@ -249,8 +250,7 @@ func (c *Core) getMinimumLog() logPosition {
 }
 
 func (c *Core) completeSurvey() {
-	// After an accepted loss, the witnesses may know a term that no member has.
-	highestTerm := max(c.hardState.GetTerm(), c.loss.committed.Term)
+	highestTerm := max(c.hardState.GetTerm(), c.getLostTermBound())
 	c.fence.requiredLog, c.fence.isSurveyComplete = logPosition{}, true
 	for _, other := range c.peers {
 		highestTerm = max(highestTerm, other.answer.GetTerm())

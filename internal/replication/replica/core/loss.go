@@ -165,6 +165,15 @@ func (c *Core) observeLeaderPause() {
 	}
 }
 
+// getLostTermBound returns a term that the lost entries have not passed, or 0 unless a loss is accepted. A witness that
+// is silent now may report their term later, so it counts the seconds since 1970, which elections do not outrun.
+func (c *Core) getLostTermBound() uint64 {
+	if !c.loss.isAccepted {
+		return 0
+	}
+	return max(c.loss.committed.Term, uint64(max(c.now.Wall, 0)/time.Second))
+}
+
 func (c *Core) getDataLoss() string {
 	if c.fence.isLifted {
 		return ""

@@ -179,3 +179,23 @@ func TestDeposedLeadersEntriesDoNotHideARollback(t *testing.T) {
 		})
 	}
 }
+
+func TestWitnessThatMissedAnAcceptedLossDoesNotFenceTheGroup(t *testing.T) {
+	g := startGroup(t, Config{})
+	g.config.HasServedBefore, g.config.HasWitnesses = true, true
+	for _, m := range g.members {
+		g.startMember(m.getID(), vfs.NewMem())
+	}
+	g.runWithWitnesses(0)
+	g.expectDataLoss("3 of 3 members have no log", g.members...)
+	for _, m := range g.members {
+		m.core.AcceptDataLoss(g.getInstant())
+	}
+	g.runFor(2 * time.Second)
+	g.commitCommand()
+
+	g.witnessedTerm = 11
+	g.restartMembers(1, 2, 3)
+	g.runWithWitnesses(testEpoch.Milliseconds())
+	g.expectServing(1, g.members...)
+}
