@@ -10,7 +10,7 @@
 | Cause | Fix |
 |---|---|
 | A survey believed an exclusion that two fenced logs had. Both can be rollbacks, while the skipped member holds the commit | A fenced log counts only if it matches a mark in `/dev/shm`, which its member removes before it writes the end of an exclusion. `spec/fence.pml` loses a commit with the old rule, and passes 1.1 and 2.5 million states with the new one |
-| Two empty members elected the third log, however old | A majority without logs stays fenced |
+| Two empty members elected the third log, however old | A majority without logs stays fenced. A member that a marked log excludes does not count, as it had no commit of its own |
 | A member forgot that a peer had applied more, once that peer restarted without it | Members keep and pass on the latest time that they know to be committed. Some log must reach it |
 | A group that is rolled back as a whole equals its own past | When a majority is fenced, it asks nodes outside the group for such a time |
 

@@ -114,21 +114,49 @@ func (c *Core) detectDataLoss() bool {
 	return description != ""
 }
 
-func (c *Core) describeDataLoss() string {
-	committed, hasServed := c.loss.committed, c.config.HasServedBefore || c.loss.committed.TimeMS != 0
-	// The member's own log is examined like an answer.
-	logs := []*pb.MemberReport{{LastTerm: c.last.term, LoggedTimeMs: new(c.getLoggedTimeMS())}}
+// listSurveyedLogs returns, by member ID - 1, the answers and this member's own state. A skipped peer has nil.
+func (c *Core) listSurveyedLogs() []*pb.MemberReport {
+	logs := make([]*pb.MemberReport, c.config.MemberCount)
+	logs[c.config.MemberID-1] = &pb.MemberReport{
+		LastTerm: c.last.term, LastIndex: c.last.index, LoggedTimeMs: new(c.getLoggedTimeMS()),
+		ExcludedMembers:     uint32(c.exclusions.getLast().excluded),
+		HasCurrentExclusion: c.GetExclusionMark() != ExclusionMark{},
+	}
 	for _, other := range c.peers {
-		if other.answer != nil {
-			logs = append(logs, other.answer)
+		logs[other.id-1] = other.answer
+	}
+	return logs
+}
+
+// selectCurrentlyExcluded returns the members that the most complete log excludes, if it has an ExclusionMark. The
+// first commit beyond that log had a quorum of the other members.
+func selectCurrentlyExcluded(logs []*pb.MemberReport) (excluded memberSet) {
+	var best logPosition
+	for _, log := range logs {
+		position := getAnsweredLog(log)
+		if !best.coversLog(position) {
+			best, excluded = position, 0
+		}
+		if position == best && log.GetHasCurrentExclusion() {
+			excluded = memberSet(log.GetExcludedMembers())
 		}
 	}
+	return excluded
+}
+
+func (c *Core) describeDataLoss() string {
+	committed, hasServed := c.loss.committed, c.config.HasServedBefore || c.loss.committed.TimeMS != 0
+	logs := c.listSurveyedLogs()
+	excluded := selectCurrentlyExcluded(logs)
 	emptyCount, hasCommit := 0, committed == CommitBound{}
-	for _, log := range logs {
-		if log.LastTerm == 0 {
-			emptyCount++
+	for index, log := range logs {
+		if log.GetLastTerm() == 0 {
+			// An excluded member has no commit of its own to lose.
+			if log != nil && !excluded.hasMember(uint64(index+1)) {
+				emptyCount++
+			}
 			// This is a peer's getMinimumLog.
-			hasServed = hasServed || log.LastIndex != 0
+			hasServed = hasServed || log.GetLastIndex() != 0
 			continue
 		}
 		// An entry with a time follows a commit, so a majority has had a log. Release 0.3.0 reports no time.

@@ -199,3 +199,15 @@ func TestWitnessThatMissedAnAcceptedLossDoesNotFenceTheGroup(t *testing.T) {
 	g.runWithWitnesses(testEpoch.Milliseconds())
 	g.expectServing(1, g.members...)
 }
+
+func TestExcludedMemberThatReturnsEmptyIsNoSecondLostDisk(t *testing.T) {
+	g := startGroup(t, Config{})
+	g.crashMember(g.members[2])
+	g.runFor(time.Second)
+	g.commitCommand()
+	g.restartMembers(1)
+	g.startMember(2, vfs.NewMem())
+	g.startMember(3, vfs.NewMem())
+	g.runFor(3 * time.Second)
+	g.expectServing(1, g.members...)
+}
