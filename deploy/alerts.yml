@@ -138,10 +138,10 @@ groups:
           summary: "{{ $labels.group }} spends {{ $value | humanizePercentage }} of its time applying entries."
           runbook: runbook.md#groupsaturated
       - alert: LedgerNearlyFull
-        expr: max by (group) (cervane_ledger_accounts) > 4e6 or max by (group) (cervane_ledger_open_obligations) > 4e6
+        expr: max by (group) (cervane_ledger_accounts) > 4e6 or max by (group) (cervane_ledger_open_obligations) > 20e6
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.group }} holds {{ $value }} accounts or open obligations, of at most 5 million."
+          summary: "{{ $labels.group }} holds {{ $value }} accounts of 5 million, or open obligations of 25 million."
           runbook: runbook.md#ledgernearlyfull
       - alert: DiskSlow
         expr: histogram_quantile(0.99, rate(cervane_replica_log_write_seconds_bucket[5m])) > 0.1

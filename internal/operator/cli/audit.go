@@ -20,7 +20,8 @@ func newAuditCommand() *cobra.Command {
 		Use:   "audit",
 		Short: "Check the five promises against a running cluster's history",
 		Long: `Read every ledger's events and every shard's outcomes, and recompute the five promises.
-It needs an operator's token, and can run under load. The exit status is 0 only if every promise holds.`,
+It needs an operator's or an auditor's token, and can run under load.
+The exit status is 0 only if every promise holds.`,
 		Args: cobra.NoArgs,
 	}
 	connection := addConnectionFlags(command)

@@ -276,9 +276,11 @@ type ClearingServiceClient interface {
 	ListDays(context.Context, *v1.ListDaysRequest) (*v1.ListDaysResponse, error)
 	// Returns one page of a participant's final statement across its ledgers, for one or more closed days.
 	GetDayStatement(context.Context, *v1.GetDayStatementRequest) (*v1.GetDayStatementResponse, error)
-	// Signs the digests of a closed day's indexes with the key of the gateway's certificate. Operators only.
+	// Signs the digests of a closed day's indexes with the key of the gateway's certificate.
+	// Operators and auditors only.
 	GetArchiveSignature(context.Context, *v1.GetArchiveSignatureRequest) (*v1.ArchiveSignature, error)
-	// Returns the stored index or one stored block of a ledger's closed day. Operators only.
+	// Returns the stored index or one stored block of a ledger's closed day.
+	// Operators and auditors only.
 	GetArchiveBlock(context.Context, *v1.GetArchiveBlockRequest) (*v1.GetArchiveBlockResponse, error)
 	// Lists legs that are queued, reserved or locked.
 	ListOpenLegs(context.Context, *v1.ListOpenLegsRequest) (*v1.ListOpenLegsResponse, error)
@@ -288,15 +290,18 @@ type ClearingServiceClient interface {
 	ClaimLeg(context.Context, *v1.ClaimLegRequest) (*v1.LegResponse, error)
 	// Sends one participant's events on every ledger. A batch without events reports progress.
 	StreamParticipantEvents(context.Context, *v1.StreamParticipantEventsRequest) (*connect.ServerStreamForClient[v1.LedgerEventBatch], error)
-	// Sends every event of one ledger. A batch without events reports progress. Operators only.
+	// Sends every event of one ledger. A batch without events reports progress.
+	// Operators and auditors only.
 	StreamLedgerEvents(context.Context, *v1.StreamLedgerEventsRequest) (*connect.ServerStreamForClient[v1.LedgerEventBatch], error)
-	// Sends the cycles that one coordinator shard finishes. A batch without cycles reports progress. Operators only.
+	// Sends the cycles that one coordinator shard finishes. A batch without cycles reports progress.
+	// Operators and auditors only.
 	StreamCycles(context.Context, *v1.StreamCyclesRequest) (*connect.ServerStreamForClient[v1.StreamCyclesResponse], error)
 	// Returns the identity that the token carries.
 	GetIdentity(context.Context, *v1.GetIdentityRequest) (*v1.Identity, error)
 	// Returns the ledgers and the protocol's settings, from the gateway's configuration.
 	GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.Network, error)
-	// Returns the state of every part of the cluster that answers within one second. Operators only.
+	// Returns the state of every part of the cluster that answers within one second.
+	// Operators and auditors only.
 	GetClusterStatus(context.Context, *v1.GetClusterStatusRequest) (*v1.ClusterStatus, error)
 	// Makes a name a member of the network, without opening an account. Operators only.
 	AddMember(context.Context, *v1.AddMemberRequest) (*v1.AddMemberResponse, error)
@@ -304,7 +309,8 @@ type ClearingServiceClient interface {
 	AddMembers(context.Context, *v1.AddMembersRequest) (*v1.AddMembersResponse, error)
 	// Removes a member that has no funds and no open debt, and revokes its tokens. Operators only.
 	RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.RemoveMemberResponse, error)
-	// Lists the members in the order in which they joined. Operators only.
+	// Lists the members in the order in which they joined.
+	// Operators and auditors only.
 	ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error)
 	// Opens a participant's accounts and changes their settings. A participant may change only its own mandate.
 	ConfigureParticipant(context.Context, *v1.ConfigureParticipantRequest) (*v1.ConfigureParticipantResponse, error)
@@ -1322,9 +1328,11 @@ type ClearingServiceHandler interface {
 	ListDays(context.Context, *v1.ListDaysRequest) (*v1.ListDaysResponse, error)
 	// Returns one page of a participant's final statement across its ledgers, for one or more closed days.
 	GetDayStatement(context.Context, *v1.GetDayStatementRequest) (*v1.GetDayStatementResponse, error)
-	// Signs the digests of a closed day's indexes with the key of the gateway's certificate. Operators only.
+	// Signs the digests of a closed day's indexes with the key of the gateway's certificate.
+	// Operators and auditors only.
 	GetArchiveSignature(context.Context, *v1.GetArchiveSignatureRequest) (*v1.ArchiveSignature, error)
-	// Returns the stored index or one stored block of a ledger's closed day. Operators only.
+	// Returns the stored index or one stored block of a ledger's closed day.
+	// Operators and auditors only.
 	GetArchiveBlock(context.Context, *v1.GetArchiveBlockRequest) (*v1.GetArchiveBlockResponse, error)
 	// Lists legs that are queued, reserved or locked.
 	ListOpenLegs(context.Context, *v1.ListOpenLegsRequest) (*v1.ListOpenLegsResponse, error)
@@ -1334,15 +1342,18 @@ type ClearingServiceHandler interface {
 	ClaimLeg(context.Context, *v1.ClaimLegRequest) (*v1.LegResponse, error)
 	// Sends one participant's events on every ledger. A batch without events reports progress.
 	StreamParticipantEvents(context.Context, *v1.StreamParticipantEventsRequest, *connect.ServerStream[v1.LedgerEventBatch]) error
-	// Sends every event of one ledger. A batch without events reports progress. Operators only.
+	// Sends every event of one ledger. A batch without events reports progress.
+	// Operators and auditors only.
 	StreamLedgerEvents(context.Context, *v1.StreamLedgerEventsRequest, *connect.ServerStream[v1.LedgerEventBatch]) error
-	// Sends the cycles that one coordinator shard finishes. A batch without cycles reports progress. Operators only.
+	// Sends the cycles that one coordinator shard finishes. A batch without cycles reports progress.
+	// Operators and auditors only.
 	StreamCycles(context.Context, *v1.StreamCyclesRequest, *connect.ServerStream[v1.StreamCyclesResponse]) error
 	// Returns the identity that the token carries.
 	GetIdentity(context.Context, *v1.GetIdentityRequest) (*v1.Identity, error)
 	// Returns the ledgers and the protocol's settings, from the gateway's configuration.
 	GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.Network, error)
-	// Returns the state of every part of the cluster that answers within one second. Operators only.
+	// Returns the state of every part of the cluster that answers within one second.
+	// Operators and auditors only.
 	GetClusterStatus(context.Context, *v1.GetClusterStatusRequest) (*v1.ClusterStatus, error)
 	// Makes a name a member of the network, without opening an account. Operators only.
 	AddMember(context.Context, *v1.AddMemberRequest) (*v1.AddMemberResponse, error)
@@ -1350,7 +1361,8 @@ type ClearingServiceHandler interface {
 	AddMembers(context.Context, *v1.AddMembersRequest) (*v1.AddMembersResponse, error)
 	// Removes a member that has no funds and no open debt, and revokes its tokens. Operators only.
 	RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.RemoveMemberResponse, error)
-	// Lists the members in the order in which they joined. Operators only.
+	// Lists the members in the order in which they joined.
+	// Operators and auditors only.
 	ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error)
 	// Opens a participant's accounts and changes their settings. A participant may change only its own mandate.
 	ConfigureParticipant(context.Context, *v1.ConfigureParticipantRequest) (*v1.ConfigureParticipantResponse, error)
