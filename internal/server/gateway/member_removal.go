@@ -38,6 +38,7 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 	// The second check must run even if the client leaves.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
 	defer cancel()
+	earlierTokens := g.buildRevocation(ctx, getMemberRevocationID(name), name)
 	err = g.publishRemoval(ctx, name)
 	if err == nil {
 		time.Sleep(removalPropagationDelay)
@@ -52,11 +53,8 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 		err = cmp.Or(registryError, err)
 	}
 	if err == nil {
-		err = g.checkRemoved(ctx, name)
-	}
-	if err == nil {
 		// This step cannot be undone, so it comes last.
-		_, err = g.revokeTokens(ctx, getMemberRevocationID(name), name)
+		err = g.revokeRemovedMember(ctx, name, earlierTokens)
 	}
 	if err != nil {
 		return nil, pb.NewError(codeUnavailable, "the removal may be incomplete: %s", err.Message)
@@ -65,11 +63,19 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 	return &pb.RemoveMemberResponse{}, nil
 }
 
-// checkRemoved fails if an operator has added name again, perhaps with a token that must not be revoked.
-func (g *Gateway) checkRemoved(ctx context.Context, name string) *pb.Error {
+// revokeRemovedMember revokes the tokens of name. If an operator has added it again, perhaps with a new token, it makes
+// only the revocation earlierTokens, which predates the removal.
+func (g *Gateway) revokeRemovedMember(ctx context.Context, name string, earlierTokens *pb.RevokedToken) *pb.Error {
 	matches, err := g.members.matchNames(ctx, []string{name}, nil)
-	if err == nil && !matches[name].isRemoved {
-		return pb.NewError(codeUnavailable, "participant=%q has been added again during the call", name)
+	switch {
+	case err != nil:
+	case matches[name].isRemoved:
+		_, err = g.revokeTokens(ctx, earlierTokens.TokenId, name)
+	default:
+		g.addRevocations(0, earlierTokens)
+		err = getFirstError(mapConcurrently(g.ledgers, func(ledger *ledgerGroup) *pb.Error {
+			return ledger.storeRevocations([]*pb.RevokedToken{earlierTokens})
+		})...)
 	}
 	return err
 }

@@ -32,6 +32,7 @@ func TestRefusedRemovalKeepsTokens(t *testing.T) {
 func TestAdditionDuringRemovalKeepsItsToken(t *testing.T) {
 	f, ctx := startFixture(t, singleProcessGroups...), newTestContext(t)
 	f.addMembers(t, "alice")
+	oldToken := f.IssueParticipantToken("alice")
 	api, removed := f.newClientWithoutRetries(t), make(chan error, 1)
 	go func() { removed <- getError(api.RemoveMember(ctx, &pb.RemoveMemberRequest{Participant: "alice"})) }()
 	clustertest.WaitUntil(t, func() error {
@@ -42,10 +43,9 @@ func TestAdditionDuringRemovalKeepsItsToken(t *testing.T) {
 	})
 	request := &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: "alice"}
 	issued := f.issueThroughGateway(t, request)
-	removalError := <-removed
-	if _, err := api.WithToken(issued.Token).GetIdentity(ctx, &pb.GetIdentityRequest{}); err != nil {
-		t.Errorf("the new token has error=%v after a removal with error=%v, expected none", err, removalError)
-	}
+	requireNoError(t, <-removed)
+	requireNoError(t, getError(api.WithToken(issued.Token).GetIdentity(ctx, &pb.GetIdentityRequest{})))
+	expectRevoked(t, api, oldToken)
 }
 
 func TestOwnTokenDoesNotUndoRemoval(t *testing.T) {
