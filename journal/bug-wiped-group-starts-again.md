@@ -8,7 +8,7 @@ deposit again, and was ready.
 **Cause.** The only evidence that a group had existed, `replica.initialized`, was on the disks that it had lost.
 
 **Fix.** An empty group needs evidence that it is new: a permit for each member, which only `cluster init`, the first
-`cluster up` and `cluster add` write. A successor gets none. A restore gives another kind, so a restored cluster whose data was
+`cluster up` and `cluster add` write. A successor gets one only while its peers await their first election. A restore gives another kind, so a restored cluster whose data was
 not copied stays fenced too.
 
 The operator's tools cannot write to a machine's data directory, so the permit is among the node's credentials, and a distribution of the
@@ -25,4 +25,5 @@ the cluster from a new one.
 **Cost.** The systemd unit lets a node write to its `permits/`. A group that release 0.3.0 has initialized but never started has
 no permit, and needs `cluster accept-loss` once.
 
-**Test.** `TestWipedGroupStartsAgainOnlyWhenTheLossIsAccepted`.
+**Tests.** `TestWipedGroupStartsAgainOnlyWhenTheLossIsAccepted`, and `TestMachineThatNeverStartsCanBeReplaced` for a regression that an
+independent test found: at first no successor got a permit.

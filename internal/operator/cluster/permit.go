@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -55,6 +56,22 @@ func (l layout) writePermitFiles(name string, content []byte, nodes []config.Nod
 
 func (l layout) removePermits(node config.Node) error {
 	return config.RemovePermits(l.getPermitDirectory(node))
+}
+
+// passOnPermit gives successor the genesis permit of predecessor, if the members of its group that have answered are
+// waiting for their first election. Otherwise a successor has no permit.
+func (l layout) passOnPermit(statuses map[config.NodeID]*pb.NodeStatus, predecessor, successor config.Node) error {
+	var terms []uint64
+	for id, status := range statuses {
+		if id.GetGroupName() == successor.ID.GetGroupName() {
+			terms = append(terms, status.GetTerm())
+		}
+	}
+	content, err := os.ReadFile(filepath.Join(l.getPermitDirectory(predecessor), config.GenesisPermitName))
+	if err != nil || len(terms) == 0 || slices.Max(terms) > 0 {
+		return l.removePermits(predecessor)
+	}
+	return l.writePermitFiles(config.GenesisPermitName, content, []config.Node{successor})
 }
 
 // hasNoLocalNodes reports whether no node has ever been set up or run from this directory.

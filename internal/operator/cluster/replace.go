@@ -31,7 +31,7 @@ func (a *Access) ReplaceNodes(ctx context.Context, ids []config.NodeID, host str
 			return err
 		}
 	}
-	if err := a.writeSuccessors(&cluster); err != nil {
+	if err := a.writeSuccessors(ctx, &cluster); err != nil {
 		return err
 	}
 	a.Config = &cluster
@@ -63,7 +63,7 @@ func planSuccessor(cluster *config.Cluster, id config.NodeID, host string) error
 
 // writeSuccessors removes the predecessors' files last, so that an interrupted
 // replacement can be repeated.
-func (a *Access) writeSuccessors(cluster *config.Cluster) error {
+func (a *Access) writeSuccessors(ctx context.Context, cluster *config.Cluster) error {
 	authority, err := auth.LoadAuthority(a.layout.getOperatorCredentials())
 	if err != nil {
 		return err
@@ -72,6 +72,7 @@ func (a *Access) writeSuccessors(cluster *config.Cluster) error {
 		dataDirectory       string
 		obsoleteDirectories []string
 	)
+	statuses := a.GetNodeStatuses(ctx, a.Config.Settings.ListNodeIDs())
 	for index, successor := range cluster.Nodes {
 		predecessor := a.Config.Nodes[index]
 		if successor.Generation == predecessor.Generation {
@@ -82,8 +83,8 @@ func (a *Access) writeSuccessors(cluster *config.Cluster) error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(a.layout.removePermits(predecessor), a.layout.writeNodeFile(successor, *file),
-			a.layout.issueNodeCredentials(authority, successor)); err != nil {
+		if err := errors.Join(a.layout.passOnPermit(statuses, predecessor, successor),
+			a.layout.writeNodeFile(successor, *file), a.layout.issueNodeCredentials(authority, successor)); err != nil {
 			return err
 		}
 		dataDirectory = filepath.Dir(file.DataDirectory)

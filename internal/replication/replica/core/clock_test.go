@@ -158,3 +158,18 @@ func TestStartWithEveryClockWrongExpiresNothingEarly(t *testing.T) {
 		t.Errorf("gaps = %+v after both retentions, expected none", gaps)
 	}
 }
+
+func TestOneSlowClockAfterSequentialRestartsWhileAMemberIsDown(t *testing.T) {
+	for _, clockError := range []time.Duration{-time.Hour, -10 * time.Second} {
+		g := startGroup(t, Config{})
+		g.crashMember(g.members[2])
+		g.runFor(10 * time.Second)
+		g.restartMembers(1)
+		g.runFor(5 * time.Second)
+		g.restartMembers(2)
+		g.runFor(5 * time.Second)
+		g.wallErrors[0] = clockError
+		g.runFor(5 * time.Second)
+		g.expectTimeError(idleInterval + 10*testStep)
+	}
+}
