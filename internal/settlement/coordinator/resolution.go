@@ -79,9 +79,8 @@ func (d *Driver) advanceAborted(c *cycle) {
 	isReleased := d.cancelSupersededAttempt(c) && c.answered[taskCancel] == allLegs
 	switch {
 	case c.record.hasOutcome():
-		// Past the release bound, a ledger refunds by itself. While it is unavailable, only
-		// this record tells that it may hold an escrow.
-		if isReleased || d.isPastReleaseBound(c) && d.selectUnavailableLegs(c) == 0 {
+		// A ledger that cannot hear the others refunds nothing by itself, and only this record tells of its escrow.
+		if isReleased {
 			d.proposeDecision(c, proposal{kind: proposalRetire})
 		}
 	case d.endUnreachableRefusal(c):

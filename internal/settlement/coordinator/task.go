@@ -109,7 +109,8 @@ func (d *Driver) appendCommand(batch []byte, t task) []byte {
 		command.Kind = wire.CommandLock
 	case taskCancel:
 		command.Kind, command.Reason = wire.CommandCancel, record.reason
-		if record.phase == phaseRevealed {
+		if record.reason == reasonNone {
+			// The cycle was revealed too late.
 			command.Reason = pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
 		}
 	default:

@@ -15,9 +15,15 @@ const unconfirmedVersion = 3
 // unconfirmedRefundVersion is the first version in which a cycle that is refunded after REVEAL can be unconfirmed too.
 const unconfirmedRefundVersion = 4
 
-// advanceRefunded retires such a cycle once each ledger that may hold its escrow is available, and so refunds it.
+// advanceRefunded cancels the legs of such a cycle that may be open, and then retires it. Only a guarded cycle has any.
+// Its refund proves that each ledger has passed the first timeout without a claim, so no marker results (S2).
 func (d *Driver) advanceRefunded(c *cycle) {
-	if c.selectLegs(pb.LegUnknown, pb.LegLocked)&d.selectUnavailableLegs(c) == 0 {
+	var open legSet
+	if c.record.terms.RefundGuard {
+		open = c.selectLegs(pb.LegUnknown, pb.LegLocked)
+	}
+	d.requestOnLedgers(c, taskCancel, open)
+	if open&^c.answered[taskCancel] == 0 {
 		d.proposeDecision(c, proposal{kind: proposalRetire})
 	}
 }
