@@ -24,3 +24,8 @@ for each leg in memory.
 ## Tests
 
 `TestLossReportListsSettledLegsOfLostLedger`.
+
+## Follow-up
+
+At first those legs were in `legs.csv`. An independent check, which compares that file with the surviving ledgers,
+then failed, as any program written for 0.3.0 would. They are now in `unread/legs.csv`, with a count of their own.

@@ -117,6 +117,10 @@ func writeUnknownLoss(writer io.Writer, loss cluster.Loss) {
 	for _, ledger := range slices.Sorted(maps.Keys(loss.UnreadLedgers)) {
 		fmt.Fprintf(writer, "The loss on ledger %d is not fully known: %s.\n", ledger, loss.UnreadLedgers[ledger])
 	}
+	if loss.UnreadLegCount > 0 {
+		fmt.Fprintf(writer, "The shards have settled %d more legs there; the report lists them in %s.\n",
+			loss.UnreadLegCount, filepath.Join(cluster.UnreadLegsDirectory, dayfile.LegsFile))
+	}
 	for _, shard := range slices.Sorted(maps.Keys(loss.UnreadShards)) {
 		fmt.Fprintf(writer, "The legs that shard %d has settled there are not fully known: %s.\n", shard,
 			loss.UnreadShards[shard])

@@ -33,6 +33,8 @@ type Loss struct {
 	// UnreadRegistry is the cause if only the members with a lost account are known.
 	UnreadRegistry string `json:"unread_registry,omitempty"`
 
+	// UnreadLegCount counts the further legs on UnreadLedgers that the shards have settled.
+	UnreadLegCount int `json:"unread_leg_count,omitempty"`
 	// UnreadShards maps each shard to the cause if its settled legs on UnreadLedgers are not fully known.
 	UnreadShards map[uint32]string `json:"unread_shards,omitempty"`
 	// openedNames lists the accounts that were opened after the backup.

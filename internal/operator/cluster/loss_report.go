@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 const (
 	lossFileName      = "loss.json"
 	lossReportVersion = 1
+	// UnreadLegsDirectory, in a report, has a legs.csv with the settled legs of the unread ledgers.
+	UnreadLegsDirectory = "unread"
 )
 
 // lossReport is the content of loss.json, which describes the directory that WriteLossReport fills.
@@ -71,19 +74,37 @@ func (a *Access) writeLedgerLoss(ctx context.Context, backup *Backup, directory 
 			writeFiles.appendWrite(event.Ledger, event.Write)
 		}
 	})
-	for shard := 1; err == nil && len(report.UnreadLedgers) > 0 && shard <= a.Config.Settings.ShardCount; shard++ {
-		readErr := a.readSettledLegs(ctx, backup, uint32(shard), func(event *pb.LegEvent) {
-			if report.UnreadLedgers[event.Leg.Ledger] != "" && !isListed[buildLegKey(event)] {
-				writeClaimedLeg(legsFile, event)
-				report.ClaimedLegCount++
-			}
-		})
-		if readErr != nil {
-			report.UnreadShards[uint32(shard)] = readErr.Error()
-		}
+	if err == nil && len(report.UnreadLedgers) > 0 {
+		err = a.writeUnreadLegs(ctx, backup, format, filepath.Join(directory, UnreadLegsDirectory), isListed, report)
 	}
 	report.WriteCounts = writeFiles.writeCounts
 	return errors.Join(err, legsFile.Close(), writeFiles.closeFile())
+}
+
+// writeUnreadLegs lists in directory the legs that the shards have settled on unread ledgers, except those in isListed.
+func (a *Access) writeUnreadLegs(
+	ctx context.Context, backup *Backup, format dayfile.Format, directory string, isListed map[legKey]bool,
+	report *lossReport,
+) error {
+	if err := os.Mkdir(directory, 0o700); err != nil {
+		return err
+	}
+	legsFile, err := format.CreateLegFile(directory)
+	if err != nil {
+		return err
+	}
+	for index := range uint32(a.Config.Settings.ShardCount) {
+		err := a.readSettledLegs(ctx, backup, index+1, func(event *pb.LegEvent) {
+			if report.UnreadLedgers[event.Leg.Ledger] != "" && !isListed[buildLegKey(event)] {
+				writeClaimedLeg(legsFile, event)
+				report.UnreadLegCount++
+			}
+		})
+		if err != nil {
+			report.UnreadShards[index+1] = err.Error()
+		}
+	}
+	return legsFile.Close()
 }
 
 func loadLossReport(directory string) (*lossReport, error) {

@@ -178,11 +178,15 @@ func TestLossReportListsSettledLegsOfLostLedger(t *testing.T) {
 	backup, _ := createBackup(t, original)
 	undone.settleCycle("undone")
 	_, lossDirectory := restoreWithoutLedger2(t, original, backup)
-	content, err := os.ReadFile(filepath.Join(lossDirectory, "legs.csv"))
-	requireNoError(t, err)
-	if text := string(content); strings.Count(text, "CLAIMED") != 2 ||
-		!strings.Contains(text, ",2,undone-creditor,undone-debtor,debt,3.00,") {
-		t.Errorf("legs.csv = %q, expected both legs of the undone cycle", text)
+	for path, expected := range map[string]string{
+		"legs.csv":        ",1,undone-debtor,undone-creditor,debt,3.00,",
+		"unread/legs.csv": ",2,undone-creditor,undone-debtor,debt,3.00,",
+	} {
+		content, err := os.ReadFile(filepath.Join(lossDirectory, path))
+		requireNoError(t, err)
+		if text := string(content); strings.Count(text, "CLAIMED") != 1 || !strings.Contains(text, expected) {
+			t.Errorf("%s = %q, expected only the leg with %q", path, text, expected)
+		}
 	}
 }
 
