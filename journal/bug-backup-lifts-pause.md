@@ -17,10 +17,15 @@ have ended. A close waits only if the backup's is the only pause, and skips the 
 
 ## Cost
 
-A field in the API, the command and the snapshot, and a replicated rule of version 4. The backup tool of 0.3.0 still
-takes the lease of an operator.
+A field in the API, the command and the snapshot, and a replicated rule of version 4.
 
 ## Tests
 
 `TestBackupAndOperatorKeepSeparateLeases`, `TestBackupKeepsOperatorLease`, `TestCloseSkipsLedgerWithOperatorLease` and
 `TestCloseWaitsForBackupLease`.
+
+## Follow-up
+
+An independent test of this fix ran a close during a backup by the tool of 0.3.0, which sends no `for_backup`: the close
+skipped the ledger and paid nothing. The ledger now also knows that tool's request IDs
+(`TestCloseWaitsForBackupOfEarlierRelease`).

@@ -25,3 +25,8 @@ Until then that member funds no cycle in the new currency.
 ## Tests
 
 `TestAddedLedgersInheritControls`.
+
+## Follow-up
+
+An independent test found that the finder spent that cap, and paid a debt in cycles of 1 JPY. It now takes a cap of one
+minor unit for no funds (`TestLeastCapFundsNoCycle`).

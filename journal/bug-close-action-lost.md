@@ -23,3 +23,9 @@ keeps the action only in its memory.
 ## Tests
 
 `TestCloseAndScheduleAreListedOnceAfterFailures`.
+
+## Follow-up
+
+An independent test of this fix closed days during the rolling upgrade. Each was listed twice, by the ledger and by a
+gateway of 0.3.0. The ledger now stores an action only if the command asks for it
+(`TestLedgerStoresNoActionThatEarlierGatewayRecords`).

@@ -25,3 +25,8 @@ None. Days that are already closed keep their statements.
 ## Tests
 
 `TestDebtPostedInEntryOfCutOffIsUnpaid` and `TestLostCutOffFollowsWritesOfItsEntry`.
+
+## Follow-up
+
+An independent test found that the audit then failed a day that 0.3.0 had closed, which cannot be corrected. An index
+now has `has_exact_unpaid`, and the audit compares the unpaid debts only of such a day.

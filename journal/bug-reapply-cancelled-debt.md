@@ -14,7 +14,7 @@ with its cancellation.
 ## Fix
 
 If a cancellation, an amendment or a hold is not sent, the command holds that debt in the debtor's name. The run that
-applies the write releases the hold, which it knows by its request ID. No write is sent to a running ledger: one that
+applies the write releases the hold. No write is sent to a running ledger: one that
 was added after the backup is paused like the others, and one that the operator has resumed gets a leased pause for the
 run.
 
@@ -26,10 +26,20 @@ debtor's cancellation.
 
 ## Cost
 
-A held debt stays out of netting until a later run, or until its debtor or an operator releases it. The release also
-ends a hold that the debtor has repeated meanwhile. A run refuses cycles on the ledgers that it writes to, and if it
+A held debt stays out of netting until a later run, or until its debtor or an operator releases it. A run refuses cycles on the ledgers that it writes to, and if it
 fails, they stay paused for 24 hours or until they are resumed.
 
 ## Tests
 
 `TestReapplyHoldsDebtUntilItsRestrictionApplies` and `TestReapplyPausesLedgerThatWasAddedAfterRestore`.
+
+## Follow-up
+
+An independent test of this fix found three faults. A run released a hold that the debtor had repeated meanwhile, and
+after a second restore it did not find its own hold, because it knew that only by a request ID. The ledger now records
+which write a hold awaits, forgets that at the debtor's next hold or release, and ends only such a hold. That costs one
+look-up of an ID for each hold of a debtor (`TestReapplyKeepsHoldThatDebtorHasRepeated`,
+`TestReapplyReleasesItsHoldAfterSecondRestore`).
+
+A ledger that was added again also ran until the next `cluster reapply`, so a schedule closed its day unpaid. `cluster
+add` now pauses it first, if every ledger of a restored cluster is paused.

@@ -21,3 +21,9 @@ A report with removals copies every ledger. A run from another copy of the clust
 ## Tests
 
 `TestReapplyPredictsAndRemembersChangesOfMembers`.
+
+## Follow-up
+
+An independent test then added and removed a member after the backup. The restored registry had no record of the
+removal, so the next restore took the name's accounts for a member's. The command now adds such a name before it removes
+it (`TestMemberRemovedAfterBackupStaysRemovedInNextRestore`).

@@ -3,6 +3,7 @@ package finder
 import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
+	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
 // owedBitCount splits the sum of an account's debts, which can exceed an int64.
@@ -73,6 +74,9 @@ func (f *Finder) setLimits(account graph.Account, limits accountLimits) {
 
 // getFunds returns what the ledger would grant from an account, by its free funds and its escrow cap.
 func (r *accountRecord) getFunds(escrowCap int64) int64 {
+	if escrowCap == swap.LeastEscrowCap {
+		return 0
+	}
 	if escrowCap > 0 {
 		return max(min(r.free, escrowCap-r.committed), 0)
 	}

@@ -178,7 +178,7 @@ func (r *randomRun) rejectFundableCycle(path, usable []*pb.Obligation, getAccoun
 		payer := getAccount(next.Debtor, next.Ledger)
 		return next.Debtor == last.Creditor && !payer.Suspended && !getAccount(next.Creditor, next.Ledger).Suspended &&
 			r.config.Ledgers[next.Ledger-1].Currency == r.config.Ledgers[last.Ledger-1].Currency &&
-			(payer.Balance > 0 || r.config.SetOff && next.Ledger == last.Ledger)
+			(payer.Balance > 0 && payer.EscrowCap != swap.LeastEscrowCap || r.config.SetOff && next.Ledger == last.Ledger)
 	}
 	if canFollow(path[0]) {
 		r.t.Fatalf("the idle finder left the fundable cycle %v", path)

@@ -99,7 +99,7 @@ func (a *Access) ReapplyWrites(ctx context.Context, directory string, isDryRun b
 	if err != nil {
 		return nil, err
 	}
-	isAnyPaused, err := a.hasPausedLedger(ctx, origin.countLedgers())
+	pausedCount, err := a.countPausedLedgers(ctx, origin.countLedgers())
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +117,7 @@ func (a *Access) ReapplyWrites(ctx context.Context, directory string, isDryRun b
 				IsAdded: int(id) > a.Config.Settings.GetInitialLedgerCount(),
 			},
 			group: group, directory: directory, writeCount: report.WriteCounts[id],
-			isAdded: int(id) > origin.countLedgers(), isAnyPaused: isAnyPaused,
+			isAdded: int(id) > origin.countLedgers(), isAnyPaused: pausedCount > 0,
 			removedNames: report.Registry.RemovedMembers, clusterLedgerCount: a.Config.Settings.LedgerCount,
 		})
 	}

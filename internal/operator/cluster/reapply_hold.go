@@ -2,14 +2,19 @@ package cluster
 
 import (
 	"cmp"
+	"crypto/rand"
 	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // A rejected write often needs the funds of an undone cycle, so the ledger is resumed before the next run. If it keeps
 // a cancellation, an amendment or a hold from being sent, the finder would then net the debt. So that debt is held in
-// the debtor's name, until a run applies the write. The hold's ID names the line, and tells it from a member's hold.
+// the debtor's name, until a run applies the last such write. The ledger tells that hold from the debtor's own.
 
 // ledgerCopy runs commands and queries on a copy of a ledger.
 type ledgerCopy struct {
@@ -27,44 +32,58 @@ func (c ledgerCopy) findObligation(key obligationKey) (*pb.Obligation, error) {
 	return cmp.Or(result.Obligations...), nil
 }
 
-// canRestrictNetting reports whether command can keep a cycle from paying its obligation, or a part of it.
-func canRestrictNetting(command *pb.LedgerCommand) bool {
-	return command.GetCancelObligation() != nil || command.GetAmend() != nil || command.GetHoldObligation().GetHeld()
+// restriction is the last write of a ledger's file that can keep a cycle from paying an obligation, or a part of it.
+type restriction struct {
+	requestID string
+	// lineNumber is the write's. rejectedLine is the obligation's first rejected line up to it, or 0.
+	lineNumber, rejectedLine int
 }
 
-func (r *ledgerReapplication) buildHold(key obligationKey, lineNumber int, isHeld bool) *pb.LedgerCommand {
-	return &pb.LedgerCommand{Kind: &pb.LedgerCommand_HoldObligation{HoldObligation: &pb.HoldObligationCommand{
-		RequestId: fmt.Sprintf("reapply-%s-%d-%t", r.config.ClusterID, lineNumber, isHeld),
-		Debtor:    key.debtor, Id: key.id, Party: key.debtor, Held: isHeld, Operator: reapplyActor.Subject,
-	}}}
+// getRestrictionID returns the request ID of a client's cancellation, amendment or hold, and otherwise "".
+func getRestrictionID(command *pb.LedgerCommand) string {
+	if hold := command.GetHoldObligation(); hold.GetHeld() && command.Reapplication.GetAwaitedRequestId() == "" {
+		return hold.RequestId
+	}
+	return cmp.Or(command.GetCancelObligation().GetRequestId(), command.GetAmend().GetRequestId())
 }
 
-// updateHold follows the line of command with result. It plans the hold for a rejected write, or its release for an
-// applied one, and applies that to state.
-func (r *ledgerReapplication) updateHold(
-	state ledgerCopy, lineNumber int, command *pb.LedgerCommand, result *pb.LedgerResult,
-) error {
-	key, isRejected := getObligationKey(command), result.Error != nil
-	// The debtor's own hold replaces the planned one.
-	isReplaced := command.GetHoldObligation().GetParty() == key.debtor
-	if !canRestrictNetting(command) || !isRejected && (isReplaced || !result.Obligation.GetHeldByDebtor()) {
-		return nil
+// planHolds applies to state, and returns, the holds for the rejected restrictions and the releases for the others.
+func (r *ledgerReapplication) planHolds(
+	state ledgerCopy, restrictions map[obligationKey]restriction,
+) (commands []*pb.LedgerCommand, err error) {
+	compareLines := func(left, right obligationKey) int {
+		return restrictions[left].lineNumber - restrictions[right].lineNumber
 	}
-	present, err := state.findObligation(key)
-	if err != nil || present.GetState() != pb.ObligationState_OBLIGATION_STATE_OPEN ||
-		present.HeldByDebtor == isRejected {
-		return err
-	}
-	if !isRejected {
-		// The debt is held, so this changes nothing. It is a duplicate if an earlier run has placed that hold.
-		if probe, err := state.execute(r.buildHold(key, lineNumber, true)); err != nil || !probe.Duplicate {
-			return err
+	for _, key := range slices.SortedFunc(maps.Keys(restrictions), compareLines) {
+		last := restrictions[key]
+		isHeld := last.rejectedLine != 0
+		present, err := state.findObligation(key)
+		if err != nil {
+			return nil, err
+		}
+		if present.GetState() != pb.ObligationState_OBLIGATION_STATE_OPEN || present.HeldByDebtor == isHeld {
+			continue
+		}
+		hold := &pb.HoldObligationCommand{
+			RequestId: "reapply-" + rand.Text(), Debtor: key.debtor, Id: key.id, Party: key.debtor, Held: isHeld,
+			Operator: reapplyActor.Subject,
+		}
+		if isHeld {
+			// A hold that somebody has released is not placed again, until a further write of its debt applies.
+			hold.RequestId = fmt.Sprintf("reapply-hold-%s-%d-%x", r.config.ClusterID, last.rejectedLine,
+				xxhash.Sum64String(last.requestID))
+		}
+		command := &pb.LedgerCommand{
+			Kind:          &pb.LedgerCommand_HoldObligation{HoldObligation: hold},
+			Reapplication: &pb.Reapplication{AwaitedRequestId: last.requestID},
+		}
+		result, err := state.execute(command)
+		if err != nil {
+			return nil, err
+		}
+		if result.Error == nil && !result.Duplicate && result.Obligation.HeldByDebtor == isHeld {
+			commands = append(commands, command)
 		}
 	}
-	change := r.buildHold(key, lineNumber, isRejected)
-	changed, err := state.execute(change)
-	if err == nil && changed.Error == nil && !changed.Duplicate {
-		r.holdChanges[lineNumber] = change
-	}
-	return err
+	return commands, nil
 }

@@ -89,8 +89,7 @@ func TestReapplyPausesLedgerThatWasAddedAfterRestore(t *testing.T) {
 		&pb.FundsRequest{Ledger: 2, Participant: "alice", Amount: 5, RequestId: "deposit"})))
 	restored, lossDirectory := restoreWithLossReport(t, original, backup, profile)
 	addNodes(t, restored.Access, newAddition(config.RoleLedger))
-	reapplyWrites(t, restored, lossDirectory, true)
-	requirePaused(t, restored, 2, false)
+	requirePaused(t, restored, 2, true)
 	reapplyWrites(t, restored, lossDirectory, false)
 	requirePaused(t, restored, 2, true)
 	requireNoError(t, dropResult(restored.NewOperatorClient().PauseLedger(t.Context(),

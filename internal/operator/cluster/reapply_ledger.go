@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -40,8 +39,8 @@ type ledgerReapplication struct {
 	resumeCommand *pb.LedgerCommand
 	// isNew is indexed by line number less one, and is true for each write that the copy has applied.
 	isNew []bool
-	// holdChanges has the commands of updateHold, by the number of the line that they follow.
-	holdChanges map[int]*pb.LedgerCommand
+	// holdChanges is the result of planHolds.
+	holdChanges []*pb.LedgerCommand
 	// firstWrites and lastWrites are the commands of planExtraWrites. The simulation keeps those that are new.
 	firstWrites, lastWrites []*pb.LedgerCommand
 	// suspensions are those in the file of an added ledger.
@@ -69,7 +68,7 @@ func (r *ledgerReapplication) simulateWrites(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.isPaused, r.holdChanges = status.Paused, map[int]*pb.LedgerCommand{}
+	r.isPaused = status.Paused
 	if status.PaymentsSuspended && r.writeCount > 0 {
 		resume := &pb.SetPausedCommand{RequestId: "reapply-" + rand.Text(), Paused: true, ResumePayments: true}
 		r.resumeCommand = &pb.LedgerCommand{Kind: &pb.LedgerCommand_SetPaused{SetPaused: resume}}
@@ -120,8 +119,8 @@ func (r *ledgerReapplication) classifyRun(ctx context.Context, state ledgerCopy)
 // classifyWrites also rejects what follows a rejected write of the same obligation. Otherwise a
 // cancellation would write off the part that a rejected payment should have settled.
 func (r *ledgerReapplication) classifyWrites(ctx context.Context, state ledgerCopy) error {
-	rejectedLines := map[obligationKey]int{}
-	return readLostWrites(r.getPath(), r.writeCount, func(lineNumber int, command *pb.LedgerCommand) (err error) {
+	rejectedLines, restrictions := map[obligationKey]int{}, map[obligationKey]restriction{}
+	err := readLostWrites(r.getPath(), r.writeCount, func(lineNumber int, command *pb.LedgerCommand) (err error) {
 		key, result := getObligationKey(command), &pb.LedgerResult{}
 		if earlierLine := rejectedLines[key]; earlierLine != 0 {
 			result.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
@@ -134,8 +133,15 @@ func (r *ledgerReapplication) classifyWrites(ctx context.Context, state ledgerCo
 		isNew := result.Error == nil && !result.Duplicate
 		r.isNew = append(r.isNew, isNew)
 		r.result.addWrite(r.getPath(), lineNumber, command, result)
-		return errors.Join(r.updateHold(state, lineNumber, command, result), ctx.Err())
+		if requestID := getRestrictionID(command); requestID != "" {
+			restrictions[key] = restriction{requestID, lineNumber, rejectedLines[key]}
+		}
+		return ctx.Err()
 	})
+	if err == nil {
+		r.holdChanges, err = r.planHolds(state, restrictions)
+	}
+	return err
 }
 
 // getObligationKey returns the zero value unless command names an obligation.
@@ -229,11 +235,8 @@ func (r *ledgerReapplication) submitWrites(ctx context.Context) error {
 		if lineNumber <= len(r.isNew) && r.isNew[lineNumber-1] {
 			batch = append(batch, command)
 		}
-		if change := r.holdChanges[lineNumber]; change != nil {
-			batch = append(batch, change)
-		}
 		// A cut-off is the end of a log entry, so the next day's writes need another.
-		isFull := len(batch) >= reapplyBatchSize || command.GetDay() != nil
+		isFull := len(batch) == reapplyBatchSize || command.GetDay() != nil
 		if len(batch) == 0 || !isFull && lineNumber < r.writeCount {
 			return nil
 		}
@@ -244,7 +247,7 @@ func (r *ledgerReapplication) submitWrites(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.submitExtraWrites(ctx, r.lastWrites)
+	return r.submitExtraWrites(ctx, slices.Concat(r.holdChanges, r.lastWrites))
 }
 
 func (r *ledgerReapplication) submitBatch(ctx context.Context, commands []*pb.LedgerCommand) error {

@@ -3,7 +3,12 @@ package cluster
 import (
 	"context"
 	"crypto/rand"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -19,17 +24,48 @@ func (m Manifest) countLedgers() (ledgerCount int) {
 	return ledgerCount
 }
 
-// hasPausedLedger reports whether one of the first ledgerCount ledgers is paused.
-func (a *Access) hasPausedLedger(ctx context.Context, ledgerCount int) (bool, error) {
+// countPausedLedgers counts among the first ledgerCount ledgers.
+func (a *Access) countPausedLedgers(ctx context.Context, ledgerCount int) (pausedCount int, err error) {
 	for index := range uint32(ledgerCount) {
 		group := a.NewGroupClient(config.RoleLedger, index+1)
 		status, err := getLedgerStatus(ctx, group)
 		group.Close()
-		if err != nil || status.Paused {
-			return err == nil, err
+		if err != nil {
+			return 0, err
+		}
+		if status.Paused {
+			pausedCount++
 		}
 	}
-	return false, nil
+	return pausedCount, nil
+}
+
+// buildPause returns a pause without a lease if leaseMS is nil.
+func buildPause(requestID string, leaseMS *int64) *pb.LedgerCommand {
+	pause := &pb.SetPausedCommand{RequestId: requestID, Paused: true, LeaseMs: leaseMS}
+	return &pb.LedgerCommand{Kind: &pb.LedgerCommand_SetPaused{SetPaused: pause}}
+}
+
+// buildRestorePause returns the pause of a ledger that the restore could not pause. Its ID lets it apply only once.
+func buildRestorePause(clusterID string) *pb.LedgerCommand {
+	return buildPause("reapply-"+clusterID, nil)
+}
+
+// pauseAddedLedger pauses the ledger that follows the first storedCount, if the cluster is a restored one and all of
+// those are still paused. It must precede the ledger's first use, because a schedule waits only while none runs.
+func (a *Access) pauseAddedLedger(ctx context.Context, storedCount int, timeout time.Duration) error {
+	_, err := os.Stat(filepath.Join(a.layout.getDirectory(), originFileName))
+	if storedCount == a.Config.Settings.LedgerCount || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if pausedCount, err := a.countPausedLedgers(ctx, storedCount); err != nil || pausedCount < storedCount {
+		return err
+	}
+	group := a.NewGroupClient(config.RoleLedger, uint32(storedCount+1))
+	defer group.Close()
+	return (&ledgerReapplication{group: group}).submitBatch(ctx, []*pb.LedgerCommand{buildRestorePause(a.Config.ID)})
 }
 
 // submitWhilePaused keeps cycles from taking a debt between two batches, before its cancellation or its hold.
@@ -41,11 +77,10 @@ func (r *ledgerReapplication) submitWhilePaused(ctx context.Context) error {
 		return r.submitWrites(ctx)
 	}
 	setPause := func(requestID string, leaseMS *int64) error {
-		pause := &pb.SetPausedCommand{RequestId: requestID, Paused: true, LeaseMs: leaseMS}
-		return r.submitBatch(ctx, []*pb.LedgerCommand{{Kind: &pb.LedgerCommand_SetPaused{SetPaused: pause}}})
+		return r.submitBatch(ctx, []*pb.LedgerCommand{buildPause(requestID, leaseMS)})
 	}
 	if r.isAdded && r.isAnyPaused {
-		if err := setPause("reapply-"+r.config.ClusterID, nil); err != nil {
+		if err := r.submitBatch(ctx, []*pb.LedgerCommand{buildRestorePause(r.config.ClusterID)}); err != nil {
 			return err
 		}
 	}

@@ -51,8 +51,14 @@ func (a *Access) reapplyRegistry(
 		predictedRejections     map[string]*pb.Error
 	}{
 		{
-			kind: "remove_member", lostNames: loss.RemovedMembers, apply: removeMembers,
-			pendingNames:        subtractNames(loss.RemovedMembers, subtractNames(loss.RemovedMembers, present)),
+			kind: "remove_member", lostNames: loss.RemovedMembers, pendingNames: loss.RemovedMembers,
+			apply: func(ctx context.Context, api *client.Client, names []string) (map[string]*pb.Error, error) {
+				// Without the record of a removal, the next restore would take the name's accounts for a member's.
+				if _, err := addMembers(ctx, api, subtractNames(names, present)); err != nil {
+					return nil, err
+				}
+				return removeMembers(ctx, api, names)
+			},
 			predictedRejections: predictRemovalErrors(ledgers),
 		},
 		{

@@ -213,6 +213,7 @@ var exemptKinds = map[string][]string{
 	},
 	"it is history, which a restore ends at the backup": {
 		"RegistryCommand.record_actions", "DayCommand.confirm_actions",
+		"DayCommand.stores_action",
 		"RegistryCommand.record_action_batches", "RegistryCommand.action",
 	},
 	"a restore pauses every ledger": {"PauseLedger", "LedgerCommand.set_paused"},

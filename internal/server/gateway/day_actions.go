@@ -18,11 +18,15 @@ func (g *Gateway) recordDayActionsPeriodically(ctx context.Context) {
 	}
 }
 
+func (g *Gateway) readLatestDay(ctx context.Context) (*pb.LedgerQueryResult, *pb.Error) {
+	query := &pb.LedgerQuery_Day{Day: &pb.DayQuery{Kind: &pb.DayQuery_StateFromDate{StateFromDate: math.MaxUint32}}}
+	return g.ledgers[0].executeQuery(ctx, &pb.LedgerQuery{Kind: query})
+}
+
 // recordDayActions moves the closes and schedules that ledger 1 keeps into the registry. After an error they stay on
 // the ledger for the next call of any gateway. newAction is nil unless the caller of ctx has just caused it.
 func (g *Gateway) recordDayActions(ctx context.Context, newAction *pb.OperatorAction) {
-	query := &pb.LedgerQuery_Day{Day: &pb.DayQuery{Kind: &pb.DayQuery_StateFromDate{StateFromDate: math.MaxUint32}}}
-	result, err := g.ledgers[0].executeQuery(ctx, &pb.LedgerQuery{Kind: query})
+	result, err := g.readLatestDay(ctx)
 	if err != nil {
 		return
 	}

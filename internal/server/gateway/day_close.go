@@ -205,7 +205,14 @@ func (g *Gateway) SetCloseSchedule(
 	if err != nil {
 		return nil, err
 	}
-	command := pb.NewDayCommand(&pb.DayCommand{Kind: &pb.DayCommand_SetSchedule{SetSchedule: request}})
+	// Version 3 would compare stores_action when request_id is reused.
+	latest, err := g.readLatestDay(ctx)
+	if err != nil {
+		return nil, err
+	}
+	command := pb.NewDayCommand(&pb.DayCommand{
+		Kind: &pb.DayCommand_SetSchedule{SetSchedule: request}, StoresAction: latest.Day.GetCanStoreActions(),
+	})
 	result := g.ledgers[0].executeCommand(ctx, command)
 	if result.Error != nil {
 		return nil, result.Error

@@ -22,8 +22,6 @@ const (
 	inheritanceInterval = 200 * time.Millisecond
 	// inheritanceBatchSize keeps a command below 200 KB.
 	inheritanceBatchSize = 1000
-	// leastEscrowCap, in minor units, replaces a cap in another currency until an operator sets one. 0 would be no cap.
-	leastEscrowCap = 1
 )
 
 // openAddedLedgers gives each added ledger the members' controls, unless it has them. Until then the ledger refuses
@@ -157,7 +155,7 @@ func (t *controlTally) addAccounts(source config.Ledger, accounts []*pb.Account)
 			escrowCap := rescaleCap(account.EscrowCap, t.target.Decimals-source.Decimals)
 			controls.escrowCap.addValue(escrowCap, account.EscrowCapOnAllLedgers)
 		case t.sameCurrencyCount == 0:
-			controls.escrowCap.addValue(leastEscrowCap, account.EscrowCapOnAllLedgers)
+			controls.escrowCap.addValue(swap.LeastEscrowCap, account.EscrowCapOnAllLedgers)
 		}
 	}
 }
@@ -166,7 +164,7 @@ func (t *controlTally) addAccounts(source config.Ledger, accounts []*pb.Account)
 // would remove the cap.
 func rescaleCap(escrowCap int64, addedDecimals int) int64 {
 	rescaled := decimal.Min(decimal.New(escrowCap, int32(addedDecimals)), decimal.NewFromInt(swap.MaxAmount))
-	return max(rescaled.IntPart(), leastEscrowCap)
+	return max(rescaled.IntPart(), swap.LeastEscrowCap)
 }
 
 // listInheritedAccounts returns an account for each member that inherits a control, in order of name.

@@ -178,10 +178,12 @@ func BeginClose(ctx context.Context, environment Environment, request *pb.Ledger
 		if err := calendar.checkNewDate(request.Date); err != nil {
 			return false, err
 		}
-		result, err := environment.ExecuteOnLedger(ctx, 1, pb.NewAdvanceCommand(&pb.LedgerDay{
+		command := pb.NewAdvanceCommand(&pb.LedgerDay{
 			Date: request.Date, Phase: pb.DayBegun, PayDue: request.PayDue, Actor: request.Actor,
 			LedgerCount: uint32(len(calendar.States)),
-		}))
+		})
+		command.GetDay().StoresAction = true
+		result, err := environment.ExecuteOnLedger(ctx, 1, command)
 		if err != nil {
 			return false, err
 		}

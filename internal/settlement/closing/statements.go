@@ -35,6 +35,7 @@ func (c *Closer) writeStatements(ctx context.Context, ledger uint32, day, previo
 		PreviousSha256: previous.GetSeal().GetIndexSha256(), Ledger: ledger, LedgerCount: day.LedgerCount,
 		Currency: description.Currency, DecimalPlaces: description.DecimalPlaces,
 		CutOffCursor: day.CutOffCursor, CutOffAtMs: day.CutOffAtMs, Totals: collector.buildTotals(unpaid),
+		HasExactUnpaid: true,
 	}
 	writer := archive.NewWriter(index, func(record []byte) (uint64, error) {
 		store := &pb.DayCommand_StoreBlocks{StoreBlocks: &pb.StoreBlocksCommand{Date: day.Date, Record: record}}

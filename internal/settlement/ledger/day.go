@@ -23,7 +23,7 @@ func (l *Ledger) applyDayCommand(command *pb.LedgerCommand) *pb.LedgerResult {
 	}
 	switch kind := command.GetDay().GetKind().(type) {
 	case *pb.DayCommand_Advance:
-		return l.advanceDay(kind.Advance)
+		return l.advanceDay(kind.Advance, command.GetDay().StoresAction)
 	case *pb.DayCommand_PayDue:
 		return l.payDueObligations(kind.PayDue)
 	case *pb.DayCommand_StoreBlocks:
@@ -31,10 +31,16 @@ func (l *Ledger) applyDayCommand(command *pb.LedgerCommand) *pb.LedgerResult {
 	case *pb.DayCommand_Seal:
 		return l.sealDay(kind.Seal)
 	case *pb.DayCommand_SetSchedule:
+		storesAction := command.GetDay().StoresAction || l.getReapplication(command) != nil
+		if l.version >= 4 {
+			command.GetDay().StoresAction = false
+		}
 		return l.applyOnce(swap.CloseOperator, kind.SetSchedule.RequestId, command, func() *pb.LedgerResult {
 			state := l.replaceDayState()
 			state.Schedule, state.ScheduleSetAtMs = kind.SetSchedule.Schedule, l.timeMS
-			l.addScheduleAction(kind.SetSchedule.Schedule)
+			if storesAction {
+				l.addScheduleAction(kind.SetSchedule.Schedule)
+			}
 			return &pb.LedgerResult{}
 		})
 	case *pb.DayCommand_ConfirmActions:
@@ -65,7 +71,7 @@ func (l *Ledger) replaceDay(date uint32) *pb.LedgerDay {
 	return days[index]
 }
 
-func (l *Ledger) advanceDay(command *pb.LedgerDay) *pb.LedgerResult {
+func (l *Ledger) advanceDay(command *pb.LedgerDay, storesAction bool) *pb.LedgerResult {
 	if !l.days.GetRetainsHistory() {
 		l.replaceDayState().RetainsHistory = true
 	}
@@ -73,7 +79,7 @@ func (l *Ledger) advanceDay(command *pb.LedgerDay) *pb.LedgerResult {
 		return &pb.LedgerResult{}
 	}
 	if l.days.FindDay(command.Date) == nil {
-		if rejection := l.addDay(command); rejection != nil {
+		if rejection := l.addDay(command, storesAction); rejection != nil {
 			return rejection
 		}
 	}
@@ -104,7 +110,7 @@ func (l *Ledger) advanceDay(command *pb.LedgerDay) *pb.LedgerResult {
 	return &pb.LedgerResult{Duplicate: day.Phase == previousPhase, Day: result}
 }
 
-func (l *Ledger) addDay(command *pb.LedgerDay) *pb.LedgerResult {
+func (l *Ledger) addDay(command *pb.LedgerDay, storesAction bool) *pb.LedgerResult {
 	switch last := l.days.GetLastDay(); {
 	case command.Date < last.GetDate():
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
@@ -122,7 +128,9 @@ func (l *Ledger) addDay(command *pb.LedgerDay) *pb.LedgerResult {
 	}
 	state := l.replaceDayState()
 	state.Days = append(state.Days, day)
-	l.addCloseAction(day)
+	if storesAction || command.IsReapplied {
+		l.addCloseAction(day)
+	}
 	return nil
 }
 

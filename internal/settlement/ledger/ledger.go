@@ -242,7 +242,7 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 			func() *pb.LedgerResult { return l.payObligation(kind.PayObligation) })
 	case *pb.LedgerCommand_HoldObligation:
 		return l.applyOnce(kind.HoldObligation.Party, kind.HoldObligation.RequestId, command,
-			func() *pb.LedgerResult { return l.holdObligation(kind.HoldObligation) })
+			func() *pb.LedgerResult { return l.changeHold(command) })
 	case *pb.LedgerCommand_Transfer:
 		return l.applyOnce(kind.Transfer.Payer, kind.Transfer.RequestId, command,
 			func() *pb.LedgerResult { return l.transferFunds(kind.Transfer) })

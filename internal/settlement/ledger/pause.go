@@ -1,8 +1,15 @@
 package ledger
 
-import pb "github.com/cervane/cervane/proto/cervane/v1"
+import (
+	"regexp"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
 
 const maxPauseLeaseMS = 24 * 3_600_000
+
+// backupIDPattern matches the request IDs of a backup. Tools and gateways of release 0.3.0 send no for_backup.
+var backupIDPattern = regexp.MustCompile(`^backup-[A-Z2-7]{26}$`)
 
 // From version 4 on, an operator and a backup each have a lease, and a leased pause ends with the later one.
 // While only the backup's runs, resumeAtMS is in the past.
@@ -20,7 +27,7 @@ func (l *Ledger) changePause(command *pb.SetPausedCommand) *pb.LedgerResult {
 			"paused=%t and lease_ms=%d, expected paused=true and 0 to %d", command.Paused, leaseMS, maxPauseLeaseMS)
 	case l.paused && l.resumeAtMS == 0:
 		// Only an operator ends a pause that has no lease.
-	case command.ForBackup && l.version >= 4:
+	case l.version >= 4 && (command.ForBackup || backupIDPattern.MatchString(command.RequestId)):
 		l.changeBackupLease(leaseMS)
 	case leaseMS == 0 && l.backupResumeAtMS <= l.timeMS:
 		l.setPaused(false, 0)

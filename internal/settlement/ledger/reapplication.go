@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -32,4 +34,29 @@ func (l *Ledger) getClientCommand(command *pb.LedgerCommand) *pb.LedgerCommand {
 		return reapplication.Original
 	}
 	return &pb.LedgerCommand{Kind: command.Kind}
+}
+
+// changeHold keeps the holds that await a repeated write apart from the debtor's own.
+func (l *Ledger) changeHold(command *pb.LedgerCommand) *pb.LedgerResult {
+	hold := command.GetHoldObligation()
+	found, target := l.findChangeable(hold.Debtor, hold.Id)
+	if l.version < 4 || hold.Party != hold.Debtor || target == nil {
+		return l.holdObligation(hold)
+	}
+	key := machine.NewIDKey(idRestoreHold, hold.Debtor, hold.Id)
+	record, _ := l.history.GetID(key)
+	var nextDigest uint64
+	if awaitedID := l.getReapplication(command).GetAwaitedRequestId(); awaitedID != "" {
+		digest := xxhash.Sum64String(awaitedID) | 1
+		if hold.Held && target.hasFlag(flagHeldByDebtor) || !hold.Held && record.Digest != digest {
+			return l.reportObligation(found)
+		}
+		if hold.Held {
+			nextDigest = digest
+		}
+	}
+	if record.Digest != nextDigest {
+		l.history.PutID(key, machine.IDRecord{Digest: nextDigest})
+	}
+	return l.holdObligation(hold)
 }

@@ -26,6 +26,9 @@ const (
 	// idSubmission, submission ID: a client's cycle that this ledger took part in, or with a verdict a gateway's
 	// refusal marker; see durableRefusalVersion. It has a cursor if the journal alone holds the submission.
 	idSubmission = 's'
+	// idRestoreHold, debtor, ID: the digest of Reapplication.awaited_request_id while the debtor's hold is for that
+	// write, and otherwise 0.
+	idRestoreHold = 'h'
 )
 
 // A verdict is the pb.ErrorCode of the first result, or one of these for a closed obligation.

@@ -744,6 +744,8 @@ type ArchiveIndex struct {
 	Blocks []*ArchiveBlockEntry `protobuf:"bytes,11,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// The SHA-256 of the index of previous_date.
 	PreviousSha256 []byte `protobuf:"bytes,12,opt,name=previous_sha256,json=previousSha256,proto3" json:"previous_sha256,omitempty"`
+	// False for a day that release 0.3.0 has closed, whose unpaid debts may lack some or include later value dates.
+	HasExactUnpaid bool `protobuf:"varint,80,opt,name=has_exact_unpaid,json=hasExactUnpaid,proto3" json:"has_exact_unpaid,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -860,6 +862,13 @@ func (x *ArchiveIndex) GetPreviousSha256() []byte {
 		return x.PreviousSha256
 	}
 	return nil
+}
+
+func (x *ArchiveIndex) GetHasExactUnpaid() bool {
+	if x != nil {
+		return x.HasExactUnpaid
+	}
+	return false
 }
 
 type ArchiveBlockEntry struct {
@@ -1487,7 +1496,10 @@ type DayCommand struct {
 	//	*DayCommand_Seal
 	//	*DayCommand_SetSchedule
 	//	*DayCommand_ConfirmActions
-	Kind          isDayCommand_Kind `protobuf_oneof:"kind"`
+	Kind isDayCommand_Kind `protobuf_oneof:"kind"`
+	// Asks ledger 1 to keep a new close or schedule in unrecorded_actions. A gateway of release 0.3.0 records the action
+	// by itself. From version 4 on, it is not compared when request_id is reused.
+	StoresAction  bool `protobuf:"varint,81,opt,name=stores_action,json=storesAction,proto3" json:"stores_action,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1581,6 +1593,13 @@ func (x *DayCommand) GetConfirmActions() uint64 {
 		}
 	}
 	return 0
+}
+
+func (x *DayCommand) GetStoresAction() bool {
+	if x != nil {
+		return x.StoresAction
+	}
+	return false
 }
 
 type isDayCommand_Kind interface {
@@ -1988,8 +2007,10 @@ type DayResult struct {
 	SkippedDebtors []string `protobuf:"bytes,80,rep,name=skipped_debtors,json=skippedDebtors,proto3" json:"skipped_debtors,omitempty"`
 	// For advance: from version 4 on, the ledger refuses the legs of later dates while a day is BEGUN.
 	RefusesLaterLegs bool `protobuf:"varint,81,opt,name=refuses_later_legs,json=refusesLaterLegs,proto3" json:"refuses_later_legs,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With state: true if the ledger knows DayCommand.stores_action.
+	CanStoreActions bool `protobuf:"varint,82,opt,name=can_store_actions,json=canStoreActions,proto3" json:"can_store_actions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DayResult) Reset() {
@@ -2095,6 +2116,13 @@ func (x *DayResult) GetSkippedDebtors() []string {
 func (x *DayResult) GetRefusesLaterLegs() bool {
 	if x != nil {
 		return x.RefusesLaterLegs
+	}
+	return false
+}
+
+func (x *DayResult) GetCanStoreActions() bool {
+	if x != nil {
+		return x.CanStoreActions
 	}
 	return false
 }
@@ -2225,7 +2253,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x1c\n" +
 	"\treference\x18\x05 \x01(\tR\treference\x12'\n" +
 	"\x0fcounterparty_id\x18\x06 \x01(\tR\x0ecounterpartyId\x12\x17\n" +
-	"\ais_held\x18\a \x01(\bR\x06isHeld\"\xc4\x03\n" +
+	"\ais_held\x18\a \x01(\bR\x06isHeld\"\xee\x03\n" +
 	"\fArchiveIndex\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04date\x18\x02 \x01(\tR\x04date\x12#\n" +
@@ -2240,7 +2268,8 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x06totals\x18\n" +
 	" \x01(\v2\x15.cervane.v1.DayTotalsR\x06totals\x125\n" +
 	"\x06blocks\x18\v \x03(\v2\x1d.cervane.v1.ArchiveBlockEntryR\x06blocks\x12'\n" +
-	"\x0fprevious_sha256\x18\f \x01(\fR\x0epreviousSha256\"\xe0\x01\n" +
+	"\x0fprevious_sha256\x18\f \x01(\fR\x0epreviousSha256\x12(\n" +
+	"\x10has_exact_unpaid\x18P \x01(\bR\x0ehasExactUnpaid\"\xe0\x01\n" +
 	"\x11ArchiveBlockEntry\x127\n" +
 	"\blocation\x18\x01 \x01(\v2\x1b.cervane.v1.ArchiveLocationR\blocation\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12+\n" +
@@ -2294,7 +2323,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\vlast_cursor\x18\a \x01(\x04R\n" +
 	"lastCursor\x12<\n" +
 	"\vindex_parts\x18P \x03(\v2\x1b.cervane.v1.ArchiveLocationR\n" +
-	"indexParts\"\xe2\x02\n" +
+	"indexParts\"\x87\x03\n" +
 	"\n" +
 	"DayCommand\x121\n" +
 	"\aadvance\x18\x01 \x01(\v2\x15.cervane.v1.LedgerDayH\x00R\aadvance\x124\n" +
@@ -2302,7 +2331,8 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\fstore_blocks\x18\x03 \x01(\v2\x1e.cervane.v1.StoreBlocksCommandH\x00R\vstoreBlocks\x12)\n" +
 	"\x04seal\x18\x04 \x01(\v2\x13.cervane.v1.DaySealH\x00R\x04seal\x12H\n" +
 	"\fset_schedule\x18\x05 \x01(\v2#.cervane.v1.SetCloseScheduleRequestH\x00R\vsetSchedule\x12)\n" +
-	"\x0fconfirm_actions\x18P \x01(\x04H\x00R\x0econfirmActionsB\x06\n" +
+	"\x0fconfirm_actions\x18P \x01(\x04H\x00R\x0econfirmActions\x12#\n" +
+	"\rstores_action\x18Q \x01(\bR\fstoresActionB\x06\n" +
 	"\x04kind\"v\n" +
 	"\rPayDueCommand\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12,\n" +
@@ -2324,7 +2354,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\fJournalRange\x12!\n" +
 	"\fafter_cursor\x18\x01 \x01(\x04R\vafterCursor\x12\x1f\n" +
 	"\vlast_cursor\x18\x02 \x01(\x04R\n" +
-	"lastCursor\"\x8a\x03\n" +
+	"lastCursor\"\xb6\x03\n" +
 	"\tDayResult\x12'\n" +
 	"\x03day\x18\x01 \x01(\v2\x15.cervane.v1.LedgerDayR\x03day\x12#\n" +
 	"\rrecord_cursor\x18\x02 \x01(\x04R\frecordCursor\x12*\n" +
@@ -2337,7 +2367,8 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"paid_count\x18\b \x01(\rR\tpaidCount\x12\x1b\n" +
 	"\tis_paused\x18\t \x01(\bR\bisPaused\x12'\n" +
 	"\x0fskipped_debtors\x18P \x03(\tR\x0eskippedDebtors\x12,\n" +
-	"\x12refuses_later_legs\x18Q \x01(\bR\x10refusesLaterLegs\"\x8a\x01\n" +
+	"\x12refuses_later_legs\x18Q \x01(\bR\x10refusesLaterLegs\x12*\n" +
+	"\x11can_store_actions\x18R \x01(\bR\x0fcanStoreActions\"\x8a\x01\n" +
 	"\x0eShardDayStatus\x12#\n" +
 	"\rbusiness_date\x18\x01 \x01(\rR\fbusinessDate\x120\n" +
 	"\x14has_undecided_cycles\x18\x02 \x01(\bR\x12hasUndecidedCycles\x12!\n" +

@@ -558,6 +558,18 @@ func (m *ArchiveIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasExactUnpaid {
+		i--
+		if m.HasExactUnpaid {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.PreviousSha256) > 0 {
 		i -= len(m.PreviousSha256)
 		copy(dAtA[i:], m.PreviousSha256)
@@ -1222,6 +1234,18 @@ func (m *DayCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.StoresAction {
+		i--
+		if m.StoresAction {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -1667,6 +1691,18 @@ func (m *DayResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CanStoreActions {
+		i--
+		if m.CanStoreActions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.RefusesLaterLegs {
 		i--
 		if m.RefusesLaterLegs {
@@ -2102,6 +2138,9 @@ func (m *ArchiveIndex) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasExactUnpaid {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2333,6 +2372,9 @@ func (m *DayCommand) SizeVT() (n int) {
 	_ = l
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.StoresAction {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2588,6 +2630,9 @@ func (m *DayResult) SizeVT() (n int) {
 		}
 	}
 	if m.RefusesLaterLegs {
+		n += 3
+	}
+	if m.CanStoreActions {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4407,6 +4452,26 @@ func (m *ArchiveIndex) UnmarshalVT(dAtA []byte) error {
 				m.PreviousSha256 = []byte{}
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasExactUnpaid", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasExactUnpaid = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6074,6 +6139,26 @@ func (m *DayCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &DayCommand_ConfirmActions{ConfirmActions: v}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoresAction", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StoresAction = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7090,6 +7175,26 @@ func (m *DayResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RefusesLaterLegs = bool(v != 0)
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanStoreActions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CanStoreActions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

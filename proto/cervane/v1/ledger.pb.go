@@ -532,9 +532,12 @@ type Reapplication struct {
 	// The client's command, if another one is needed for its effect. A repetition is compared with it.
 	Original *LedgerCommand `protobuf:"bytes,2,opt,name=original,proto3" json:"original,omitempty"`
 	// True if the first execution changed nothing, so that this one only uses up the request_id.
-	HasNoEffect   bool `protobuf:"varint,3,opt,name=has_no_effect,json=hasNoEffect,proto3" json:"has_no_effect,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasNoEffect bool `protobuf:"varint,3,opt,name=has_no_effect,json=hasNoEffect,proto3" json:"has_no_effect,omitempty"`
+	// For the debtor's hold: the request_id of a write that has yet to be repeated. Such a hold never replaces another,
+	// and such a release ends only the hold for that write, unless the debtor has held or released the debt since.
+	AwaitedRequestId string `protobuf:"bytes,4,opt,name=awaited_request_id,json=awaitedRequestId,proto3" json:"awaited_request_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Reapplication) Reset() {
@@ -586,6 +589,13 @@ func (x *Reapplication) GetHasNoEffect() bool {
 		return x.HasNoEffect
 	}
 	return false
+}
+
+func (x *Reapplication) GetAwaitedRequestId() string {
+	if x != nil {
+		return x.AwaitedRequestId
+	}
+	return ""
 }
 
 type LedgerResult struct {
@@ -4306,11 +4316,12 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\trejection\x18F \x01(\v2\x11.cervane.v1.ErrorR\trejection\x12?\n" +
 	"\rreapplication\x18P \x01(\v2\x19.cervane.v1.ReapplicationR\rreapplicationB\x06\n" +
 	"\x04kindJ\x04\b\t\x10\n" +
-	"J\x04\b\f\x10\r\"\x93\x01\n" +
+	"J\x04\b\f\x10\r\"\xc1\x01\n" +
 	"\rReapplication\x12'\n" +
 	"\x05actor\x18\x01 \x01(\v2\x11.cervane.v1.ActorR\x05actor\x125\n" +
 	"\boriginal\x18\x02 \x01(\v2\x19.cervane.v1.LedgerCommandR\boriginal\x12\"\n" +
-	"\rhas_no_effect\x18\x03 \x01(\bR\vhasNoEffect\"\xf0\x03\n" +
+	"\rhas_no_effect\x18\x03 \x01(\bR\vhasNoEffect\x12,\n" +
+	"\x12awaited_request_id\x18\x04 \x01(\tR\x10awaitedRequestId\"\xf0\x03\n" +
 	"\fLedgerResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x126\n" +

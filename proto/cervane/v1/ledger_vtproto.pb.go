@@ -606,6 +606,13 @@ func (m *Reapplication) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AwaitedRequestId) > 0 {
+		i -= len(m.AwaitedRequestId)
+		copy(dAtA[i:], m.AwaitedRequestId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AwaitedRequestId)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.HasNoEffect {
 		i--
 		if m.HasNoEffect {
@@ -4380,6 +4387,10 @@ func (m *Reapplication) SizeVT() (n int) {
 	if m.HasNoEffect {
 		n += 2
 	}
+	l = len(m.AwaitedRequestId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7144,6 +7155,38 @@ func (m *Reapplication) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasNoEffect = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedRequestId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AwaitedRequestId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -80,7 +80,7 @@ func (v *dayVerifier) compareDay(
 			case archived != collector.payments:
 				return fmt.Errorf("ledger=%d: the statements' %d payments differ from the events' %d",
 					ledger.Ledger, archived.count, collector.payments.count)
-			default:
+			case v.previous[ledger.Ledger].index.HasExactUnpaid:
 				return collector.unpaid.compareUnpaid(ctx, v.source, v.previous[ledger.Ledger].index)
 			}
 			return nil

@@ -27,9 +27,11 @@ func TestAuditComparesUnpaidDebtsWithEvents(t *testing.T) {
 		atCutOff, afterCutOff string
 		listedAmount          int64
 		expectedError         string
+		isFromEarlierRelease  bool
 	}{
 		"listed":                   {atCutOff: post, listedAmount: 7},
 		"omitted":                  {atCutOff: post, expectedError: "unpaid=0 in the statements, and 7"},
+		"closed by 0.3.0":          {atCutOff: post, isFromEarlierRelease: true},
 		"posted after the cut-off": {afterCutOff: post},
 		"paid in the day":          {atCutOff: post + payment, listedAmount: 7, expectedError: "and 0 by the events"},
 		"paid by a later day":      {atCutOff: post, afterCutOff: payment, listedAmount: 7},
@@ -37,7 +39,7 @@ func TestAuditComparesUnpaidDebtsWithEvents(t *testing.T) {
 		"cancelled in flight":      {atCutOff: post, afterCutOff: release, listedAmount: 3},
 	} {
 		stored := newDay(0)
-		stored.index.CutOffAtMs = 20_824 * swap.DayMS
+		stored.index.CutOffAtMs, stored.index.HasExactUnpaid = 20_824*swap.DayMS, !testCase.isFromEarlierRelease
 		if testCase.listedAmount > 0 {
 			debt := &pb.UnpaidDebt{Debtor: "alice", ObligationId: "a", Creditor: swap.Issuer, Amount: testCase.listedAmount}
 			stored.alice.Unpaid, stored.issuer.Unpaid = []*pb.UnpaidDebt{debt}, []*pb.UnpaidDebt{debt}
