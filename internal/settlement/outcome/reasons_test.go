@@ -77,3 +77,12 @@ func TestKnownIssueRefusalHasOneReasonWithoutASharedLedger(t *testing.T) {
 	second := newIsolatedGateway(t, cluster, 2).submitCycle(submission)
 	knownissue.ExpectFailure(t, "has answer="+answerAbandoned, compareAnswers(first, second))
 }
+
+func TestKnownIssueReuseDoesNotOvertakeARefusal(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	original := preparePair(cluster, "cycle", 1, 2)
+	newIsolatedGateway(t, cluster).requireAnswer(original, answerAbandoned)
+	newGateway(t, cluster).submitCycle(halveAmount(original))
+	repeated := newGateway(t, cluster).submitCycle(original)
+	knownissue.ExpectFailure(t, "has answer="+answerConflict, compareAnswers(answerAbandoned, repeated))
+}
