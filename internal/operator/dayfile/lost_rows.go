@@ -59,7 +59,7 @@ func (r *row) checkQuotedLines() {
 	})
 	if hasLaterRow && slices.ContainsFunc(r.cells, func(cell string) bool {
 		separatorCount := strings.Count(cell, separator)
-		if !t.isHeaderPadded {
+		if unquoted, _, _ := strings.Cut(lines[openingIndex], `"`); !strings.Contains(unquoted, separator+" ") {
 			separatorCount -= strings.Count(cell, separator+" ") // These are punctuation.
 		}
 		return separatorCount >= max(min(len(r.cells), len(t.header))-2, 1)

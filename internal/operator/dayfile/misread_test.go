@@ -81,6 +81,10 @@ func TestNoRowIsDropped(t *testing.T) {
 			name: "stray quotes in two columns", expectedError: "spans lines",
 			content: noteHeader[:len(noteHeader)-1] + ",memo\n1,a,b,1,5,x,\"Urgent\n2,a,b,1,5,Pipe 12\"\n",
 		},
+		{
+			name: "stray quotes in padded rows", expectedError: "spans lines",
+			content: noteHeader + "1, a, b, 1, 5, \"Urgent\n2, a, b, 1, 5, Pipe 12\"\n",
+		},
 		{name: "ditto marks", content: noteHeader + "1,a,b,1,5,\"\n2,a,b,1,5,\"\n", expectedError: "spans lines"},
 		{name: "address", content: noteHeader + "1,a,b,1,5,\"c/o Doe, J, floor 2\nMain St, 5, Leeds, LS1, UK\"\n"},
 		{name: "address first", content: "note," + commaHeader + "\n\"Main St\nLeeds\",1,a,b,1,5\n"},
@@ -106,7 +110,7 @@ func TestDueDatesAreNeverMissed(t *testing.T) {
 		{name: "serial", content: unused + "46492\n", expectedError: future},
 		{
 			name: "compact beside none", expectedError: future,
-			content: unused + "20270415\n2,a,b,1,5.00,20270416\n3,a,b,1,5.00,00000000\n",
+			content: unused + "20270415\n2,a,b,1,5.00,0\n3,a,b,1,5.00,00000000\n",
 		},
 		{name: "beside text", content: unused + "2027-04-15\n2,a,b,1,5.00,on receipt\n", expectedError: future},
 		{name: "past by its stated order", content: unused + "31/01/27\n", order: OrderDayFirst},

@@ -23,7 +23,7 @@ type survey struct {
 
 type columnSurvey struct {
 	// debtorCount counts the cells that equal ReadOptions.Debtor.
-	valueCount, currencyCount, debtorCount, dateCount int
+	valueCount, currencyCount, debtorCount, dateCount, zeroCount int
 	// digitDateCount is the part of dateCount that is written as a number. excludedOrders holds the orders
 	// under which some date has no reading.
 	digitDateCount int
@@ -90,7 +90,7 @@ func (s *columnSurvey) addValue(t *table, value string) {
 	}
 	// The limit keeps the date parser off a column of text.
 	const maxNonDateCount = 100
-	if s.valueCount-s.dateCount <= maxNonDateCount {
+	if s.valueCount-s.dateCount-s.zeroCount <= maxNonDateCount {
 		s.addDate(t, value)
 	}
 }

@@ -15,6 +15,10 @@ const maxDigitDateYears = 10
 
 // addDate counts value, a cell of an unused column, if it is a date.
 func (s *columnSurvey) addDate(t *table, value string) {
+	// Exports write zeros for no date.
+	if strings.Trim(value, "0") == "" {
+		s.zeroCount++
+	}
 	cell := parseDate(value, t.options.Now)
 	if len(cell.readings) == 0 {
 		return
@@ -44,7 +48,7 @@ func (s *columnSurvey) addDate(t *table, value string) {
 // column permits. It returns "" if there is none, or the column holds no dates.
 func (s *columnSurvey) findFutureDate(statedOrder DateOrder) string {
 	// Digits alone may be any number, so they count only in a column of mostly dates.
-	if s.dateCount == s.digitDateCount && 2*s.dateCount <= s.valueCount {
+	if s.dateCount == s.digitDateCount && 2*s.dateCount <= s.valueCount-s.zeroCount {
 		return ""
 	}
 	permittedOrders := cmp.Or(statedOrder, allDateOrders&^s.excludedOrders, allDateOrders)
