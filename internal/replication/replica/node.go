@@ -115,6 +115,10 @@ func Start(config Config) (*Node, error) {
 
 func (n *Node) openStorage() (err error) {
 	config := &n.config
+	n.storedMark, err = config.loadExclusionMark()
+	if err != nil {
+		return err
+	}
 	n.store, err = storage.Open(config.getStorageOptions())
 	if err != nil {
 		return err
@@ -138,7 +142,6 @@ func (n *Node) openStorage() (err error) {
 	if err == nil {
 		coreConfig := config.buildCoreConfig()
 		coreConfig.HasServedBefore, coreConfig.Committed = config.Permit != PermitGenesis, n.readMarker()
-		n.storedMark = readExclusionMark(config.MarkPath)
 		coreConfig.ExclusionMark = n.storedMark
 		n.core, err = core.New(coreConfig, n.store, n.applier.GetPosition(), n.readClocks())
 	}

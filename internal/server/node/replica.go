@@ -169,13 +169,10 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 	return replicaConfig
 }
 
-// getMarkPath returns a file in memory that no other replica uses. On a system without /dev/shm it is never written.
+// getMarkPath returns a file in memory. It does not depend on the data directory, so that a member that has moved
+// removes its earlier mark. On a system without /dev/shm it is never written.
 func (e *Environment) getMarkPath() string {
-	directory, err := filepath.Abs(e.file.DataDirectory)
-	if err != nil {
-		return ""
-	}
-	digest := sha256.Sum256(fmt.Append(nil, e.Cluster.ID, e.ID, e.node.Generation, directory))
+	digest := sha256.Sum256(fmt.Append(nil, e.Cluster.ID, e.ID, e.node.Generation))
 	return fmt.Sprintf("/dev/shm/cervane-%x", digest[:16])
 }
 
