@@ -43,3 +43,6 @@ look-up of an ID for each hold of a debtor (`TestReapplyKeepsHoldThatDebtorHasRe
 
 A ledger that was added again also ran until the next `cluster reapply`, so a schedule closed its day unpaid. `cluster
 add` now pauses it first, if every ledger of a restored cluster is paused.
+
+That at first counted leased pauses too, so a ledger that was added during one stayed paused. Only pauses without a
+lease count now (`TestLedgerAddedDuringLeasedPauseIsNotPaused`).

@@ -27,3 +27,6 @@ A report with removals copies every ledger. A run from another copy of the clust
 An independent test then added and removed a member after the backup. The restored registry had no record of the
 removal, so the next restore took the name's accounts for a member's. The command now adds such a name before it removes
 it (`TestMemberRemovedAfterBackupStaysRemovedInNextRestore`).
+
+That first added all such names at once, so two that look alike failed every run. Each is now added and removed by
+itself (`TestReapplyRemovesNamesThatLookAlike`).

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,16 +25,24 @@ func (m Manifest) countLedgers() (ledgerCount int) {
 	return ledgerCount
 }
 
-// countPausedLedgers counts among the first ledgerCount ledgers.
+// countPausedLedgers counts the pauses without a lease among the first ledgerCount ledgers.
 func (a *Access) countPausedLedgers(ctx context.Context, ledgerCount int) (pausedCount int, err error) {
+	days := &pb.DayQuery{Kind: &pb.DayQuery_StateFromDate{StateFromDate: math.MaxUint32}}
+	query := pb.Encode(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Day{Day: days}})
 	for index := range uint32(ledgerCount) {
-		group := a.NewGroupClient(config.RoleLedger, index+1)
-		status, err := getLedgerStatus(ctx, group)
+		group, result := a.NewGroupClient(config.RoleLedger, index+1), &pb.LedgerQueryResult{}
+		answer, err := group.QueryLinearizable(ctx, query)
 		group.Close()
+		if err == nil {
+			err = result.UnmarshalVT(answer)
+		}
 		if err != nil {
 			return 0, err
 		}
-		if status.Paused {
+		if result.Error != nil {
+			return 0, result.Error
+		}
+		if result.Day.GetIsPausedWithoutLease() {
 			pausedCount++
 		}
 	}

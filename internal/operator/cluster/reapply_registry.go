@@ -53,11 +53,7 @@ func (a *Access) reapplyRegistry(
 		{
 			kind: "remove_member", lostNames: loss.RemovedMembers, pendingNames: loss.RemovedMembers,
 			apply: func(ctx context.Context, api *client.Client, names []string) (map[string]*pb.Error, error) {
-				// Without the record of a removal, the next restore would take the name's accounts for a member's.
-				if _, err := addMembers(ctx, api, subtractNames(names, present)); err != nil {
-					return nil, err
-				}
-				return removeMembers(ctx, api, names)
+				return removeLostMembers(ctx, api, names, present)
 			},
 			predictedRejections: predictRemovalErrors(ledgers),
 		},
@@ -101,6 +97,29 @@ func predictRemovalErrors(ledgers []*ledgerReapplication) map[string]*pb.Error {
 		}
 	}
 	return rejections
+}
+
+// removeLostMembers also adds and removes each of names that is not present. Without the record of its removal, the
+// next restore would take its accounts for a member's. Two such names may look alike, so each is handled by itself.
+func removeLostMembers(
+	ctx context.Context, api *client.Client, names, present []string,
+) (map[string]*pb.Error, error) {
+	absent := subtractNames(names, present)
+	rejections, err := removeMembers(ctx, api, subtractNames(names, absent))
+	if err != nil {
+		return nil, err
+	}
+	for name := range slices.Chunk(absent, 1) {
+		rejected, err := addMembers(ctx, api, name)
+		if err == nil && len(rejected) == 0 {
+			rejected, err = removeMembers(ctx, api, name)
+		}
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(rejections, rejected)
+	}
+	return rejections, nil
 }
 
 func removeMembers(ctx context.Context, api *client.Client, names []string) (map[string]*pb.Error, error) {

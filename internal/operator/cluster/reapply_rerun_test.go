@@ -6,6 +6,7 @@ import (
 
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -70,4 +71,33 @@ func TestMemberRemovedAfterBackupStaysRemovedInNextRestore(t *testing.T) {
 	if slices.ContainsFunc(response.Members, func(member *pb.Member) bool { return member.Participant == "dave" }) {
 		t.Errorf("members = %v, expected no dave", response.Members)
 	}
+}
+
+func TestReapplyRemovesNamesThatLookAlike(t *testing.T) {
+	original := clustertest.Start(t, singleLedgerProfile...)
+	backup, _ := createBackup(t, original)
+	api, ctx := original.NewOperatorClient(), t.Context()
+	for _, name := range []string{"acme", "Acme"} {
+		depositFunds(t, api, name, "deposit-"+name)
+		requireNoError(t, dropResult(api.Withdraw(ctx, newFundsRequest(name, "withdrawal", 1000))))
+		requireNoError(t, dropResult(api.RemoveMember(ctx, &pb.RemoveMemberRequest{Participant: name})))
+	}
+	requireNoError(t, dropResult(api.AddMember(ctx, &pb.AddMemberRequest{Participant: "ACME"})))
+	restored, lossDirectory := restoreWithLossReport(t, original, backup, singleLedgerProfile)
+	result := reapplyWrites(t, restored, lossDirectory, false)
+	if len(result.Rejected) > 0 || result.CountsByKind["add_member"].Applied != 1 {
+		t.Errorf("result = %+v, expected one added member and no rejection", result)
+	}
+}
+
+func TestLedgerAddedDuringLeasedPauseIsNotPaused(t *testing.T) {
+	backup, _ := createBackup(t, clustertest.Start(t, singleLedgerProfile...))
+	restored, api := restoreBackup(t, backup, singleLedgerProfile)
+	for _, request := range []*pb.PauseLedgerRequest{
+		{RequestId: "resume", Ledger: 1}, {RequestId: "lease", Ledger: 1, Paused: true, LeaseMs: new(int64(600_000))},
+	} {
+		requireNoError(t, dropResult(api.PauseLedger(t.Context(), request)))
+	}
+	addNodes(t, restored.Access, newAddition(config.RoleLedger))
+	requirePaused(t, restored, 2, false)
 }

@@ -2009,8 +2009,10 @@ type DayResult struct {
 	RefusesLaterLegs bool `protobuf:"varint,81,opt,name=refuses_later_legs,json=refusesLaterLegs,proto3" json:"refuses_later_legs,omitempty"`
 	// With state: true if the ledger knows DayCommand.stores_action.
 	CanStoreActions bool `protobuf:"varint,82,opt,name=can_store_actions,json=canStoreActions,proto3" json:"can_store_actions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With state: true if the ledger stays paused until an operator resumes it.
+	IsPausedWithoutLease bool `protobuf:"varint,83,opt,name=is_paused_without_lease,json=isPausedWithoutLease,proto3" json:"is_paused_without_lease,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *DayResult) Reset() {
@@ -2123,6 +2125,13 @@ func (x *DayResult) GetRefusesLaterLegs() bool {
 func (x *DayResult) GetCanStoreActions() bool {
 	if x != nil {
 		return x.CanStoreActions
+	}
+	return false
+}
+
+func (x *DayResult) GetIsPausedWithoutLease() bool {
+	if x != nil {
+		return x.IsPausedWithoutLease
 	}
 	return false
 }
@@ -2354,7 +2363,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\fJournalRange\x12!\n" +
 	"\fafter_cursor\x18\x01 \x01(\x04R\vafterCursor\x12\x1f\n" +
 	"\vlast_cursor\x18\x02 \x01(\x04R\n" +
-	"lastCursor\"\xb6\x03\n" +
+	"lastCursor\"\xed\x03\n" +
 	"\tDayResult\x12'\n" +
 	"\x03day\x18\x01 \x01(\v2\x15.cervane.v1.LedgerDayR\x03day\x12#\n" +
 	"\rrecord_cursor\x18\x02 \x01(\x04R\frecordCursor\x12*\n" +
@@ -2368,7 +2377,8 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\tis_paused\x18\t \x01(\bR\bisPaused\x12'\n" +
 	"\x0fskipped_debtors\x18P \x03(\tR\x0eskippedDebtors\x12,\n" +
 	"\x12refuses_later_legs\x18Q \x01(\bR\x10refusesLaterLegs\x12*\n" +
-	"\x11can_store_actions\x18R \x01(\bR\x0fcanStoreActions\"\x8a\x01\n" +
+	"\x11can_store_actions\x18R \x01(\bR\x0fcanStoreActions\x125\n" +
+	"\x17is_paused_without_lease\x18S \x01(\bR\x14isPausedWithoutLease\"\x8a\x01\n" +
 	"\x0eShardDayStatus\x12#\n" +
 	"\rbusiness_date\x18\x01 \x01(\rR\fbusinessDate\x120\n" +
 	"\x14has_undecided_cycles\x18\x02 \x01(\bR\x12hasUndecidedCycles\x12!\n" +

@@ -1691,6 +1691,18 @@ func (m *DayResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPausedWithoutLease {
+		i--
+		if m.IsPausedWithoutLease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.CanStoreActions {
 		i--
 		if m.CanStoreActions {
@@ -2633,6 +2645,9 @@ func (m *DayResult) SizeVT() (n int) {
 		n += 3
 	}
 	if m.CanStoreActions {
+		n += 3
+	}
+	if m.IsPausedWithoutLease {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7195,6 +7210,26 @@ func (m *DayResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CanStoreActions = bool(v != 0)
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPausedWithoutLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPausedWithoutLease = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
