@@ -110,12 +110,13 @@ func TestDueDatesAreNeverMissed(t *testing.T) {
 		{name: "serial", content: unused + "46492\n", expectedError: future},
 		{
 			name: "compact beside none", expectedError: future,
-			content: unused + "20270415\n2,a,b,1,5.00,0\n3,a,b,1,5.00,00000000\n",
+			content: unused + "20270415\n2,a,b,1,5.00,00000000\n3,a,b,1,5.00,00000000\n",
 		},
 		{name: "beside text", content: unused + "2027-04-15\n2,a,b,1,5.00,on receipt\n", expectedError: future},
 		{name: "past by its stated order", content: unused + "31/01/27\n", order: OrderDayFirst},
 		{name: "past by another row", content: unused + "01/06/2027\n2,a,b,1,5.00,12/25/2026\n"},
 		{name: "order numbers", content: unused + "46492\n2,a,b,1,5.00,91000\n"},
+		{name: "taxes", content: unused + "0\n2,a,b,1,5.00,48000\n"},
 		{name: "both orders", content: dated + "10.25.2028\n2,a,b,1,5.00,11.01.2028\n", expectedError: "ambiguous"},
 	})
 	options := ReadOptions{Now: testNow, HasAttributes: true, DateOrder: OrderYearFirst}

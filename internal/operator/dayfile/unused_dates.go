@@ -16,7 +16,7 @@ const maxDigitDateYears = 10
 // addDate counts value, a cell of an unused column, if it is a date.
 func (s *columnSurvey) addDate(t *table, value string) {
 	// Exports write zeros for no date.
-	if strings.Trim(value, "0") == "" {
+	if value == "00000000" {
 		s.zeroCount++
 	}
 	cell := parseDate(value, t.options.Now)
