@@ -1,10 +1,12 @@
 package swap_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 func TestLookalikesOfCapitalIShareAKey(t *testing.T) {
@@ -16,4 +18,12 @@ func TestLookalikesOfCapitalIShareAKey(t *testing.T) {
 			t.Errorf("%+q has keys=%+q, expected that of %q", lookalike, keys, name)
 		}
 	}
+}
+
+func TestKnownIssueLookalikeOfBothCapitalIAndSmallLSharesAKey(t *testing.T) {
+	var err error
+	if !slices.Contains(swap.GetLookalikeKeys("\u0406nte\u0406"), swap.GetLookalikeKeys("Intel")[0]) {
+		err = errors.New("the names share no key")
+	}
+	knownissue.ExpectFailure(t, "share no key", err)
 }
