@@ -7,6 +7,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 func newClaimedEnvironment(t *testing.T, clusterID string) (environment *Environment, ownerPath string) {
@@ -51,4 +52,14 @@ func TestOwnerOfAnotherConfigurationIsStillRefused(t *testing.T) {
 	if environment.claimDataDirectory() == nil {
 		t.Error("claimDataDirectory = nil for the owner file of another cluster, expected an error")
 	}
+}
+
+func TestKnownIssueTruncatedOwnerFilesAreRepaired(t *testing.T) {
+	environment, path := newClaimedEnvironment(t, "first")
+	paths, err := filepath.Glob(path + "*")
+	require.NoError(t, err)
+	for _, damagedPath := range paths {
+		require.NoError(t, os.Truncate(damagedPath, 20))
+	}
+	knownissue.ExpectFailure(t, "was written with", environment.claimDataDirectory())
 }
