@@ -15,12 +15,17 @@ admission left no trace on any ledger.
 - A gateway marks the cycle's own ledgers, then all other reachable ones, reads again, and only then reports. A concurrent
   reuse thus meets a marker, or is seen. If two uses have markers, neither has been reported, and both wait for the shard.
 - A client's cycle that is refused at admission starts as an aborted one. Its cancellations write markers, and the shard
-  reports the reason that the ledgers hold.
+  reports the reason that the ledgers hold. If it reaches none of them, it waits 2 s for a ledger or for a gateway's refusal.
+
+**Failed attempt.** At first such a cycle was refused at once if all of its ledgers were logged as unavailable. An independent test
+showed that a shard which was itself cut off then overrules the gateways as the partition heals. The cancellations for an
+unavailable ledger also stayed queued after their cycles had ended, without a bound.
 
 **Cost.** A refusal without the shard writes to every ledger. A refusal at admission takes one commit on each of its
-reachable ledgers, and so a commit delay.
+reachable ledgers, and so a commit delay; without any, it takes 2 s.
 
-**Tests.** `markers_test.go` and `reasons_test.go` in `internal/settlement/outcome`.
+**Tests.** `markers_test.go`, `reasons_test.go` and `stale_conditions_test.go` in `internal/settlement/outcome`, and
+`TestTasksOfRetiredCyclesDoNotAccumulate` in `internal/settlement/coordinator`.
 
 ## What no protocol can fix
 

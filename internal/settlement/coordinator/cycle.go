@@ -53,6 +53,7 @@ type attemptProgress struct {
 	requested, answered [taskKindCount]legSet
 	// The deadlines are set on first use.
 	pollDeadline, lockDeadline, overdueDeadline deadline
+	unreachableDeadline                         deadline
 	reasons                                     [swap.MaxHops]uint8
 	proposal                                    proposal
 	// awaitedLedgers collects the ledgers that OVERDUE legs name.

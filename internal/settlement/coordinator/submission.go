@@ -78,6 +78,7 @@ func (m *Machine) applyRefusal(refusal *pb.DerivedRefusal, caller machine.Role) 
 	message := refusal.Submission
 	if caller == machine.RoleGateway && message != nil && len(message.Legs) <= swap.MaxHops &&
 		refusal.Reason != reasonNone {
+		m.adoptRefusal(message.SubmissionId, refusal.Reason)
 		m.submission.SetMessage(message, nil)
 		return m.applySubmission(&m.submission, new(getIDKey(message.SubmissionId)), refusal.Reason).GetWrongShard()
 	}
@@ -109,7 +110,7 @@ func (m *Machine) applySubmission(
 	timing, reason := m.beginCycle(submission, &record), knownReason
 	if reason == reasonNone {
 		reason = m.checkAdmission(&record, timing)
-		if reason != reasonNone && idKey != nil && m.canWriteMarkers(&record, timing) {
+		if reason != reasonNone && idKey != nil && m.canWriteMarkers(timing) {
 			record.phase, record.reason, record.isUnadmitted = phaseAborted, reason, true
 		}
 	}

@@ -57,9 +57,24 @@ func (d *Driver) addTask(target *link, added task) {
 	queue := &target.queues[kind]
 	if len(queue.retried)+len(queue.deferred) == 0 && target.maySend(kind, d.nowMS) {
 		d.addToOpenCall(queue, added)
-	} else {
-		queue.deferred = append(queue.deferred, added)
+		return
 	}
+	if target.health.isUnavailable && len(queue.deferred) == cap(queue.deferred) {
+		queue.removeOutdatedTasks()
+	}
+	queue.deferred = append(queue.deferred, added)
+}
+
+// removeOutdatedTasks bounds the deferred tasks during a ledger's outage (S10). It leaves room for as many as remain.
+func (q *taskQueue) removeOutdatedTasks() {
+	q.deferred = slices.DeleteFunc(q.deferred, func(waiting task) bool {
+		if waiting.isCurrent() {
+			return false
+		}
+		waiting.finish()
+		return true
+	})
+	q.deferred = slices.Grow(q.deferred, len(q.deferred))
 }
 
 func (d *Driver) addToOpenCall(queue *taskQueue, added task) {
