@@ -3,6 +3,7 @@ package sim
 import (
 	"math/bits"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cervane/cervane/internal/replication/replica/core"
@@ -129,7 +130,8 @@ func (g *group) acceptApparentLoss() {
 	}
 	g.world.scheduleEvent(livenessSampleInterval, g.acceptApparentLoss)
 	for _, m := range g.members {
-		if m.incarnationState != nil && m.pauseCount == 0 && m.core.GetStatus(m.readClocks()).GetDataLoss() != "" {
+		if m.incarnationState != nil && m.pauseCount == 0 &&
+			strings.Contains(m.core.GetStatus(m.readClocks()).GetDataLoss(), "members have no log") {
 			m.driveCore(func(now core.Instant) { m.core.AcceptDataLoss(now) })
 		}
 	}
