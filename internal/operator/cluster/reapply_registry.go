@@ -111,7 +111,11 @@ func removeLostMembers(
 	}
 	for name := range slices.Chunk(absent, 1) {
 		rejected, err := addMembers(ctx, api, name)
-		if err == nil && len(rejected) == 0 {
+		if len(rejected) > 0 {
+			// It looks like a member's name, and stays absent.
+			continue
+		}
+		if err == nil {
 			rejected, err = removeMembers(ctx, api, name)
 		}
 		if err != nil {

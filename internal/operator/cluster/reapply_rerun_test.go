@@ -77,13 +77,15 @@ func TestReapplyRemovesNamesThatLookAlike(t *testing.T) {
 	original := clustertest.Start(t, singleLedgerProfile...)
 	backup, _ := createBackup(t, original)
 	api, ctx := original.NewOperatorClient(), t.Context()
-	for _, name := range []string{"acme", "Acme"} {
+	for _, name := range []string{"acme", "Acme", "bolt"} {
 		depositFunds(t, api, name, "deposit-"+name)
 		requireNoError(t, dropResult(api.Withdraw(ctx, newFundsRequest(name, "withdrawal", 1000))))
 		requireNoError(t, dropResult(api.RemoveMember(ctx, &pb.RemoveMemberRequest{Participant: name})))
 	}
 	requireNoError(t, dropResult(api.AddMember(ctx, &pb.AddMemberRequest{Participant: "ACME"})))
 	restored, lossDirectory := restoreWithLossReport(t, original, backup, singleLedgerProfile)
+	api = restored.NewOperatorClient()
+	requireNoError(t, dropResult(api.AddMember(ctx, &pb.AddMemberRequest{Participant: "BOLT"})))
 	result := reapplyWrites(t, restored, lossDirectory, false)
 	if len(result.Rejected) > 0 || result.CountsByKind["add_member"].Applied != 1 {
 		t.Errorf("result = %+v, expected one added member and no rejection", result)
