@@ -12,7 +12,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// The archives of format 2 were written by commit 1bb8e3e, and those of format 3 by commit 8a524f9.
+// The archives of format 2 were written by commit 1bb8e3e, those of format 3 by 8a524f9, and those of format 4 by d41d5fb.
 func TestReleaseKilledUnderLoadOpensWhole(t *testing.T) {
 	for _, path := range listArchives(t, "testdata/releases/*-crash-*.zip") {
 		t.Run(filepath.Base(path), func(t *testing.T) {
