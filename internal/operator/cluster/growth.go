@@ -201,6 +201,9 @@ func (a *Access) completeGrowth(ctx context.Context, stored config.Settings, add
 	if err := a.waitForAddedNodes(ctx, listAddedIDs(stored, grown), addition.StartTimeout); err != nil {
 		return err
 	}
+	if err := a.waitForAddedShard(ctx, stored.ShardCount, addition.NodeTimeout); err != nil {
+		return err
+	}
 	if err := a.pauseAddedLedger(ctx, stored.LedgerCount, addition.NodeTimeout); err != nil {
 		return err
 	}

@@ -1,0 +1,60 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// minAvailableDuration exceeds the time that a shard takes to report a ledger that refuses its connections.
+const minAvailableDuration = time.Second
+
+// waitForAddedShard returns once the shard that follows storedCount, if any, has reported every ledger as available for
+// minAvailableDuration. The ledgers refuse its connections until they load the cluster file, and it refuses their
+// cycles until it has reconnected.
+func (a *Access) waitForAddedShard(ctx context.Context, storedCount int, timeout time.Duration) error {
+	shard := a.Config.Settings.ShardCount
+	if shard == storedCount {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	group := a.NewGroupClient(config.RoleCoordinator, uint32(shard))
+	defer group.Close()
+	cause := context.DeadlineExceeded
+	for since := time.Now(); ; {
+		err := checkLedgersAvailable(ctx, group)
+		switch {
+		case err == nil && time.Since(since) >= minAvailableDuration:
+			return nil
+		case err != nil && ctx.Err() == nil:
+			since, cause = time.Now(), err
+		}
+		if !wait.SleepUnlessDone(ctx, pollInterval) {
+			return fmt.Errorf("shard=%d has not reached every ledger: %w", shard, cause)
+		}
+	}
+}
+
+func checkLedgersAvailable(ctx context.Context, shard *replica.Client) error {
+	query := &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Status{Status: &pb.CoordinatorStatusQuery{}}}
+	reply, err := shard.QueryLinearizable(ctx, pb.Encode(query))
+	if err != nil {
+		return err
+	}
+	result := &pb.CoordinatorQueryResult{}
+	if err := result.UnmarshalVT(reply); err != nil {
+		return err
+	}
+	for index, condition := range result.Status.GetAdmission().GetLedgers() {
+		if condition.Unavailable {
+			return fmt.Errorf("ledger=%d is unavailable", index+1)
+		}
+	}
+	return nil
+}
