@@ -536,8 +536,11 @@ type Reapplication struct {
 	// For the debtor's hold: the request_id of a write that has yet to be repeated. Such a hold never replaces another,
 	// and such a release ends only the hold for that write, unless the debtor has held or released the debt since.
 	AwaitedRequestId string `protobuf:"bytes,4,opt,name=awaited_request_id,json=awaitedRequestId,proto3" json:"awaited_request_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For configure_account: the ledgers beyond its ledger_count have inherited the change from another ledger. From
+	// version 5 on, it then applies although the cluster has grown.
+	IsInherited   bool `protobuf:"varint,5,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reapplication) Reset() {
@@ -596,6 +599,13 @@ func (x *Reapplication) GetAwaitedRequestId() string {
 		return x.AwaitedRequestId
 	}
 	return ""
+}
+
+func (x *Reapplication) GetIsInherited() bool {
+	if x != nil {
+		return x.IsInherited
+	}
+	return false
 }
 
 type LedgerResult struct {
@@ -4316,12 +4326,13 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\trejection\x18F \x01(\v2\x11.cervane.v1.ErrorR\trejection\x12?\n" +
 	"\rreapplication\x18P \x01(\v2\x19.cervane.v1.ReapplicationR\rreapplicationB\x06\n" +
 	"\x04kindJ\x04\b\t\x10\n" +
-	"J\x04\b\f\x10\r\"\xc1\x01\n" +
+	"J\x04\b\f\x10\r\"\xe4\x01\n" +
 	"\rReapplication\x12'\n" +
 	"\x05actor\x18\x01 \x01(\v2\x11.cervane.v1.ActorR\x05actor\x125\n" +
 	"\boriginal\x18\x02 \x01(\v2\x19.cervane.v1.LedgerCommandR\boriginal\x12\"\n" +
 	"\rhas_no_effect\x18\x03 \x01(\bR\vhasNoEffect\x12,\n" +
-	"\x12awaited_request_id\x18\x04 \x01(\tR\x10awaitedRequestId\"\xf0\x03\n" +
+	"\x12awaited_request_id\x18\x04 \x01(\tR\x10awaitedRequestId\x12!\n" +
+	"\fis_inherited\x18\x05 \x01(\bR\visInherited\"\xf0\x03\n" +
 	"\fLedgerResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x126\n" +
