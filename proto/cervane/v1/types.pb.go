@@ -1278,9 +1278,11 @@ type LockRecord struct {
 	// The time of the last counted miss or of that reset, or 0.
 	MissedAtMs int64 `protobuf:"varint,2,opt,name=missed_at_ms,json=missedAtMs,proto3" json:"missed_at_ms,omitempty"`
 	// True from any miss until the participant locks a leg, connects an agent or is configured.
-	Unresponsive  bool `protobuf:"varint,3,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unresponsive bool `protobuf:"varint,3,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"`
+	// The ages at missed_at_ms of up to 4 earlier counted misses, the latest first. Events omit these.
+	EarlierMissAgesMs []uint32 `protobuf:"varint,4,rep,packed,name=earlier_miss_ages_ms,json=earlierMissAgesMs,proto3" json:"earlier_miss_ages_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LockRecord) Reset() {
@@ -1332,6 +1334,13 @@ func (x *LockRecord) GetUnresponsive() bool {
 		return x.Unresponsive
 	}
 	return false
+}
+
+func (x *LockRecord) GetEarlierMissAgesMs() []uint32 {
+	if x != nil {
+		return x.EarlierMissAgesMs
+	}
+	return nil
 }
 
 // Allocation is the part of a leg that pays one obligation of the leg's payer.
@@ -2131,14 +2140,15 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"lockRecord\x12<\n" +
 	"\x1bself_locking_on_all_ledgers\x182 \x01(\bR\x17selfLockingOnAllLedgers\x127\n" +
 	"\x18suspended_on_all_ledgers\x183 \x01(\bR\x15suspendedOnAllLedgers\x128\n" +
-	"\x19escrow_cap_on_all_ledgers\x184 \x01(\bR\x15escrowCapOnAllLedgers\"q\n" +
+	"\x19escrow_cap_on_all_ledgers\x184 \x01(\bR\x15escrowCapOnAllLedgers\"\xa2\x01\n" +
 	"\n" +
 	"LockRecord\x12\x1d\n" +
 	"\n" +
 	"miss_count\x18\x01 \x01(\rR\tmissCount\x12 \n" +
 	"\fmissed_at_ms\x18\x02 \x01(\x03R\n" +
 	"missedAtMs\x12\"\n" +
-	"\funresponsive\x18\x03 \x01(\bR\funresponsive\"I\n" +
+	"\funresponsive\x18\x03 \x01(\bR\funresponsive\x12/\n" +
+	"\x14earlier_miss_ages_ms\x18\x04 \x03(\rR\x11earlierMissAgesMs\"I\n" +
 	"\n" +
 	"Allocation\x12#\n" +
 	"\robligation_id\x18\x01 \x01(\tR\fobligationId\x12\x16\n" +
