@@ -150,8 +150,10 @@ type CoordinatorRequest struct {
 	// From a gateway: the ledger time at which the oldest open day starts, or 1 if no day has closed. From the first such
 	// request on, the outcomes since the greatest of these times do not expire.
 	OpenDayStartMs int64 `protobuf:"varint,62,opt,name=open_day_start_ms,json=openDayStartMs,proto3" json:"open_day_start_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From the admin: for this duration from now, the shard starts no cycle. 0 ends that.
+	AdmissionHoldMs *int64 `protobuf:"varint,63,opt,name=admission_hold_ms,json=admissionHoldMs,proto3,oneof" json:"admission_hold_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CoordinatorRequest) Reset() {
@@ -233,6 +235,13 @@ func (x *CoordinatorRequest) GetOpenDayStartMs() int64 {
 	return 0
 }
 
+func (x *CoordinatorRequest) GetAdmissionHoldMs() int64 {
+	if x != nil && x.AdmissionHoldMs != nil {
+		return *x.AdmissionHoldMs
+	}
+	return 0
+}
+
 // SubmitterRecord is the history value that names the actor of one submission_batch.
 type SubmitterRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -290,9 +299,11 @@ func (x *SubmitterRecord) GetIdDigests() []byte {
 // DerivedRefusal is a refusal that a gateway has reported without the shard. It becomes the submission's outcome
 // unless the shard knows the ID.
 type DerivedRefusal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Submission    *CycleSubmission       `protobuf:"bytes,1,opt,name=submission,proto3" json:"submission,omitempty"`
-	Reason        RefusalReason          `protobuf:"varint,2,opt,name=reason,proto3,enum=cervane.v1.RefusalReason" json:"reason,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Submission *CycleSubmission       `protobuf:"bytes,1,opt,name=submission,proto3" json:"submission,omitempty"`
+	Reason     RefusalReason          `protobuf:"varint,2,opt,name=reason,proto3,enum=cervane.v1.RefusalReason" json:"reason,omitempty"`
+	// True if nobody has reported the refusal and no ledger has its marker, so that the shard must write those first.
+	Unmarked      bool `protobuf:"varint,3,opt,name=unmarked,proto3" json:"unmarked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +352,13 @@ func (x *DerivedRefusal) GetReason() RefusalReason {
 	return RefusalReason_REFUSAL_REASON_UNSPECIFIED
 }
 
+func (x *DerivedRefusal) GetUnmarked() bool {
+	if x != nil {
+		return x.Unmarked
+	}
+	return false
+}
+
 type CoordinatorResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In ascending order of index. A new submission that is admitted has none.
@@ -354,8 +372,12 @@ type CoordinatorResponse struct {
 	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	// The submission IDs of the refusals that were not logged because of wrong_shard.
 	WrongShardRefusalIds []string `protobuf:"bytes,20,rep,name=wrong_shard_refusal_ids,json=wrongShardRefusalIds,proto3" json:"wrong_shard_refusal_ids,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The submission IDs of the refusals that were not logged, and must be sent again.
+	DeferredRefusalIds []string `protobuf:"bytes,21,rep,name=deferred_refusal_ids,json=deferredRefusalIds,proto3" json:"deferred_refusal_ids,omitempty"`
+	// For admission_hold_ms: false if the shard's version has no such hold.
+	IsAdmissionHeld bool `protobuf:"varint,22,opt,name=is_admission_held,json=isAdmissionHeld,proto3" json:"is_admission_held,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CoordinatorResponse) Reset() {
@@ -430,6 +452,20 @@ func (x *CoordinatorResponse) GetWrongShardRefusalIds() []string {
 	return nil
 }
 
+func (x *CoordinatorResponse) GetDeferredRefusalIds() []string {
+	if x != nil {
+		return x.DeferredRefusalIds
+	}
+	return nil
+}
+
+func (x *CoordinatorResponse) GetIsAdmissionHeld() bool {
+	if x != nil {
+		return x.IsAdmissionHeld
+	}
+	return false
+}
+
 // SubmissionResult has neither error nor cycle if the submission is in flight.
 type SubmissionResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -443,7 +479,9 @@ type SubmissionResult struct {
 	// The submission's position in its batch.
 	Index uint32 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	// The shard does not know the ID, which belongs to another shard under its logged shard count.
-	WrongShard    bool `protobuf:"varint,5,opt,name=wrong_shard,json=wrongShard,proto3" json:"wrong_shard,omitempty"`
+	WrongShard bool `protobuf:"varint,5,opt,name=wrong_shard,json=wrongShard,proto3" json:"wrong_shard,omitempty"`
+	// With ID_CONFLICT: the cycle that holds the ID may yet be withdrawn, so the submission must be sent again.
+	Provisional   bool `protobuf:"varint,6,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,6 +547,13 @@ func (x *SubmissionResult) GetIndex() uint32 {
 func (x *SubmissionResult) GetWrongShard() bool {
 	if x != nil {
 		return x.WrongShard
+	}
+	return false
+}
+
+func (x *SubmissionResult) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
 	}
 	return false
 }
@@ -870,10 +915,13 @@ func (x *AbortDecision) GetSupersede() bool {
 }
 
 type OutcomeDecision struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Status        CycleStatus            `protobuf:"varint,2,opt,name=status,proto3,enum=cervane.v1.CycleStatus" json:"status,omitempty"`
-	Reason        RefusalReason          `protobuf:"varint,3,opt,name=reason,proto3,enum=cervane.v1.RefusalReason" json:"reason,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Status   CycleStatus            `protobuf:"varint,2,opt,name=status,proto3,enum=cervane.v1.CycleStatus" json:"status,omitempty"`
+	Reason   RefusalReason          `protobuf:"varint,3,opt,name=reason,proto3,enum=cervane.v1.RefusalReason" json:"reason,omitempty"`
+	// If set, the cycle has met the marker of another submission with its ID and this AbandonCommand.digest. From version
+	// 5 on, it is withdrawn without an outcome.
+	RivalDigest   uint64 `protobuf:"fixed64,4,opt,name=rival_digest,json=rivalDigest,proto3" json:"rival_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -927,6 +975,13 @@ func (x *OutcomeDecision) GetReason() RefusalReason {
 		return x.Reason
 	}
 	return RefusalReason_REFUSAL_REASON_UNSPECIFIED
+}
+
+func (x *OutcomeDecision) GetRivalDigest() uint64 {
+	if x != nil {
+		return x.RivalDigest
+	}
+	return 0
 }
 
 // OverdueDecision marks a cycle that has no outcome at its final timeout plus 30 s as IN_DOUBT.
@@ -1401,9 +1456,11 @@ func (*CoordinatorQuery_All) isCoordinatorQuery_Kind() {}
 func (*CoordinatorQuery_UndecidedUntilDate) isCoordinatorQuery_Kind() {}
 
 type CoordinatorStatusQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the answer has the unfinished_ids that start with it.
+	UnfinishedPrefix string `protobuf:"bytes,1,opt,name=unfinished_prefix,json=unfinishedPrefix,proto3" json:"unfinished_prefix,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CoordinatorStatusQuery) Reset() {
@@ -1436,6 +1493,13 @@ func (*CoordinatorStatusQuery) Descriptor() ([]byte, []int) {
 	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
+func (x *CoordinatorStatusQuery) GetUnfinishedPrefix() string {
+	if x != nil {
+		return x.UnfinishedPrefix
+	}
+	return ""
+}
+
 // CyclesQuery is answered with one cycle for each submission ID, then one for cycle_id if it is set. The status of
 // an unknown one is UNSPECIFIED.
 type CyclesQuery struct {
@@ -1449,8 +1513,10 @@ type CyclesQuery struct {
 	CursorsOnly bool `protobuf:"varint,60,opt,name=cursors_only,json=cursorsOnly,proto3" json:"cursors_only,omitempty"`
 	// With cycle_id: answers with is_cancelling instead.
 	CancellingOnly bool `protobuf:"varint,61,opt,name=cancelling_only,json=cancellingOnly,proto3" json:"cancelling_only,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Gives an aborted cycle without an outcome the reason of its ABORT.
+	WithAbortReasons bool `protobuf:"varint,62,opt,name=with_abort_reasons,json=withAbortReasons,proto3" json:"with_abort_reasons,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CyclesQuery) Reset() {
@@ -1514,6 +1580,13 @@ func (x *CyclesQuery) GetCursorsOnly() bool {
 func (x *CyclesQuery) GetCancellingOnly() bool {
 	if x != nil {
 		return x.CancellingOnly
+	}
+	return false
+}
+
+func (x *CyclesQuery) GetWithAbortReasons() bool {
+	if x != nil {
+		return x.WithAbortReasons
 	}
 	return false
 }
@@ -2011,8 +2084,10 @@ type CoordinatorQueryResult struct {
 	IsCancelling *bool `protobuf:"varint,62,opt,name=is_cancelling,json=isCancelling,proto3,oneof" json:"is_cancelling,omitempty"`
 	// With day: the greatest CoordinatorRequest.open_day_start_ms.
 	OpenDayStartMs int64 `protobuf:"varint,63,opt,name=open_day_start_ms,json=openDayStartMs,proto3" json:"open_day_start_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For CoordinatorStatusQuery.unfinished_prefix: the submission IDs of the cycles without an outcome.
+	UnfinishedIds []string `protobuf:"bytes,64,rep,name=unfinished_ids,json=unfinishedIds,proto3" json:"unfinished_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CoordinatorQueryResult) Reset() {
@@ -2113,6 +2188,13 @@ func (x *CoordinatorQueryResult) GetOpenDayStartMs() int64 {
 		return x.OpenDayStartMs
 	}
 	return 0
+}
+
+func (x *CoordinatorQueryResult) GetUnfinishedIds() []string {
+	if x != nil {
+		return x.UnfinishedIds
+	}
+	return nil
 }
 
 type CoordinatorStatus struct {
@@ -2482,12 +2564,13 @@ type CoordinatorSnapshot struct {
 	FinderLease            *FinderLease           `protobuf:"bytes,10,opt,name=finder_lease,json=finderLease,proto3" json:"finder_lease,omitempty"`
 	Records                []*CycleRecord         `protobuf:"bytes,11,rep,name=records,proto3" json:"records,omitempty"`
 	// The entries of the outcome index that are not yet in the history, by bucket, and the number of values that are.
-	IndexBuckets    [][]byte `protobuf:"bytes,14,rep,name=index_buckets,json=indexBuckets,proto3" json:"index_buckets,omitempty"`
-	IndexValueCount uint64   `protobuf:"varint,15,opt,name=index_value_count,json=indexValueCount,proto3" json:"index_value_count,omitempty"`
-	BusinessDate    uint32   `protobuf:"varint,60,opt,name=business_date,json=businessDate,proto3" json:"business_date,omitempty"`
-	OpenDayStartMs  int64    `protobuf:"varint,61,opt,name=open_day_start_ms,json=openDayStartMs,proto3" json:"open_day_start_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	IndexBuckets         [][]byte `protobuf:"bytes,14,rep,name=index_buckets,json=indexBuckets,proto3" json:"index_buckets,omitempty"`
+	IndexValueCount      uint64   `protobuf:"varint,15,opt,name=index_value_count,json=indexValueCount,proto3" json:"index_value_count,omitempty"`
+	BusinessDate         uint32   `protobuf:"varint,60,opt,name=business_date,json=businessDate,proto3" json:"business_date,omitempty"`
+	OpenDayStartMs       int64    `protobuf:"varint,61,opt,name=open_day_start_ms,json=openDayStartMs,proto3" json:"open_day_start_ms,omitempty"`
+	AdmissionHeldUntilMs int64    `protobuf:"varint,62,opt,name=admission_held_until_ms,json=admissionHeldUntilMs,proto3" json:"admission_held_until_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CoordinatorSnapshot) Reset() {
@@ -2625,12 +2708,19 @@ func (x *CoordinatorSnapshot) GetOpenDayStartMs() int64 {
 	return 0
 }
 
+func (x *CoordinatorSnapshot) GetAdmissionHeldUntilMs() int64 {
+	if x != nil {
+		return x.AdmissionHeldUntilMs
+	}
+	return 0
+}
+
 var File_cervane_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ccervane/v1/coordinator.proto\x12\n" +
-	"cervane.v1\x1a\x15cervane/v1/days.proto\x1a\x16cervane/v1/types.proto\"\xf2\x02\n" +
+	"cervane.v1\x1a\x15cervane/v1/days.proto\x1a\x16cervane/v1/types.proto\"\xb9\x03\n" +
 	"\x12CoordinatorRequest\x12)\n" +
 	"\x10submission_batch\x18\x01 \x01(\fR\x0fsubmissionBatch\x12A\n" +
 	"\ffinder_lease\x18\x02 \x01(\v2\x1e.cervane.v1.FinderLeaseRequestR\vfinderLease\x12=\n" +
@@ -2638,30 +2728,36 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\brefusals\x18( \x03(\v2\x1a.cervane.v1.DerivedRefusalR\brefusals\x12#\n" +
 	"\rbusiness_date\x18< \x01(\rR\fbusinessDate\x12'\n" +
 	"\x05actor\x18= \x01(\v2\x11.cervane.v1.ActorR\x05actor\x12)\n" +
-	"\x11open_day_start_ms\x18> \x01(\x03R\x0eopenDayStartMs\"Y\n" +
+	"\x11open_day_start_ms\x18> \x01(\x03R\x0eopenDayStartMs\x12/\n" +
+	"\x11admission_hold_ms\x18? \x01(\x03H\x00R\x0fadmissionHoldMs\x88\x01\x01B\x14\n" +
+	"\x12_admission_hold_ms\"Y\n" +
 	"\x0fSubmitterRecord\x12'\n" +
 	"\x05actor\x18\x01 \x01(\v2\x11.cervane.v1.ActorR\x05actor\x12\x1d\n" +
 	"\n" +
-	"id_digests\x18\x02 \x01(\fR\tidDigests\"\x80\x01\n" +
+	"id_digests\x18\x02 \x01(\fR\tidDigests\"\x9c\x01\n" +
 	"\x0eDerivedRefusal\x12;\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x1b.cervane.v1.CycleSubmissionR\n" +
 	"submission\x121\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\"\x9a\x02\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x12\x1a\n" +
+	"\bunmarked\x18\x03 \x01(\bR\bunmarked\"\xf8\x02\n" +
 	"\x13CoordinatorResponse\x126\n" +
 	"\aresults\x18\x01 \x03(\v2\x1c.cervane.v1.SubmissionResultR\aresults\x12:\n" +
 	"\ffinder_lease\x18\x02 \x01(\v2\x17.cervane.v1.FinderLeaseR\vfinderLease\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\x04R\x06cursor\x12'\n" +
 	"\x05error\x18\x05 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x125\n" +
-	"\x17wrong_shard_refusal_ids\x18\x14 \x03(\tR\x14wrongShardRefusalIds\"\xb9\x01\n" +
+	"\x17wrong_shard_refusal_ids\x18\x14 \x03(\tR\x14wrongShardRefusalIds\x120\n" +
+	"\x14deferred_refusal_ids\x18\x15 \x03(\tR\x12deferredRefusalIds\x12*\n" +
+	"\x11is_admission_held\x18\x16 \x01(\bR\x0fisAdmissionHeld\"\xdb\x01\n" +
 	"\x10SubmissionResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12'\n" +
 	"\x05cycle\x18\x02 \x01(\v2\x11.cervane.v1.CycleR\x05cycle\x12\x1c\n" +
 	"\tduplicate\x18\x03 \x01(\bR\tduplicate\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\rR\x05index\x12\x1f\n" +
 	"\vwrong_shard\x18\x05 \x01(\bR\n" +
-	"wrongShard\"M\n" +
+	"wrongShard\x12 \n" +
+	"\vprovisional\x18\x06 \x01(\bR\vprovisional\"M\n" +
 	"\x12FinderLeaseRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x03R\n" +
@@ -2689,11 +2785,12 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x121\n" +
 	"\x12blocking_leg_index\x18\x04 \x01(\rH\x00R\x10blockingLegIndex\x88\x01\x01\x12\x1c\n" +
 	"\tsupersede\x18\x05 \x01(\bR\tsupersedeB\x15\n" +
-	"\x13_blocking_leg_index\"\x91\x01\n" +
+	"\x13_blocking_leg_index\"\xb4\x01\n" +
 	"\x0fOutcomeDecision\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12/\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x121\n" +
-	"\x06reason\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\"V\n" +
+	"\x06reason\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x12!\n" +
+	"\frival_digest\x18\x04 \x01(\x06R\vrivalDigest\"V\n" +
 	"\x0fOverdueDecision\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12'\n" +
 	"\x0fawaited_ledgers\x18\x02 \x03(\rR\x0eawaitedLedgers\"\xf4\x03\n" +
@@ -2730,15 +2827,17 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x03all\x18\n" +
 	" \x01(\v2\x1a.cervane.v1.AllCyclesQueryH\x00R\x03all\x122\n" +
 	"\x14undecided_until_date\x18< \x01(\rH\x00R\x12undecidedUntilDateB\x06\n" +
-	"\x04kind\"\x18\n" +
-	"\x16CoordinatorStatusQuery\"\xbc\x01\n" +
+	"\x04kind\"E\n" +
+	"\x16CoordinatorStatusQuery\x12+\n" +
+	"\x11unfinished_prefix\x18\x01 \x01(\tR\x10unfinishedPrefix\"\xea\x01\n" +
 	"\vCyclesQuery\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x19\n" +
 	"\bcycle_id\x18\x02 \x01(\tR\acycleId\x12\x1f\n" +
 	"\vwith_actors\x18\x14 \x01(\bR\n" +
 	"withActors\x12!\n" +
 	"\fcursors_only\x18< \x01(\bR\vcursorsOnly\x12'\n" +
-	"\x0fcancelling_only\x18= \x01(\bR\x0ecancellingOnly\"\xbf\x01\n" +
+	"\x0fcancelling_only\x18= \x01(\bR\x0ecancellingOnly\x12,\n" +
+	"\x12with_abort_reasons\x18> \x01(\bR\x10withAbortReasons\"\xbf\x01\n" +
 	"\x13InFlightCyclesQuery\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12/\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x12\x14\n" +
@@ -2778,7 +2877,7 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xc0\x03\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xe7\x03\n" +
 	"\x16CoordinatorQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -2789,7 +2888,8 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x03day\x18< \x01(\v2\x1a.cervane.v1.ShardDayStatusR\x03day\x12-\n" +
 	"\x12submission_cursors\x18= \x03(\x04R\x11submissionCursors\x12(\n" +
 	"\ris_cancelling\x18> \x01(\bH\x00R\fisCancelling\x88\x01\x01\x12)\n" +
-	"\x11open_day_start_ms\x18? \x01(\x03R\x0eopenDayStartMsB\x10\n" +
+	"\x11open_day_start_ms\x18? \x01(\x03R\x0eopenDayStartMs\x12%\n" +
+	"\x0eunfinished_ids\x18@ \x03(\tR\runfinishedIdsB\x10\n" +
 	"\x0e_is_cancelling\"\xa5\x04\n" +
 	"\x11CoordinatorStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
@@ -2829,7 +2929,7 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"unadmitted\x18< \x01(\bR\n" +
 	"unadmittedB\x15\n" +
 	"\x13_blocking_leg_indexB\x16\n" +
-	"\x14_contended_leg_indexJ\x04\b\x0e\x10\x0f\"\xbb\x05\n" +
+	"\x14_contended_leg_indexJ\x04\b\x0e\x10\x0f\"\xf2\x05\n" +
 	"\x13CoordinatorSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x17\n" +
@@ -2846,7 +2946,8 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\rindex_buckets\x18\x0e \x03(\fR\findexBuckets\x12*\n" +
 	"\x11index_value_count\x18\x0f \x01(\x04R\x0findexValueCount\x12#\n" +
 	"\rbusiness_date\x18< \x01(\rR\fbusinessDate\x12)\n" +
-	"\x11open_day_start_ms\x18= \x01(\x03R\x0eopenDayStartMsJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e*\x82\x01\n" +
+	"\x11open_day_start_ms\x18= \x01(\x03R\x0eopenDayStartMs\x125\n" +
+	"\x17admission_held_until_ms\x18> \x01(\x03R\x14admissionHeldUntilMsJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e*\x82\x01\n" +
 	"\x13ReservationStrategy\x12$\n" +
 	" RESERVATION_STRATEGY_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cRESERVATION_STRATEGY_ORDERED\x10\x01\x12#\n" +
@@ -2987,6 +3088,7 @@ func file_cervane_v1_coordinator_proto_init() {
 	}
 	file_cervane_v1_days_proto_init()
 	file_cervane_v1_types_proto_init()
+	file_cervane_v1_coordinator_proto_msgTypes[0].OneofWrappers = []any{}
 	file_cervane_v1_coordinator_proto_msgTypes[9].OneofWrappers = []any{}
 	file_cervane_v1_coordinator_proto_msgTypes[15].OneofWrappers = []any{
 		(*CoordinatorQuery_Status)(nil),

@@ -5,6 +5,7 @@
 package cervanev1
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -47,6 +48,13 @@ func (m *CoordinatorRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AdmissionHoldMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AdmissionHoldMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.OpenDayStartMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenDayStartMs))
@@ -198,6 +206,16 @@ func (m *DerivedRefusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unmarked {
+		i--
+		if m.Unmarked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Reason != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reason))
 		i--
@@ -245,6 +263,29 @@ func (m *CoordinatorResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAdmissionHeld {
+		i--
+		if m.IsAdmissionHeld {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if len(m.DeferredRefusalIds) > 0 {
+		for iNdEx := len(m.DeferredRefusalIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DeferredRefusalIds[iNdEx])
+			copy(dAtA[i:], m.DeferredRefusalIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeferredRefusalIds[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xaa
+		}
 	}
 	if len(m.WrongShardRefusalIds) > 0 {
 		for iNdEx := len(m.WrongShardRefusalIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -331,6 +372,16 @@ func (m *SubmissionResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Provisional {
+		i--
+		if m.Provisional {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.WrongShard {
 		i--
@@ -768,6 +819,12 @@ func (m *OutcomeDecision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RivalDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RivalDigest))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.Reason != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reason))
@@ -1289,6 +1346,13 @@ func (m *CoordinatorStatusQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnfinishedPrefix) > 0 {
+		i -= len(m.UnfinishedPrefix)
+		copy(dAtA[i:], m.UnfinishedPrefix)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnfinishedPrefix)))
+		i--
+		dAtA[i] = 0xa
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -1321,6 +1385,18 @@ func (m *CyclesQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WithAbortReasons {
+		i--
+		if m.WithAbortReasons {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.CancellingOnly {
 		i--
@@ -1797,6 +1873,17 @@ func (m *CoordinatorQueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnfinishedIds) > 0 {
+		for iNdEx := len(m.UnfinishedIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnfinishedIds[iNdEx])
+			copy(dAtA[i:], m.UnfinishedIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnfinishedIds[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.OpenDayStartMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenDayStartMs))
 		i--
@@ -2240,6 +2327,13 @@ func (m *CoordinatorSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AdmissionHeldUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdmissionHeldUntilMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.OpenDayStartMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenDayStartMs))
 		i--
@@ -2389,6 +2483,9 @@ func (m *CoordinatorRequest) SizeVT() (n int) {
 	if m.OpenDayStartMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpenDayStartMs))
 	}
+	if m.AdmissionHoldMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.AdmissionHoldMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2423,6 +2520,9 @@ func (m *DerivedRefusal) SizeVT() (n int) {
 	}
 	if m.Reason != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reason))
+	}
+	if m.Unmarked {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2460,6 +2560,15 @@ func (m *CoordinatorResponse) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.DeferredRefusalIds) > 0 {
+		for _, s := range m.DeferredRefusalIds {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.IsAdmissionHeld {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2485,6 +2594,9 @@ func (m *SubmissionResult) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
 	}
 	if m.WrongShard {
+		n += 2
+	}
+	if m.Provisional {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2644,6 +2756,9 @@ func (m *OutcomeDecision) SizeVT() (n int) {
 	}
 	if m.Reason != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reason))
+	}
+	if m.RivalDigest != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2864,6 +2979,10 @@ func (m *CoordinatorStatusQuery) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	l = len(m.UnfinishedPrefix)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2891,6 +3010,9 @@ func (m *CyclesQuery) SizeVT() (n int) {
 		n += 3
 	}
 	if m.CancellingOnly {
+		n += 3
+	}
+	if m.WithAbortReasons {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3105,6 +3227,12 @@ func (m *CoordinatorQueryResult) SizeVT() (n int) {
 	if m.OpenDayStartMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpenDayStartMs))
 	}
+	if len(m.UnfinishedIds) > 0 {
+		for _, s := range m.UnfinishedIds {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3305,6 +3433,9 @@ func (m *CoordinatorSnapshot) SizeVT() (n int) {
 	}
 	if m.OpenDayStartMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpenDayStartMs))
+	}
+	if m.AdmissionHeldUntilMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AdmissionHeldUntilMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3553,6 +3684,26 @@ func (m *CoordinatorRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmissionHoldMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AdmissionHoldMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3780,6 +3931,26 @@ func (m *DerivedRefusal) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unmarked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unmarked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4007,6 +4178,58 @@ func (m *CoordinatorResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WrongShardRefusalIds = append(m.WrongShardRefusalIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferredRefusalIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeferredRefusalIds = append(m.DeferredRefusalIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAdmissionHeld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAdmissionHeld = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4189,6 +4412,26 @@ func (m *SubmissionResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WrongShard = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Provisional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Provisional = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5240,6 +5483,16 @@ func (m *OutcomeDecision) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RivalDigest", wireType)
+			}
+			m.RivalDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RivalDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6375,6 +6628,38 @@ func (m *CoordinatorStatusQuery) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: CoordinatorStatusQuery: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnfinishedPrefix", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnfinishedPrefix = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6550,6 +6835,26 @@ func (m *CyclesQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CancellingOnly = bool(v != 0)
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithAbortReasons", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithAbortReasons = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7965,6 +8270,38 @@ func (m *CoordinatorQueryResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 64:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnfinishedIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnfinishedIds = append(m.UnfinishedIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9265,6 +9602,25 @@ func (m *CoordinatorSnapshot) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OpenDayStartMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmissionHeldUntilMs", wireType)
+			}
+			m.AdmissionHeldUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AdmissionHeldUntilMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -164,6 +164,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_NoteMembers
 	//	*LedgerCommand_Day
 	//	*LedgerCommand_ConfirmRefusals
+	//	*LedgerCommand_RecordAnswers
 	//	*LedgerCommand_Lock
 	//	*LedgerCommand_Claim
 	//	*LedgerCommand_Relay
@@ -350,6 +351,15 @@ func (x *LedgerCommand) GetConfirmRefusals() *RefusalPosition {
 	return nil
 }
 
+func (x *LedgerCommand) GetRecordAnswers() *RecordAnswersCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_RecordAnswers); ok {
+			return x.RecordAnswers
+		}
+	}
+	return nil
+}
+
 func (x *LedgerCommand) GetLock() *LockCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerCommand_Lock); ok {
@@ -467,6 +477,11 @@ type LedgerCommand_ConfirmRefusals struct {
 	ConfirmRefusals *RefusalPosition `protobuf:"bytes,61,opt,name=confirm_refusals,json=confirmRefusals,proto3,oneof"`
 }
 
+type LedgerCommand_RecordAnswers struct {
+	// From a gateway or a finder.
+	RecordAnswers *RecordAnswersCommand `protobuf:"bytes,62,opt,name=record_answers,json=recordAnswers,proto3,oneof"`
+}
+
 type LedgerCommand_Lock struct {
 	// From a gateway, for a participant. A coordinator sends its swap commands as a flat batch.
 	Lock *LockCommand `protobuf:"bytes,10,opt,name=lock,proto3,oneof"`
@@ -515,6 +530,8 @@ func (*LedgerCommand_NoteMembers) isLedgerCommand_Kind() {}
 func (*LedgerCommand_Day) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_ConfirmRefusals) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_RecordAnswers) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Lock) isLedgerCommand_Kind() {}
 
@@ -1721,6 +1738,51 @@ func (x *AbandonCommand) GetShard() uint32 {
 	return 0
 }
 
+// RecordAnswersCommand stores the ledger's time for submissions whose submitter has had their outcome without the shard.
+type RecordAnswersCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SubmissionIds []string               `protobuf:"bytes,1,rep,name=submission_ids,json=submissionIds,proto3" json:"submission_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordAnswersCommand) Reset() {
+	*x = RecordAnswersCommand{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordAnswersCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordAnswersCommand) ProtoMessage() {}
+
+func (x *RecordAnswersCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordAnswersCommand.ProtoReflect.Descriptor instead.
+func (*RecordAnswersCommand) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RecordAnswersCommand) GetSubmissionIds() []string {
+	if x != nil {
+		return x.SubmissionIds
+	}
+	return nil
+}
+
 // RefusalPosition is a position in the refusals that one ledger keeps for one shard.
 type RefusalPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1733,7 +1795,7 @@ type RefusalPosition struct {
 
 func (x *RefusalPosition) Reset() {
 	*x = RefusalPosition{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1807,7 @@ func (x *RefusalPosition) String() string {
 func (*RefusalPosition) ProtoMessage() {}
 
 func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1820,7 @@ func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalPosition.ProtoReflect.Descriptor instead.
 func (*RefusalPosition) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RefusalPosition) GetShard() uint32 {
@@ -1786,7 +1848,7 @@ type RefusalQueueRecord struct {
 
 func (x *RefusalQueueRecord) Reset() {
 	*x = RefusalQueueRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1860,7 @@ func (x *RefusalQueueRecord) String() string {
 func (*RefusalQueueRecord) ProtoMessage() {}
 
 func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1873,7 @@ func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalQueueRecord.ProtoReflect.Descriptor instead.
 func (*RefusalQueueRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RefusalQueueRecord) GetAddedCount() uint64 {
@@ -1843,7 +1905,7 @@ type RetainCommand struct {
 
 func (x *RetainCommand) Reset() {
 	*x = RetainCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1917,7 @@ func (x *RetainCommand) String() string {
 func (*RetainCommand) ProtoMessage() {}
 
 func (x *RetainCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +1930,7 @@ func (x *RetainCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainCommand.ProtoReflect.Descriptor instead.
 func (*RetainCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RetainCommand) GetShard() uint32 {
@@ -1913,7 +1975,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +1987,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2000,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LockCommand) GetHashlock() []byte {
@@ -1985,7 +2047,7 @@ type ClaimCommand struct {
 
 func (x *ClaimCommand) Reset() {
 	*x = ClaimCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2059,7 @@ func (x *ClaimCommand) String() string {
 func (*ClaimCommand) ProtoMessage() {}
 
 func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2072,7 @@ func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommand.ProtoReflect.Descriptor instead.
 func (*ClaimCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClaimCommand) GetSecret() []byte {
@@ -2057,7 +2119,7 @@ type RelayCommand struct {
 
 func (x *RelayCommand) Reset() {
 	*x = RelayCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2131,7 @@ func (x *RelayCommand) String() string {
 func (*RelayCommand) ProtoMessage() {}
 
 func (x *RelayCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2144,7 @@ func (x *RelayCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCommand.ProtoReflect.Descriptor instead.
 func (*RelayCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RelayCommand) GetSourceLedger() uint32 {
@@ -2152,7 +2214,7 @@ type LedgerQuery struct {
 
 func (x *LedgerQuery) Reset() {
 	*x = LedgerQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2226,7 @@ func (x *LedgerQuery) String() string {
 func (*LedgerQuery) ProtoMessage() {}
 
 func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2239,7 @@ func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQuery.ProtoReflect.Descriptor instead.
 func (*LedgerQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LedgerQuery) GetKind() isLedgerQuery_Kind {
@@ -2537,7 +2599,7 @@ type LegProgressQuery struct {
 
 func (x *LegProgressQuery) Reset() {
 	*x = LegProgressQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2611,7 @@ func (x *LegProgressQuery) String() string {
 func (*LegProgressQuery) ProtoMessage() {}
 
 func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2624,7 @@ func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegProgressQuery.ProtoReflect.Descriptor instead.
 func (*LegProgressQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LegProgressQuery) GetHashlocks() []byte {
@@ -2583,7 +2645,7 @@ type LedgerStatusQuery struct {
 
 func (x *LedgerStatusQuery) Reset() {
 	*x = LedgerStatusQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2657,7 @@ func (x *LedgerStatusQuery) String() string {
 func (*LedgerStatusQuery) ProtoMessage() {}
 
 func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2670,7 @@ func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatusQuery.ProtoReflect.Descriptor instead.
 func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LedgerStatusQuery) GetAfterRevocationSequence() uint64 {
@@ -2628,7 +2690,7 @@ type PostsQuery struct {
 
 func (x *PostsQuery) Reset() {
 	*x = PostsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2702,7 @@ func (x *PostsQuery) String() string {
 func (*PostsQuery) ProtoMessage() {}
 
 func (x *PostsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2715,7 @@ func (x *PostsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostsQuery.ProtoReflect.Descriptor instead.
 func (*PostsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PostsQuery) GetPosts() []*PostCommand {
@@ -2673,7 +2735,7 @@ type DepositsQuery struct {
 
 func (x *DepositsQuery) Reset() {
 	*x = DepositsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2747,7 @@ func (x *DepositsQuery) String() string {
 func (*DepositsQuery) ProtoMessage() {}
 
 func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2760,7 @@ func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositsQuery.ProtoReflect.Descriptor instead.
 func (*DepositsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DepositsQuery) GetDeposits() []*TransferCommand {
@@ -2718,7 +2780,7 @@ type OpenStateQuery struct {
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2792,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2805,7 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OpenStateQuery) GetAsDebtGraph() bool {
@@ -2765,7 +2827,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2839,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2852,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -2839,7 +2901,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +2913,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +2926,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -2954,7 +3016,7 @@ type ObligationKey struct {
 
 func (x *ObligationKey) Reset() {
 	*x = ObligationKey{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3028,7 @@ func (x *ObligationKey) String() string {
 func (*ObligationKey) ProtoMessage() {}
 
 func (x *ObligationKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3041,7 @@ func (x *ObligationKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKey.ProtoReflect.Descriptor instead.
 func (*ObligationKey) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ObligationKey) GetDebtor() string {
@@ -3005,7 +3067,7 @@ type ObligationKeysQuery struct {
 
 func (x *ObligationKeysQuery) Reset() {
 	*x = ObligationKeysQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3079,7 @@ func (x *ObligationKeysQuery) String() string {
 func (*ObligationKeysQuery) ProtoMessage() {}
 
 func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3092,7 @@ func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKeysQuery.ProtoReflect.Descriptor instead.
 func (*ObligationKeysQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ObligationKeysQuery) GetKeys() []*ObligationKey {
@@ -3046,14 +3108,16 @@ type SubmissionsQuery struct {
 	// Adds one entry, for a swap that is open, that ended by a relay or a timeout, or whose leg 0 was claimed here.
 	Hashlock []byte `protobuf:"bytes,2,opt,name=hashlock,proto3" json:"hashlock,omitempty"`
 	// Answers with submission_cursors instead, by which a caller can group the IDs of many queries.
-	CursorsOnly   bool `protobuf:"varint,60,opt,name=cursors_only,json=cursorsOnly,proto3" json:"cursors_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CursorsOnly bool `protobuf:"varint,60,opt,name=cursors_only,json=cursorsOnly,proto3" json:"cursors_only,omitempty"`
+	// Fills SubmissionRecord.answered_at_ms, at the cost of a read of the history for each ID.
+	WithAnswerTimes bool `protobuf:"varint,61,opt,name=with_answer_times,json=withAnswerTimes,proto3" json:"with_answer_times,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3129,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3142,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -3102,6 +3166,13 @@ func (x *SubmissionsQuery) GetCursorsOnly() bool {
 	return false
 }
 
+func (x *SubmissionsQuery) GetWithAnswerTimes() bool {
+	if x != nil {
+		return x.WithAnswerTimes
+	}
+	return false
+}
+
 type OpenSwapsQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The payer or the payee of an open leg; empty for all.
@@ -3115,7 +3186,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +3198,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +3211,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -3183,7 +3254,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3195,7 +3266,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3208,7 +3279,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -3246,7 +3317,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3329,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3342,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -3312,7 +3383,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3395,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3408,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -3385,7 +3456,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3397,7 +3468,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3410,7 +3481,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -3434,7 +3505,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3446,7 +3517,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3530,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -3504,7 +3575,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3516,7 +3587,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3529,7 +3600,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -3603,7 +3674,7 @@ type LedgerQueryResult struct {
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3615,7 +3686,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +3699,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -3852,7 +3923,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3864,7 +3935,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3877,7 +3948,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -4051,14 +4122,16 @@ type SubmissionRecord struct {
 	// Only in the answer to a query: AbandonCommand.digest of the marker.
 	RefusalDigest uint64 `protobuf:"fixed64,60,opt,name=refusal_digest,json=refusalDigest,proto3" json:"refusal_digest,omitempty"`
 	// Only in the answer to a query: the ledger took part in a cycle with this ID, whose history has expired.
-	Expired       bool `protobuf:"varint,61,opt,name=expired,proto3" json:"expired,omitempty"`
+	Expired bool `protobuf:"varint,61,opt,name=expired,proto3" json:"expired,omitempty"`
+	// Only in the answer to a query: the time of the first RecordAnswersCommand with this ID.
+	AnsweredAtMs  int64 `protobuf:"varint,62,opt,name=answered_at_ms,json=answeredAtMs,proto3" json:"answered_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4070,7 +4143,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4083,7 +4156,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -4121,6 +4194,13 @@ func (x *SubmissionRecord) GetExpired() bool {
 	return false
 }
 
+func (x *SubmissionRecord) GetAnsweredAtMs() int64 {
+	if x != nil {
+		return x.AnsweredAtMs
+	}
+	return 0
+}
+
 type SwapRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Terms     *SwapTerms             `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
@@ -4136,7 +4216,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4148,7 +4228,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4161,7 +4241,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -4215,7 +4295,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4227,7 +4307,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4240,7 +4320,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -4299,7 +4379,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xa0\n" +
+	"writeCount\"\xeb\n" +
 	"\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
@@ -4317,7 +4397,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x10inherit_controls\x183 \x01(\v2\".cervane.v1.InheritControlsCommandH\x00R\x0finheritControls\x12<\n" +
 	"\fnote_members\x18G \x01(\v2\x17.cervane.v1.MemberNotesH\x00R\vnoteMembers\x12*\n" +
 	"\x03day\x18< \x01(\v2\x16.cervane.v1.DayCommandH\x00R\x03day\x12H\n" +
-	"\x10confirm_refusals\x18= \x01(\v2\x1b.cervane.v1.RefusalPositionH\x00R\x0fconfirmRefusals\x12-\n" +
+	"\x10confirm_refusals\x18= \x01(\v2\x1b.cervane.v1.RefusalPositionH\x00R\x0fconfirmRefusals\x12I\n" +
+	"\x0erecord_answers\x18> \x01(\v2 .cervane.v1.RecordAnswersCommandH\x00R\rrecordAnswers\x12-\n" +
 	"\x04lock\x18\n" +
 	" \x01(\v2\x17.cervane.v1.LockCommandH\x00R\x04lock\x120\n" +
 	"\x05claim\x18\v \x01(\v2\x18.cervane.v1.ClaimCommandH\x00R\x05claim\x120\n" +
@@ -4444,6 +4525,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"submission\x18= \x01(\v2\x1b.cervane.v1.CycleSubmissionR\n" +
 	"submission\x12\x14\n" +
 	"\x05shard\x18> \x01(\rR\x05shard\"=\n" +
+	"\x14RecordAnswersCommand\x12%\n" +
+	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\"=\n" +
 	"\x0fRefusalPosition\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"^\n" +
@@ -4536,11 +4619,12 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06debtor\x18\x01 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"D\n" +
 	"\x13ObligationKeysQuery\x12-\n" +
-	"\x04keys\x18\x01 \x03(\v2\x19.cervane.v1.ObligationKeyR\x04keys\"x\n" +
+	"\x04keys\x18\x01 \x03(\v2\x19.cervane.v1.ObligationKeyR\x04keys\"\xa4\x01\n" +
 	"\x10SubmissionsQuery\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x1a\n" +
 	"\bhashlock\x18\x02 \x01(\fR\bhashlock\x12!\n" +
-	"\fcursors_only\x18< \x01(\bR\vcursorsOnly\"\x8a\x01\n" +
+	"\fcursors_only\x18< \x01(\bR\vcursorsOnly\x12*\n" +
+	"\x11with_answer_times\x18= \x01(\bR\x0fwithAnswerTimes\"\x8a\x01\n" +
 	"\x0eOpenSwapsQuery\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12!\n" +
 	"\foverdue_only\x18\x02 \x01(\bR\voverdueOnly\x12\x14\n" +
@@ -4634,13 +4718,14 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fawaits_controls\x182 \x01(\bR\x0eawaitsControls\x1a?\n" +
 	"\x11WatermarksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xdb\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x81\x02\n" +
 	"\x10SubmissionRecord\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12,\n" +
 	"\x05swaps\x18\x02 \x03(\v2\x16.cervane.v1.SwapRecordR\x05swaps\x123\n" +
 	"\arefusal\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\x12%\n" +
 	"\x0erefusal_digest\x18< \x01(\x06R\rrefusalDigest\x12\x18\n" +
-	"\aexpired\x18= \x01(\bR\aexpired\"\xd4\x01\n" +
+	"\aexpired\x18= \x01(\bR\aexpired\x12$\n" +
+	"\x0eanswered_at_ms\x18> \x01(\x03R\fansweredAtMs\"\xd4\x01\n" +
 	"\n" +
 	"SwapRecord\x12+\n" +
 	"\x05terms\x18\x01 \x01(\v2\x15.cervane.v1.SwapTermsR\x05terms\x12)\n" +
@@ -4672,7 +4757,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -4691,57 +4776,58 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*SetPausedCommand)(nil),        // 14: cervane.v1.SetPausedCommand
 	(*RevokedToken)(nil),            // 15: cervane.v1.RevokedToken
 	(*AbandonCommand)(nil),          // 16: cervane.v1.AbandonCommand
-	(*RefusalPosition)(nil),         // 17: cervane.v1.RefusalPosition
-	(*RefusalQueueRecord)(nil),      // 18: cervane.v1.RefusalQueueRecord
-	(*RetainCommand)(nil),           // 19: cervane.v1.RetainCommand
-	(*LockCommand)(nil),             // 20: cervane.v1.LockCommand
-	(*ClaimCommand)(nil),            // 21: cervane.v1.ClaimCommand
-	(*RelayCommand)(nil),            // 22: cervane.v1.RelayCommand
-	(*LedgerQuery)(nil),             // 23: cervane.v1.LedgerQuery
-	(*LegProgressQuery)(nil),        // 24: cervane.v1.LegProgressQuery
-	(*LedgerStatusQuery)(nil),       // 25: cervane.v1.LedgerStatusQuery
-	(*PostsQuery)(nil),              // 26: cervane.v1.PostsQuery
-	(*DepositsQuery)(nil),           // 27: cervane.v1.DepositsQuery
-	(*OpenStateQuery)(nil),          // 28: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 29: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 30: cervane.v1.ObligationsQuery
-	(*ObligationKey)(nil),           // 31: cervane.v1.ObligationKey
-	(*ObligationKeysQuery)(nil),     // 32: cervane.v1.ObligationKeysQuery
-	(*SubmissionsQuery)(nil),        // 33: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 34: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 35: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 36: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 37: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 38: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 39: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),          // 40: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),       // 41: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 42: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 43: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 44: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 45: cervane.v1.LegRecord
-	nil,                             // 46: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*DayCommand)(nil),              // 47: cervane.v1.DayCommand
-	(*Error)(nil),                   // 48: cervane.v1.Error
-	(*Actor)(nil),                   // 49: cervane.v1.Actor
-	(*Obligation)(nil),              // 50: cervane.v1.Obligation
-	(*Account)(nil),                 // 51: cervane.v1.Account
-	(*LegStatus)(nil),               // 52: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 53: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 54: cervane.v1.ObligationState
-	(*DayResult)(nil),               // 55: cervane.v1.DayResult
-	(*OperatorAction)(nil),          // 56: cervane.v1.OperatorAction
-	(*CycleSubmission)(nil),         // 57: cervane.v1.CycleSubmission
-	(*OperatorActionsQuery)(nil),    // 58: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                // 59: cervane.v1.DayQuery
-	(ObligationEligibility)(0),      // 60: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),        // 61: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 62: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 63: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 64: cervane.v1.Position
-	(*DerivedRefusal)(nil),          // 65: cervane.v1.DerivedRefusal
-	(*SwapTerms)(nil),               // 66: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 67: cervane.v1.Leg
+	(*RecordAnswersCommand)(nil),    // 17: cervane.v1.RecordAnswersCommand
+	(*RefusalPosition)(nil),         // 18: cervane.v1.RefusalPosition
+	(*RefusalQueueRecord)(nil),      // 19: cervane.v1.RefusalQueueRecord
+	(*RetainCommand)(nil),           // 20: cervane.v1.RetainCommand
+	(*LockCommand)(nil),             // 21: cervane.v1.LockCommand
+	(*ClaimCommand)(nil),            // 22: cervane.v1.ClaimCommand
+	(*RelayCommand)(nil),            // 23: cervane.v1.RelayCommand
+	(*LedgerQuery)(nil),             // 24: cervane.v1.LedgerQuery
+	(*LegProgressQuery)(nil),        // 25: cervane.v1.LegProgressQuery
+	(*LedgerStatusQuery)(nil),       // 26: cervane.v1.LedgerStatusQuery
+	(*PostsQuery)(nil),              // 27: cervane.v1.PostsQuery
+	(*DepositsQuery)(nil),           // 28: cervane.v1.DepositsQuery
+	(*OpenStateQuery)(nil),          // 29: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),           // 30: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),        // 31: cervane.v1.ObligationsQuery
+	(*ObligationKey)(nil),           // 32: cervane.v1.ObligationKey
+	(*ObligationKeysQuery)(nil),     // 33: cervane.v1.ObligationKeysQuery
+	(*SubmissionsQuery)(nil),        // 34: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 35: cervane.v1.OpenSwapsQuery
+	(*RevealsQuery)(nil),            // 36: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 37: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 38: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 39: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 40: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),          // 41: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),       // 42: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 43: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 44: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 45: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 46: cervane.v1.LegRecord
+	nil,                             // 47: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*DayCommand)(nil),              // 48: cervane.v1.DayCommand
+	(*Error)(nil),                   // 49: cervane.v1.Error
+	(*Actor)(nil),                   // 50: cervane.v1.Actor
+	(*Obligation)(nil),              // 51: cervane.v1.Obligation
+	(*Account)(nil),                 // 52: cervane.v1.Account
+	(*LegStatus)(nil),               // 53: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 54: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 55: cervane.v1.ObligationState
+	(*DayResult)(nil),               // 56: cervane.v1.DayResult
+	(*OperatorAction)(nil),          // 57: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),         // 58: cervane.v1.CycleSubmission
+	(*OperatorActionsQuery)(nil),    // 59: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                // 60: cervane.v1.DayQuery
+	(ObligationEligibility)(0),      // 61: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),        // 62: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 63: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 64: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 65: cervane.v1.Position
+	(*DerivedRefusal)(nil),          // 66: cervane.v1.DerivedRefusal
+	(*SwapTerms)(nil),               // 67: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 68: cervane.v1.Leg
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -4758,83 +4844,84 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	9,  // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
 	12, // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
 	13, // 13: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
-	47, // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
-	17, // 15: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
-	20, // 16: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	21, // 17: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	22, // 18: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	19, // 19: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	48, // 20: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
-	3,  // 21: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
-	49, // 22: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
-	2,  // 23: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
-	48, // 24: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	50, // 25: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	51, // 26: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	52, // 27: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	53, // 28: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	54, // 29: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	55, // 30: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	48, // 31: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	51, // 32: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	56, // 33: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
-	53, // 34: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	57, // 35: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
-	25, // 36: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	29, // 37: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	30, // 38: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	33, // 39: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	34, // 40: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	35, // 41: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	28, // 42: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	36, // 43: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	37, // 44: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	38, // 45: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	39, // 46: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	40, // 47: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	26, // 48: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	27, // 49: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	58, // 50: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	32, // 51: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	59, // 52: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	24, // 53: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	11, // 54: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
-	13, // 55: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
-	5,  // 56: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10, // 57: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	54, // 58: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	60, // 59: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	31, // 60: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	48, // 61: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	42, // 62: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	51, // 63: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	50, // 64: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	43, // 65: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	22, // 66: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	61, // 67: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	62, // 68: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	63, // 69: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	64, // 70: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	64, // 71: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,  // 72: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	56, // 73: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13, // 74: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	55, // 75: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	65, // 76: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	17, // 77: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	46, // 78: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	15, // 79: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	44, // 80: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	53, // 81: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	66, // 82: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	45, // 83: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	67, // 84: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	52, // 85: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	86, // [86:86] is the sub-list for method output_type
-	86, // [86:86] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	48, // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	18, // 15: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
+	17, // 16: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
+	21, // 17: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	22, // 18: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	23, // 19: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	20, // 20: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	49, // 21: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	3,  // 22: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
+	50, // 23: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
+	2,  // 24: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
+	49, // 25: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	51, // 26: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	52, // 27: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	53, // 28: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	54, // 29: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	55, // 30: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	56, // 31: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	49, // 32: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	52, // 33: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	57, // 34: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	54, // 35: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	58, // 36: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	26, // 37: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	30, // 38: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	31, // 39: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	34, // 40: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	35, // 41: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	36, // 42: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	29, // 43: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	37, // 44: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	38, // 45: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	39, // 46: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	40, // 47: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	41, // 48: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	27, // 49: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	28, // 50: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	59, // 51: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	33, // 52: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	60, // 53: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	25, // 54: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	11, // 55: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	13, // 56: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
+	5,  // 57: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10, // 58: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	55, // 59: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	61, // 60: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	32, // 61: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	49, // 62: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	43, // 63: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	52, // 64: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	51, // 65: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	44, // 66: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	23, // 67: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	62, // 68: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	63, // 69: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	64, // 70: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	65, // 71: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	65, // 72: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,  // 73: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	57, // 74: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13, // 75: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	56, // 76: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	66, // 77: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	18, // 78: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	47, // 79: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	15, // 80: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	45, // 81: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	54, // 82: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	67, // 83: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	46, // 84: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	68, // 85: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	53, // 86: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -4863,6 +4950,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_NoteMembers)(nil),
 		(*LedgerCommand_Day)(nil),
 		(*LedgerCommand_ConfirmRefusals)(nil),
+		(*LedgerCommand_RecordAnswers)(nil),
 		(*LedgerCommand_Lock)(nil),
 		(*LedgerCommand_Claim)(nil),
 		(*LedgerCommand_Relay)(nil),
@@ -4870,7 +4958,7 @@ func file_cervane_v1_ledger_proto_init() {
 	}
 	file_cervane_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	file_cervane_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{
+	file_cervane_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{
 		(*LedgerQuery_Status)(nil),
 		(*LedgerQuery_Accounts)(nil),
 		(*LedgerQuery_Obligations)(nil),
@@ -4893,14 +4981,14 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_Configuration)(nil),
 		(*LedgerQuery_MemberNotes)(nil),
 	}
-	file_cervane_v1_ledger_proto_msgTypes[25].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
