@@ -27,6 +27,9 @@ const (
 	kindAccount
 	// kindEligibility has the obligation at index number of Input.eligibilities.
 	kindEligibility
+	// kindObligationFreed and kindObligationClosed have the hash of an ID of journal.Reader.ListEndedIDs as number.
+	kindObligationFreed
+	kindObligationClosed
 	kindPause
 	kindResume
 	// kindLegGranted reserves or locks a new leg, and kindLegLocked locks a reserved one.
@@ -232,6 +235,13 @@ func (d *Decoder) addAccountName(number uint32, name string) error {
 // decodeLeg reports false for a transition that changes no figure.
 func (d *Decoder) decodeLeg(decoded *event) bool {
 	leg := d.reader.DecodeLegChange()
+	for id := range d.reader.ListEndedIDs(leg) {
+		ended := event{Pair: decoded.Pair, kind: kindObligationFreed, number: compact.HashString(id)}
+		if leg.State == pb.LegClaimed {
+			ended.kind = kindObligationClosed
+		}
+		d.input.events = append(d.input.events, ended)
+	}
 	decoded.amount, decoded.debtChange = leg.Amount, leg.NettableChange
 	decoded.isSetOff, decoded.isCredited = leg.SetOff, leg.IsCredited
 	decoded.isOwn, decoded.number = leg.Submission.Prefix == d.finder.idPrefix, uint64(leg.Submission.Number)

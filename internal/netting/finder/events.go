@@ -95,6 +95,8 @@ func (f *Finder) applyEvent(input *Input, e *event) {
 		f.queueChange(changed, e, figureChange{free: e.amount})
 	case e.kind == kindEligibility:
 		f.setEligibility(changed, input.eligibilities[e.number])
+	case e.kind == kindObligationFreed || e.kind == kindObligationClosed:
+		f.followReserved(changed, e)
 	case e.kind == kindAccount:
 		f.applyAccount(changed.getPayer(), &input.accounts[e.number], input)
 	default:
@@ -144,9 +146,6 @@ func (f *Finder) applyLeg(paid debt, e *event) {
 	}
 	if hop != 0 && len(f.lockWindows.cycles) > 0 {
 		f.followAwaitedLeg(own, hop, e)
-	}
-	if len(f.ineligible.reserved) > 0 && (e.kind == kindLegClaimed || e.kind == kindLegReturned) {
-		f.followReserved(paid, e)
 	}
 	switch e.kind {
 	case kindLegGranted:

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // depositShortfalls deposits the shortfall of each hop of an explanation, and returns the number of deposits.
@@ -139,20 +138,33 @@ func TestExplainNamesAHoldOnADebtThatACycleHadReserved(t *testing.T) {
 	}
 }
 
-func TestKnownIssueExplainNamesAHoldUnderOneOfTwoConcurrentLegs(t *testing.T) {
-	f := newFixture(t, newConfig())
-	refused, heldID := f.lockMutualDebts()
-	settled, _ := f.lockMutualDebts()
-	f.setHold(1, "b", "b", heldID, true)
-	f.claimLegs(settled)
-	f.refuseAttempt(refused, 0, pb.RefusalReason_REFUSAL_REASON_CONTENTION)
-	id := f.postObligation(1, "a", "b", 10)
-	f.runUntilIdle()
-	var err error
-	if cause := f.explainObligation(1, id).Cause; cause != pb.OpenCause_OPEN_CAUSE_CHAIN_ON_HOLD {
-		err = fmt.Errorf("cause=%s, expected CHAIN_ON_HOLD", cause)
+func TestExplainNamesAHoldUnderOneOfTwoConcurrentLegs(t *testing.T) {
+	for variant := range 4 {
+		isHeldSettled, isClaimFirst := variant&1 != 0, variant&2 != 0
+		t.Run(fmt.Sprintf("is_held_settled=%t is_claim_first=%t", isHeldSettled, isClaimFirst), func(t *testing.T) {
+			f := newFixture(t, newConfig())
+			refused, heldID := f.lockMutualDebts()
+			settled, settledID := f.lockMutualDebts()
+			cause, participant := pb.OpenCause_OPEN_CAUSE_CHAIN_ON_HOLD, "b"
+			if isHeldSettled {
+				// The other debt closes when its leg returns.
+				f.cancelObligation(1, "b", heldID)
+				heldID, cause, participant = settledID, pb.OpenCause_OPEN_CAUSE_NO_CYCLE, ""
+			}
+			f.setHold(1, "b", "b", heldID, true)
+			if isClaimFirst {
+				f.claimLegs(settled)
+			}
+			f.refuseAttempt(refused, 0, pb.RefusalReason_REFUSAL_REASON_CONTENTION)
+			if !isClaimFirst {
+				f.claimLegs(settled)
+			}
+			f.expectCause(1, f.postObligation(1, "a", "b", 10), cause, participant)
+			if count := f.finder.GetReservedObligationCount(); count != 0 {
+				t.Errorf("the finder keeps %d obligations as reserved, expected 0", count)
+			}
+		})
 	}
-	knownissue.ExpectFailure(t, "cause=OPEN_CAUSE_NO_CYCLE", err)
 }
 
 func TestExplainNamesBothHoldersOfAnotherDebt(t *testing.T) {

@@ -15,3 +15,6 @@ func (f *Finder) AreSweepsEnabled() bool { return f.sweeps.isEnabled }
 
 // GetPairCount returns the number of pairs in the graph.
 func (f *Finder) GetPairCount() int { return f.graph.GetPairCount() }
+
+// GetReservedObligationCount returns the number of ineligible obligations that wait for the end of a leg.
+func (f *Finder) GetReservedObligationCount() int { return len(f.ineligible.reserved) }

@@ -125,7 +125,7 @@ func New(config Config) *Finder {
 		participants:       newParticipantTable(),
 		backOffs:           backOffTable{records: map[int32]*backOff{}},
 		lockWindows:        newLockWindowTable(),
-		ineligible:         ineligibleTable{reserved: map[debt][]eligibilityChange{}},
+		ineligible:         ineligibleTable{reserved: map[reservedKey]eligibility{}},
 		dustPass:           dustPassState{accounts: map[graph.Account]struct{}{}},
 		sweeps:             sweepState{costRatio: firstCostRatio, hubDegree: pairgraph.HubDegree},
 		window:             windowState{queues: make([]compact.Queue[int32], len(config.Ledgers))},

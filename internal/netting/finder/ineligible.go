@@ -2,7 +2,6 @@ package finder
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
@@ -24,20 +23,23 @@ type eligibility struct {
 // eligibilityChange is the state of an obligation after one of its records.
 type eligibilityChange struct {
 	eligibility
-	// reservedAmount is positive if legs have reserved all that is left of the obligation.
-	reservedAmount int64
+	idHash uint64
+	// isReserved is true if legs have reserved all that is left of the obligation.
+	isReserved bool
 }
 
-// readEligibility returns only the sequence of an obligation that can have no free part any more.
-func readEligibility(source *journal.Obligation) eligibilityChange {
-	if source.CancelRequested || source.Amount == source.Settled {
-		return eligibilityChange{eligibility: eligibility{sequence: source.Sequence}}
-	}
-	change := eligibilityChange{
-		eligibility: eligibility{source.Sequence, source.DueAtMS, source.IsHeldByDebtor, source.IsHeldByCreditor},
-	}
-	if source.Amount == source.Pending+source.Settled {
-		change.reservedAmount = source.Pending
+// reservedKey identifies an obligation as the record of a leg does.
+type reservedKey struct {
+	debt
+	idHash uint64
+}
+
+// readEligibility only identifies an obligation that can have no free part any more.
+func readEligibility(source *journal.Obligation) (change eligibilityChange) {
+	change.sequence, change.idHash = source.Sequence, compact.HashString(source.ID)
+	if !source.CancelRequested && source.Amount != source.Settled {
+		change.dueAtMS, change.isReserved = source.DueAtMS, source.Amount == source.Pending+source.Settled
+		change.isHeldByDebtor, change.isHeldByCreditor = source.IsHeldByDebtor, source.IsHeldByCreditor
 	}
 	return change
 }
@@ -63,7 +65,7 @@ type ineligibleTable struct {
 	expiryIndex  int32
 	// reserved holds, in place of records, those without a free part. Legs close or free them without a record
 	// of the obligation.
-	reserved map[debt][]eligibilityChange
+	reserved map[reservedKey]eligibility
 }
 
 func getObligationKey(sequence uint64, ledger graph.Ledger) uint64 {
@@ -77,12 +79,12 @@ func (f *Finder) setEligibility(changed debt, state eligibilityChange) {
 	if index := table.indexes.Find(key); index != nil {
 		table.removeRecord(*index)
 	}
-	table.removeReserved(changed, func(other eligibilityChange) bool { return other.sequence == state.sequence })
+	delete(table.reserved, reservedKey{changed, state.idHash})
 	if state.isEligibleAt(f.ledgers[changed.ledger].timeMS) {
 		return
 	}
-	if state.reservedAmount > 0 {
-		table.reserved[changed] = append(table.reserved[changed], state)
+	if state.isReserved {
+		table.reserved[reservedKey{changed, state.idHash}] = state.eligibility
 		return
 	}
 	table.addRecord(key, ineligibleRecord{eligibility: state.eligibility, debt: changed})
@@ -95,31 +97,13 @@ func (f *Finder) setEligibility(changed debt, state eligibilityChange) {
 	}
 }
 
-// followReserved applies the end e of a leg to the reserved obligations of paid. The event names no obligation, so it
-// counts for the first of them.
+// followReserved applies e, the end of a leg for one obligation of paid.
 func (f *Finder) followReserved(paid debt, e *event) {
-	amount := e.amount
-	if e.kind == kindLegReturned {
-		// The rest has returned to eligible obligations.
-		amount -= e.debtChange
-	}
-	for table := &f.ineligible; amount > 0 && len(table.reserved[paid]) > 0; {
-		first := &table.reserved[paid][0]
-		part := min(amount, first.reservedAmount)
-		amount, first.reservedAmount = amount-part, first.reservedAmount-part
-		if e.kind == kindLegReturned {
-			f.setEligibility(paid, eligibilityChange{eligibility: first.eligibility})
-		} else {
-			table.removeReserved(paid, func(other eligibilityChange) bool { return other.reservedAmount == 0 })
-		}
-	}
-}
-
-func (t *ineligibleTable) removeReserved(owed debt, isRemoved func(eligibilityChange) bool) {
-	if rest := slices.DeleteFunc(t.reserved[owed], isRemoved); len(rest) > 0 {
-		t.reserved[owed] = rest
-	} else {
-		delete(t.reserved, owed)
+	key := reservedKey{paid, e.number}
+	state, isReserved := f.ineligible.reserved[key]
+	delete(f.ineligible.reserved, key)
+	if isReserved && e.kind == kindObligationFreed {
+		f.setEligibility(paid, eligibilityChange{eligibility: state, idHash: key.idHash})
 	}
 }
 

@@ -246,14 +246,18 @@ func (r *Reader) DecodeAllocations(leg *Leg) {
 	leg.Allocations = slices.Grow(leg.Allocations[:0], r.allocationCount)[:r.allocationCount]
 	remainder := leg.Terms.Amount
 	for index := range leg.Allocations {
-		allocation := &leg.Allocations[index]
-		allocation.Amount = remainder
-		if index < len(leg.Allocations)-1 {
-			allocation.Amount = r.body.ReadInt()
-		}
-		remainder -= allocation.Amount
-		r.readObligation(&allocation.Obligation, allocation.Amount, false)
+		remainder -= r.readAllocation(&leg.Allocations[index], index, remainder)
 	}
+}
+
+// readAllocation overwrites allocation with that at index, and returns its amount. The last one has remainder.
+func (r *Reader) readAllocation(allocation *Allocation, index int, remainder int64) int64 {
+	allocation.Amount = remainder
+	if index < r.allocationCount-1 {
+		allocation.Amount = r.body.ReadInt()
+	}
+	r.readObligation(&allocation.Obligation, allocation.Amount, false)
+	return allocation.Amount
 }
 
 // CompleteLeg follows DecodeLeg, and sets the allocations and the hashlock.

@@ -44,7 +44,7 @@ const (
 
 // These kinds occur only in the result of ReduceBatch, and are never stored.
 const (
-	// KindLegChange has a LegChange.
+	// KindLegChange has a LegChange, and then the strings of Reader.ListEndedIDs.
 	KindLegChange Kind = iota + 64
 	// KindPost has the change of a pair's nettable amount, which Reader.DecodePair returns.
 	KindPost

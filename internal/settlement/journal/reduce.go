@@ -1,7 +1,10 @@
 package journal
 
 import (
+	"iter"
+
 	"github.com/cervane/cervane/internal/base/flat"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -36,6 +39,28 @@ func (r *Reader) DecodeLegChange() LegChange {
 	return change
 }
 
+// ListEndedIDs follows the DecodeLegChange that has returned change. It yields the obligations that the leg has
+// returned or, if it is claimed, those with a hold or a due time that it has closed.
+func (r *Reader) ListEndedIDs(change LegChange) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		if r.Kind == KindLegChange {
+			for r.body.HasMore() && yield(r.body.ReadString()) {
+			}
+			return
+		}
+		var allocation Allocation
+		for index := 0; index < r.allocationCount && !swap.IsOpen(change.State); index++ {
+			change.Amount -= r.readAllocation(&allocation, index, change.Amount)
+			// The record has the holds and the due time only of a closed obligation.
+			o := &allocation.Obligation
+			isListed := change.State != pb.LegClaimed || o.IsHeldByDebtor || o.IsHeldByCreditor || o.DueAtMS != 0
+			if isListed && !yield(o.ID) {
+				return
+			}
+		}
+	}
+}
+
 // IsEligiblePost reports whether the change, at timeMS, only posts a debt that is due.
 func (c *ObligationChange) IsEligiblePost(timeMS int64) bool {
 	return c.Action == pb.ObligationAction_OBLIGATION_ACTION_POSTED && c.Obligation.DueAtMS <= timeMS
@@ -67,7 +92,12 @@ func ReduceBatch(batch []byte) []byte {
 		parties := body.Data[:min(body.Offset, len(body.Data))]
 		if start := len(reduced) + 2; reader.Kind == KindLeg {
 			reduced = append(append(reduced, byte(KindLegChange), 0), parties...)
-			reduced = finishSized(appendLegChange(reduced, reader.DecodeLegChange()), start)
+			leg := reader.DecodeLegChange()
+			reduced = appendLegChange(reduced, leg)
+			for id := range reader.ListEndedIDs(leg) {
+				reduced = appendString(reduced, id)
+			}
+			reduced = finishSized(reduced, start)
 		} else if reader.DecodeObligation(&change); change.IsEligiblePost(reader.Header.TimeMS) {
 			reduced = append(append(reduced, byte(KindPost), 0), parties...)
 			reduced = finishSized(appendUint(reduced, change.NettableChange), start)
