@@ -40,6 +40,9 @@ type Entry struct {
 	Requests []Request
 	// FollowsRestore is true for the first entry after a backup was restored.
 	FollowsRestore bool
+	// LossAcceptedBeforeMS is a wall time after which the operator has accepted no loss of the group's data. The state
+	// may lack commits from before it. It must not influence state or history.
+	LossAcceptedBeforeMS int64
 	// NeedsResponses is false if no caller waits at this replica, which lets
 	// Apply skip encoding them. It must not influence state or history.
 	NeedsResponses bool

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -160,12 +161,13 @@ func (c *Client) GetStatus(ctx context.Context) []*pb.MemberStatus {
 
 // retryCall runs attempt at the leader until it succeeds, fails permanently or
 // ctx ends. A change of leader cancels the attempt. If allowsFollowers is set, the
-// members take turns while there is no leader.
+// members take turns while there is no leader. The first is random, because one that
+// is cut off from its group would otherwise give every call the same stale answer.
 func (c *Client) retryCall(
 	ctx context.Context, allowsFollowers bool, attempt func(context.Context, pb.GroupServiceClient) error,
 ) error {
 	var lastErr error
-	for attemptCount := 0; ctx.Err() == nil && c.ctx.Err() == nil; attemptCount++ {
+	for turn := rand.IntN(len(c.members)); ctx.Err() == nil && c.ctx.Err() == nil; turn++ {
 		leader := c.leaders.getLeader()
 		member := leader.member
 		if member == nil && !allowsFollowers {
@@ -178,7 +180,7 @@ func (c *Client) retryCall(
 		attemptCtx, cancel := context.WithCancel(ctx)
 		stopWatching := context.AfterFunc(leader.ctx, cancel)
 		if member == nil {
-			member = c.members[attemptCount%len(c.members)]
+			member = c.members[turn%len(c.members)]
 			time.AfterFunc(memberTimeout, cancel)
 		}
 		lastErr = attempt(attemptCtx, member)

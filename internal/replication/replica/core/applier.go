@@ -156,6 +156,8 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 		Entropy:        [entropyBytes]byte(logEntry.GetEntropy()),
 		Requests:       make([]machine.Request, len(logEntry.GetRequests())),
 		NeedsResponses: needsResponses,
+
+		LossAcceptedBeforeMS: getLossAcceptedBeforeMS(a.position.Term),
 	}
 	for index, request := range logEntry.GetRequests() {
 		entry.Requests[index] = machine.Request{

@@ -202,6 +202,9 @@ func (c *Core) getLostTermBound() uint64 {
 	return max(c.loss.committed.Term, uint64(max(c.now.Wall, 0)/time.Second))
 }
 
+// getLossAcceptedBeforeMS takes the term of a committed entry, which exceeds every earlier getLostTermBound.
+func getLossAcceptedBeforeMS(term uint64) int64 { return int64(term) * time.Second.Milliseconds() }
+
 func (c *Core) getDataLoss() string {
 	if c.fence.isLifted {
 		return ""
