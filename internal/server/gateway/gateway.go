@@ -1,6 +1,6 @@
 // Package gateway serves the public API. It authenticates clients, confines a
 // participant to its own data, and routes each request to the ledgers,
-// coordinator shards and finders. It keeps no durable state, so any number of
+// coordinator shards and finders. It stores nothing but its quotas, so any number of
 // gateways can serve one cluster and a client can retry on any of them.
 package gateway
 
@@ -24,6 +24,8 @@ import (
 type Config struct {
 	// Name is that of the gateway's node.
 	Name string
+	// DataDirectory keeps the quotas of stored IDs across restarts.
+	DataDirectory string
 	// Cluster lists the nodes at the gateway's start, and GetCluster those of the latest cluster file.
 	Cluster    *config.Cluster
 	GetCluster func() *config.Cluster
@@ -102,6 +104,7 @@ func New(config Config) (*Gateway, error) {
 	}
 	g.members = newMemberDirectory(config, g.shards, g.ledgers)
 	g.archive, g.closeRequests = &dayArchive{environment: closingEnvironment{g}}, make(chan struct{}, 1)
+	g.loadQuotas()
 	return g, nil
 }
 
@@ -113,6 +116,7 @@ func (g *Gateway) runBackgroundTasks(ctx context.Context) {
 	tasks.Go(func() { g.members.pollMembers(ctx) })
 	tasks.Go(func() { g.openAddedLedgers(ctx) })
 	tasks.Go(func() { g.recordTokensPeriodically(ctx) })
+	tasks.Go(func() { g.saveQuotasPeriodically(ctx) })
 	for _, tracker := range g.trackers {
 		tasks.Go(func() { tracker.followOutcomes(ctx) })
 		tasks.Go(func() { tracker.checkPeriodically(ctx) })

@@ -3,11 +3,15 @@ package gateway_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // startWithQuota returns a cluster with participant_id_limit=1, and a client of alice, who owes bob the debt "1".
@@ -53,7 +57,7 @@ func TestGatewayValidatesAttemptAndRequestID(t *testing.T) {
 	}
 }
 
-func TestKnownIssueQuotaSurvivesGatewayRestart(t *testing.T) {
+func TestQuotaSurvivesGatewayRestart(t *testing.T) {
 	f, alice := startWithQuota(t)
 	holdDebt := func(api *client.Client, requestID string) error {
 		request := &pb.HoldObligationRequest{Ledger: 1, Id: "1", RequestId: requestID}
@@ -61,12 +65,14 @@ func TestKnownIssueQuotaSurvivesGatewayRestart(t *testing.T) {
 	}
 	requireNoError(t, holdDebt(alice, "first"))
 	expectError(t, holdDebt(alice, "second"), rateLimitedCode)
-	f.restartNodes(t, "gateway")
-	err := holdDebt(f.newClientWithoutRetries(t).WithToken(f.IssueParticipantToken("alice")), "second")
-	if err == nil {
-		err = errors.New("the restart has renewed the quota")
-	} else if client.GetError(err).GetCode() == rateLimitedCode {
-		err = nil
+	// A crash forgets the spending of the last second.
+	dataDirectory := filepath.Dir(f.GetDataDirectory(config.NodeID{Role: config.RoleGateway, Member: 1}))
+	for ctx := newTestContext(t); getError(os.Stat(filepath.Join(dataDirectory, "id-quotas.json"))) != nil; {
+		if !wait.SleepUnlessDone(ctx, 10*time.Millisecond) {
+			t.Fatal("the gateway has not saved its quotas")
+		}
 	}
-	knownissue.ExpectFailure(t, "renewed the quota", err)
+	f.restartNodes(t, "gateway")
+	restarted := f.newClientWithoutRetries(t).WithToken(f.IssueParticipantToken("alice"))
+	expectError(t, holdDebt(restarted, "second"), rateLimitedCode)
 }

@@ -13,6 +13,7 @@ func startGateway(e *Environment) error {
 	// The cluster file lists an added shard before the stored settings send submissions there.
 	gatewayConfig := gateway.Config{
 		Name:            e.ID.String(),
+		DataDirectory:   e.file.DataDirectory,
 		Cluster:         e.Cluster,
 		GetCluster:      e.network.GetCluster,
 		GetSettings:     e.GetSettings,

@@ -72,6 +72,10 @@ func (t *debtTable) getOpenCount() int {
 	return openCount
 }
 
+func (t *debtTable) resetEntryCounts() {
+	t.entrySequence, t.entryOpenCount = t.lastSequence, t.getOpenCount()
+}
+
 // getEntryPostCount bounds the growth of any count of open obligations during the current entry.
 func (t *debtTable) getEntryPostCount() int { return int(t.lastSequence - t.entrySequence) }
 

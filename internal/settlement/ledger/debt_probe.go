@@ -199,8 +199,8 @@ func (l *Ledger) findProbedPair() int32 {
 func (l *Ledger) acceptProbedPost(write *preparedWrite, probe *debtProbe) bool {
 	postCount := l.debts.getEntryPostCount()
 	if probe == nil || !probe.isPassed || l.accounts.records.Get(probe.parties[sideDebtor]).suspended ||
-		int(probe.answer)+postCount >= maxOpenDebts || l.debts.entryOpenCount+postCount >= maxOpenObligations ||
-		l.invalidatedHashes.MayContain(probe.hash) {
+		int(probe.answer)+postCount >= l.getMaxOpenDebts() ||
+		l.debts.entryOpenCount+postCount >= maxOpenObligations || l.invalidatedHashes.MayContain(probe.hash) {
 		return false
 	}
 	if probe.mayBeUsed {

@@ -133,7 +133,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 	}
 	l.history, l.cursor, l.version = history, entry.Index, entry.Version
 	l.records.writer, l.journal = l.journal, nil
-	l.debts.entrySequence, l.debts.entryOpenCount = l.debts.lastSequence, l.debts.getOpenCount()
+	l.debts.resetEntryCounts()
 	l.startWorkers(entry)
 	if followsBackup {
 		l.suspendPayments()

@@ -158,6 +158,7 @@ func (d *Loader) FinishLoading() error {
 			func(left, right queuedLeg) int { return cmp.Compare(getSequence(left), getSequence(right)) },
 		)
 	}
+	l.debts.resetEntryCounts()
 	*d.target = *l
 	return nil
 }

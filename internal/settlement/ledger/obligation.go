@@ -17,6 +17,9 @@ const (
 	maxOpenObligationsVersion2 = 10_000_000
 	// maxOpenDebts keeps one debtor from using up the ledger's limit.
 	maxOpenDebts = 1_000_000
+	// From debtShareVersion on, a debtor also has at most 1/debtShareDivisor of the ledger's free capacity.
+	debtShareVersion = 5
+	debtShareDivisor = 5
 )
 
 // obligationRef is an open obligation, or one that the current command has closed. It is valid as the result of
@@ -186,12 +189,22 @@ func (l *Ledger) acceptPost(write *preparedWrite, debtor int32) {
 
 // rejectNewDebt returns nil if the account with name and number may post a debt.
 func (l *Ledger) rejectNewDebt(name string, number int32) *pb.LedgerResult {
-	switch {
+	switch maxCount := l.getMaxOpenDebts(); {
 	case l.accounts.records.Get(number).suspended:
 		return l.rejectSuspended(name)
-	case l.getDebts(number).hasOpenDebts(number, maxOpenDebts):
+	case l.getDebts(number).hasOpenDebts(number, int32(maxCount)):
 		return newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
-			"debtor=%q has its maximum of %d open obligations on ledger=%d", name, maxOpenDebts, l.config.ID)
+			"debtor=%q has its maximum of %d open obligations on ledger=%d", name, maxCount, l.config.ID)
 	}
 	return nil
+}
+
+// getMaxOpenDebts returns a debtor's limit, which shrinks as the ledger fills, so that a few debtors cannot take what
+// is left from the others. The obligations that the current entry has closed still count.
+func (l *Ledger) getMaxOpenDebts() int {
+	if l.version < debtShareVersion {
+		return maxOpenDebts
+	}
+	freeCount := maxOpenObligations - l.debts.entryOpenCount - l.debts.getEntryPostCount()
+	return min(max(freeCount/debtShareDivisor, 1), maxOpenDebts)
 }
