@@ -84,9 +84,10 @@ func (r *run) createAuditor() *audit.Auditor {
 		OnCounts: func(ledger uint32, timeMS int64, added audit.Counts) {
 			recordCounts(ledger, timeMS-clockSkewsMS[ledger-1], added)
 		},
-		Partition: r.partition,
-		OnOutcome: r.observeAuditedOutcome,
-		OnLegRow:  r.options.OnLegRow,
+		HasWindows: r.day.HasAuditWindows,
+		Partition:  r.partition,
+		OnOutcome:  r.observeAuditedOutcome,
+		OnLegRow:   r.options.OnLegRow,
 	}
 	// One runner does not see every event of a cycle's funding.
 	if (r.day.IsFundingScarce || r.day.HasChanges) && !r.isDivided() {

@@ -42,6 +42,8 @@ type Day struct {
 	// CPU and half of the gateway's. It is off because the cluster then serves no ledger's events while it
 	// is measured. Turn it on if the runner competes for cores; see journal/deferred-audit.md.
 	DeferAudit bool
+	// HasAuditWindows is audit.Config.HasWindows.
+	HasAuditWindows bool
 
 	// IsFundingScarce adds the latency from the event that made a cycle fundable to the report.
 	// HasChanges does the same for a funded day, on which only an amendment or a payment can leave an account short.

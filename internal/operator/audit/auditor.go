@@ -3,8 +3,8 @@
 // were told. It performs no I/O and shares no code with the state machines.
 //
 // Memory is proportional to open state (accounts, open obligations, cycles in
-// flight, unmatched acknowledgements) plus fixed-size windows of recently
-// finished IDs.
+// flight, unmatched acknowledgements) plus a fingerprint of each finished ID.
+// See also Config.HasWindows.
 //
 // All times are Unix milliseconds. Every method may be called concurrently,
 // provided that the batches of one ledger arrive in order.
@@ -54,6 +54,9 @@ type Config struct {
 	// the checks that join ledgers and outcomes, so that older history need not
 	// be read. See ObserveSkippedHistory.
 	SinceMS int64
+	// HasWindows bounds the auditor's memory, for a run of any length and rate. It then notices a write that is applied
+	// twice only within recentWriteCapacity, and a changed outcome within recentVerdictCapacity.
+	HasWindows bool
 	// Partition is zero unless the audit is divided among several auditors.
 	Partition Partition
 

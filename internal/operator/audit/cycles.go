@@ -71,7 +71,9 @@ func newCycleAudit(config *Config, findings *findings) *cycleAudit {
 	audit := &cycleAudit{config: config, findings: findings}
 	for index := range audit.shards {
 		shard := &audit.shards[index]
-		shard.concluded.capacity = recentVerdictCapacity
+		if config.HasWindows {
+			shard.concluded.capacity = recentVerdictCapacity
+		}
 		shard.outcomeCounts = map[pb.CycleStatus]int64{}
 	}
 	return audit

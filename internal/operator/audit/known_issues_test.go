@@ -1,8 +1,6 @@
 package audit
 
 import (
-	"errors"
-	"strconv"
 	"testing"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -20,17 +18,4 @@ func TestKnownIssueAuditPassesAnOutcomeThatAGatewayGaveInTime(t *testing.T) {
 	history.nowMS += releaseBoundMS + 1
 	history.addOutcome(cycle, pb.CycleStatus_CYCLE_STATUS_REFUNDED)
 	knownissue.ExpectFailure(t, "outcome_bound", history.runAudit(false).GetError())
-}
-
-func TestKnownIssueAuditNoticesADuplicateAfterManyWrites(t *testing.T) {
-	var matcher writeMatcher
-	matcher.applied.capacity = recentWriteCapacity
-	for index := range 3 * recentWriteCapacity {
-		matcher.observeEvent(write{kind: writeTransfer, id: strconv.Itoa(index)})
-	}
-	var err error
-	if !matcher.observeEvent(write{kind: writeTransfer, id: "0"}) {
-		err = errors.New("the repeated transfer was not noticed")
-	}
-	knownissue.ExpectFailure(t, "not noticed", err)
 }

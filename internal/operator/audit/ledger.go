@@ -55,7 +55,10 @@ func newLedgerAudit(ledger uint32, config *Config, findings *findings, cycles *c
 	l := &ledgerAudit{
 		ledger: ledger, config: config, findings: findings, cycles: cycles, setOffBalances: map[legKey]int{},
 	}
-	l.writes.expectsAcknowledgements, l.writes.applied.capacity = !config.Detached, recentWriteCapacity
+	l.writes.expectsAcknowledgements = !config.Detached
+	if config.HasWindows {
+		l.writes.applied.capacity = recentWriteCapacity
+	}
 	l.openAccount(hashText(issuer), issuer).balance = supply
 	return l
 }

@@ -136,7 +136,7 @@ func (t *table[Value]) loadSlots(key fingerprint) (sum fingerprint) {
 	return t.slots[(index-1)&mask].key + t.slots[index].key + t.slots[(index+1)&mask].key
 }
 
-// recentMap remembers between capacity and 2 x capacity of the latest entries.
+// recentMap remembers between capacity and 2 x capacity of the latest entries, or all if capacity is 0.
 type recentMap[Value any] struct {
 	capacity          int
 	current, previous table[Value]
@@ -150,7 +150,7 @@ func (m *recentMap[Value]) getValue(key fingerprint) (Value, bool) {
 }
 
 func (m *recentMap[Value]) putValue(key fingerprint, value Value) {
-	if m.current.count >= m.capacity {
+	if m.capacity > 0 && m.current.count >= m.capacity {
 		clear(m.previous.slots)
 		m.current, m.previous = table[Value]{slots: m.previous.slots}, m.current
 	}

@@ -16,6 +16,8 @@ const (
 	keyCancelled = 'x'
 	// keyRefusalQueue, shard: a pb.RefusalQueueRecord. With an index after it: a pb.DerivedRefusal of that queue.
 	keyRefusalQueue = 'u'
+	// keyRevocation: the last pb.RevokedToken and the length of their list. It is only for the members' digests.
+	keyRevocation = 'v'
 )
 
 // appendKey appends the history key of kind and components to buffer.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 	"sort"
@@ -24,6 +25,8 @@ const (
 	revocationsPerPurge = 1024
 	// revocationPageSize keeps a page below 2 MB.
 	revocationPageSize = 2000
+	// revocationDigestVersion is the first version in which the members' digests cover the revocations.
+	revocationDigestVersion = 5
 )
 
 // revocationIndex is derived from Ledger.revokedTokens, from version 4 on.
@@ -86,6 +89,9 @@ func (l *Ledger) revokeToken(token *pb.RevokedToken) *pb.LedgerResult {
 	}
 	l.revokedTokens = append(l.revokedTokens, token)
 	l.revocations.addToken(token)
+	if l.version >= revocationDigestVersion {
+		l.history.Put(l.buildKey(keyRevocation), binary.AppendUvarint(pb.Encode(token), uint64(len(l.revokedTokens))))
+	}
 	return accepted
 }
 

@@ -57,7 +57,9 @@ func (h *Host) Apply(entry *machine.Entry, history machine.History) [][]byte {
 		if !isRegistryRequest(request) {
 			continue
 		}
-		if result := h.registry.applyCommand(request, entry, history); entry.NeedsResponses {
+		result := h.registry.applyCommand(request, entry, history)
+		h.registry.digestResult(result, entry, history)
+		if entry.NeedsResponses {
 			responses = slices.Insert(responses, index, pb.Encode(result))
 		}
 	}

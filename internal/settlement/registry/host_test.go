@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/storage/memory"
 	"github.com/cervane/cervane/internal/settlement/registry"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -62,7 +63,8 @@ func newRegistration(names ...string) machine.Request {
 }
 
 func applyRequests(host *registry.Host, requests ...machine.Request) [][]byte {
-	return host.Apply(&machine.Entry{Version: machine.NewestVersion, Requests: requests, NeedsResponses: true}, nil)
+	entry := &machine.Entry{Version: machine.NewestVersion, Requests: requests, NeedsResponses: true}
+	return memory.NewHistory().Apply(host, entry)
 }
 
 func decodeResult(t *testing.T, encoded []byte) *pb.RegistryResult {
@@ -110,7 +112,7 @@ func TestHostRoutesRequestsInOrder(t *testing.T) {
 	}
 	host.Apply(&machine.Entry{
 		Version: machine.NewestVersion, Requests: []machine.Request{newRegistration("carol")},
-	}, nil)
+	}, memory.NewHistory())
 	expectMatches(t, findMembers(t, host, "carol", "dave"), "carol", "")
 }
 

@@ -56,6 +56,13 @@ func (t *tokenTable) recordTokens(records []*pb.TokenRecord, timeMS int64) {
 	}
 }
 
+func (t *tokenTable) countRecords() int {
+	if t.byID == nil {
+		return 0
+	}
+	return t.byID.Len()
+}
+
 // listRecords returns the records in ID order.
 func (t *tokenTable) listRecords() (records []*pb.TokenRecord) {
 	if t.byID != nil {

@@ -94,7 +94,7 @@ func (l Load) createDay(settings config.Settings) (*replay.Day, error) {
 	}
 	if !l.Submit {
 		day := replay.NewGeneratedDay(generator)
-		day.DeferAudit = l.DeferAudit
+		day.DeferAudit, day.HasAuditWindows = l.DeferAudit, true
 		return day, nil
 	}
 	if l.PoolSize < 1 || l.Concurrency < 0 {
@@ -107,7 +107,7 @@ func (l Load) createDay(settings config.Settings) (*replay.Day, error) {
 	}
 	pool := generator.NewCyclePool(l.PoolSize, int(rate*l.Duration.Seconds())+1)
 	day := replay.NewSubmissionDay(pool, l.Concurrency, l.Duration)
-	day.DeferAudit = l.DeferAudit
+	day.DeferAudit, day.HasAuditWindows = l.DeferAudit, true
 	return day, nil
 }
 
