@@ -23,7 +23,7 @@ const registryTimeout = 2 * time.Second
 const (
 	// maxLookalikeKeyBytes is the size of the longest name. A longer key is replaced by its digest.
 	maxLookalikeKeyBytes = 128
-	// maxMatchedNames keeps a request below 6 MB if each name has five keys of that size.
+	// maxMatchedNames keeps a request below 8 MiB if each name has eleven keys of that size.
 	maxMatchedNames = 5000
 )
 
@@ -105,7 +105,7 @@ func (d *memberDirectory) resolveMembers(
 			names, isUncached[reference.name] = append(names, reference.name), true
 		}
 		if _, isListed := additions[reference.name]; !isListed &&
-			d.mayRegister(reference) && swap.ValidateNewID(reference.field, reference.name) == nil {
+			d.mayRegister(reference) && swap.ValidateNewName(reference.field, reference.name) == nil {
 			additions[reference.name] = reference
 		}
 	}
@@ -287,7 +287,7 @@ func (d *memberDirectory) explainNonMember(reference memberReference, lookalike 
 	case !d.mayRegister(reference):
 		return pb.NewError(codeNotFound, "%s=%+q is not a member of the network", reference.field, reference.name)
 	}
-	if err := swap.ValidateNewID(reference.field, reference.name); err != nil {
+	if err := swap.ValidateNewName(reference.field, reference.name); err != nil {
 		return err
 	}
 	return pb.NewError(codeOverloaded, "the network has its maximum of %d members and cannot add %s=%+q",

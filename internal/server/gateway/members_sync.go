@@ -17,7 +17,7 @@ const (
 	// memberPollInterval is the delay until a gateway learns of a removal. A new name is read on demand.
 	memberPollInterval = 500 * time.Millisecond
 	// lookalikeRulesVersion rises with each change of swap.GetLookalikeKeys, so that stored members get the new keys.
-	lookalikeRulesVersion = 3
+	lookalikeRulesVersion = 4
 )
 
 // pollMembers copies the registry into the cache until ctx ends.
@@ -138,7 +138,7 @@ func (d *memberDirectory) importNames(ctx context.Context, imported *memberCache
 		return nil
 	}
 	imported.addNames(0, names...)
-	// The look-alike keys of a name can be 5 times its size, so a page of names can exceed one command.
+	// The look-alike keys of a name can be 11 times its size, so a page of names can exceed one command.
 	for unsent := members.Names; len(unsent) > 0; unsent = unsent[len(members.Names):] {
 		members.Names = unsent[:pb.CountFittingItems(unsent, pb.MaxPageBytes)]
 		command := &pb.RegistryCommand{Kind: &pb.RegistryCommand_ImportMembers{ImportMembers: members}}

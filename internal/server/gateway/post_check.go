@@ -78,7 +78,7 @@ func (d *memberDirectory) previewMembers(ctx context.Context, writes []deferredW
 		// A member's own token does not undo its removal.
 		reference.mayRegister = reference.mayRegister && !d.cache.hasRemoval(reference.name)
 		if err.GetCode() == codeNotFound && d.mayRegister(reference) {
-			return swap.ValidateNewID(reference.field, reference.name)
+			return swap.ValidateNewName(reference.field, reference.name)
 		} else if err.GetCode() == codeNotFound {
 			return d.explainNonMember(reference, "")
 		}

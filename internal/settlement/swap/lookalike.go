@@ -26,18 +26,22 @@ func GetLookalikeKeys(name string) []string {
 	if isPrintableASCII(name) {
 		return []string{collapseSpaces(strings.ToLower(name))}
 	}
-	name = norm.NFKD.String(strings.Map(normalizeCharacter, name))
+	name = normalizeName(name)
 	folded := foldCase(name)
 	keys := []string{collapseSpaces(folded)}
 	prototypes := prototypeCache{}
-	withCapitalI := strings.Map(prototypes.replaceCapitalI, name)
-	for _, spelling := range []string{name, folded, strings.ToUpper(folded), withCapitalI} {
+	spellings := append([]string{name, folded, strings.ToUpper(folded)}, prototypes.listCapitalSpellings(name)...)
+	for _, spelling := range spellings {
 		key := collapseSpaces(foldCase(prototypes.replaceConfusables(spelling)))
 		if !slices.Contains(keys, key) {
 			keys = append(keys, key)
 		}
 	}
 	return keys
+}
+
+func normalizeName(name string) string {
+	return norm.NFKD.String(strings.Map(normalizeCharacter, name))
 }
 
 func foldCase(name string) string { return norm.NFKD.String(cases.Fold().String(name)) }
@@ -86,14 +90,6 @@ func (c prototypeCache) replaceConfusables(name string) string {
 		replaced.WriteString(c.getPrototype(character))
 	}
 	return replaced.String()
-}
-
-// replaceCapitalI returns I for a character that resembles it. The data spells all of those as l.
-func (c prototypeCache) replaceCapitalI(character rune) rune {
-	if character >= utf8.RuneSelf && c.getPrototype(character) == "l" {
-		return 'I'
-	}
-	return character
 }
 
 func isInvisible(character rune) bool {

@@ -1,12 +1,10 @@
 package swap_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 func TestLookalikesOfCapitalIShareAKey(t *testing.T) {
@@ -20,10 +18,25 @@ func TestLookalikesOfCapitalIShareAKey(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLookalikeOfBothCapitalIAndSmallLSharesAKey(t *testing.T) {
-	var err error
-	if !slices.Contains(swap.GetLookalikeKeys("\u0406nte\u0406"), swap.GetLookalikeKeys("Intel")[0]) {
-		err = errors.New("the names share no key")
+func TestLookalikeOfBothCapitalIAndSmallLSharesAKey(t *testing.T) {
+	for name, lookalike := range map[string]string{
+		"Intel": "\u0406nte\u0406", "Ilya": "\u0406\u04c0\u0443\u0430", "Lloyds Intl": "L\u0399oyds \u0399nt\u0399",
+		"\u682a\u5f0fIntel": "\u682a\u5f0f\u0406nte\u0406",
+	} {
+		keys := swap.GetLookalikeKeys(lookalike)
+		if !slices.Contains(keys, swap.GetLookalikeKeys(name)[0]) || swap.ValidateNewName("name", lookalike) != nil {
+			t.Errorf("%+q has keys=%+q, expected a valid name with the key of %q", lookalike, keys, name)
+		}
 	}
-	knownissue.ExpectFailure(t, "share no key", err)
+}
+
+func TestNameWithManyLookalikesOfIIsRefusedOnlyIfItLooksLatin(t *testing.T) {
+	for name, isExpectedValid := range map[string]bool{
+		"\u0406\u0406\u0406inois \u0406nc": false, "Illinois Inc": true, "ФІНАНСОВІ ІНВЕСТИЦІЇ І ЛІЗИНГ": true,
+		"بنك الإمارات الإسلامي ABC": true,
+	} {
+		if err := swap.ValidateNewName("name", name); (err == nil) != isExpectedValid {
+			t.Errorf("%+q has error=%v, expected valid=%t", name, err, isExpectedValid)
+		}
+	}
 }
