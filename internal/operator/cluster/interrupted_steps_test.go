@@ -32,6 +32,19 @@ func TestAuthorityRemovalWaitsForInterruptedSwitch(t *testing.T) {
 	requireNoError(t, started.RotateCredentials(t.Context(), cluster.AuthorityRemove, false))
 }
 
+func TestAuthoritySwitchWaitsForInterruptedAddition(t *testing.T) {
+	started := clustertest.Start(t, singleLedgerProfile...)
+	// The addition ends before it has written any node's bundle.
+	authority, err := auth.LoadAuthority(filepath.Dir(started.GetCAFile()))
+	requireNoError(t, err)
+	requireNoError(t, authority.AddSuccessor())
+	requireErrorContaining(t, started.RotateCredentials(t.Context(), cluster.AuthoritySwitch, false),
+		"lacks the new authority")
+	requireNoError(t, started.RotateCredentials(t.Context(), cluster.AuthorityAdd, false))
+	clustertest.WaitUntil(t, func() error { return started.CheckCredentialsLoaded(t.Context()) })
+	requireNoError(t, started.RotateCredentials(t.Context(), cluster.AuthoritySwitch, false))
+}
+
 func TestRestartCompletesAdditionWithChangedSetting(t *testing.T) {
 	started := clustertest.Start(t, singleLedgerProfile...)
 	ctx, cancel := context.WithCancel(t.Context())

@@ -119,7 +119,7 @@ func (a *Access) advanceAuthority(ctx context.Context, authority *auth.Authority
 	case AuthorityAdd:
 		return authority.AddSuccessor()
 	case AuthoritySwitch:
-		advance = authority.SwitchToSuccessor
+		advance = func() error { return a.switchToSuccessor(authority) }
 	case AuthorityRemove:
 		advance = func() error { return a.removePredecessors(authority) }
 	default:
@@ -131,6 +131,20 @@ func (a *Access) advanceAuthority(ctx context.Context, authority *auth.Authority
 		return fmt.Errorf("the previous step is not complete: %w", err)
 	}
 	return advance()
+}
+
+// switchToSuccessor refuses to follow an addition that ended before it had written every bundle.
+func (a *Access) switchToSuccessor(authority *auth.Authority) error {
+	directories := []string{a.layout.getOperatorCredentials()}
+	for _, node := range a.Config.Nodes {
+		directories = append(directories, a.layout.getNodeCredentials(node))
+	}
+	for _, directory := range directories {
+		if err := authority.CheckSuccessorTrusted(directory); err != nil {
+			return fmt.Errorf(`the previous step is not complete: %w; run "cervane cluster rotate --authority add"`, err)
+		}
+	}
+	return authority.SwitchToSuccessor()
 }
 
 // removePredecessors refuses to follow a switch that ended before it had written every node's certificate.

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -39,18 +40,39 @@ func (a *Authority) AddSuccessor() error {
 	return atomicfile.Write(bundlePath, append(bundle, certificate...))
 }
 
+// CheckSuccessorTrusted fails unless the bundle in directory has the authority that AddSuccessor has generated.
+func (a *Authority) CheckSuccessorTrusted(directory string) error {
+	successor, err := a.loadSuccessor()
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(directory, CAFileName)
+	bundle, err := os.ReadFile(path)
+	if err == nil && !bytes.Contains(bundle, encodeCertificate(successor.Leaf.Raw)) {
+		return fmt.Errorf("%s lacks the new authority", path)
+	}
+	return err
+}
+
+func (a *Authority) loadSuccessor() (tls.Certificate, error) {
+	successor, err := loadKeyPair(filepath.Join(a.directory, nextAuthorityFileName))
+	if err != nil {
+		return successor, fmt.Errorf("no new authority has been added: %w", err)
+	}
+	return successor, nil
+}
+
 // SwitchToSuccessor makes the successor sign from now on. Its predecessor stays trusted.
 func (a *Authority) SwitchToSuccessor() error {
-	path := filepath.Join(a.directory, nextAuthorityFileName)
-	successor, err := loadKeyPair(path)
+	successor, err := a.loadSuccessor()
 	if err != nil {
-		return fmt.Errorf("no new authority has been added: %w", err)
+		return err
 	}
 	if err := writeKeyPair(filepath.Join(a.directory, authorityFileName), successor); err != nil {
 		return err
 	}
 	a.signer = successor
-	return os.Remove(path)
+	return os.Remove(filepath.Join(a.directory, nextAuthorityFileName))
 }
 
 // ReplaceIfExpired runs all three steps at once if the authority has expired,
