@@ -10,12 +10,13 @@ before the ledgers load the new file takes that for a loss of quorum, and logs t
 after they have loaded it. The addition waited only for the files, so a quick restart of the gateways sent cycles to the shard
 before that. With the reload delayed to 3 s, 1 of 108 additions refused cycles.
 
-**Fix.** The addition waits until the shard has reported every ledger as available for one second. One reading would not do:
-a ledger that the shard has not yet measured reads as available.
+**Fix.** The addition waits until the shard has reported every ledger as available for 4 s and the longest commit delay. One reading would not do:
+a ledger that the shard has not yet measured reads as available. The first fix waited one second, and an independent test of the operator's
+tools showed that a ledger whose leader alone is cut off takes longer to be reported.
 
-**Cost.** `cluster add shard` takes one second longer. No format or protocol changes.
+**Cost.** `cluster add shard` takes that much longer. No format or protocol changes.
 
-**Test.** `TestAddedShardGetsNoCycleUntilItReachesTheLedgers`.
+**Tests.** `TestAddedShardGetsNoCycleUntilItReachesTheLedgers` and `TestAddedShardGetsNoCycleWhileALedgerIsSilent`.
 
 **Another cause of the same refusal** is intended: a ledger that answers nothing for 3 s is unavailable. Four of the test's clusters
 on one core bring that about, also with 0.3.0. The first failure left no logs, so its cause is unknown.

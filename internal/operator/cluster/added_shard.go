@@ -8,21 +8,29 @@ import (
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/settlement/coordinator"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// minAvailableDuration exceeds the time that a shard takes to report a ledger that refuses its connections.
-const minAvailableDuration = time.Second
+// getMinAvailableDuration exceeds the time that a shard takes to report a ledger that does not answer it.
+func getMinAvailableDuration(settings config.Settings) time.Duration {
+	var maxCommitDelay time.Duration
+	for _, ledger := range settings.GetLedgers() {
+		maxCommitDelay = max(maxCommitDelay, ledger.CommitDelay)
+	}
+	return coordinator.UnavailableAfter + maxCommitDelay + time.Second
+}
 
 // waitForAddedShard returns once the shard that follows storedCount, if any, has reported every ledger as available for
-// minAvailableDuration. The ledgers refuse its connections until they load the cluster file, and it refuses their
+// getMinAvailableDuration. The ledgers refuse its connections until they load the cluster file, and it refuses their
 // cycles until it has reconnected.
 func (a *Access) waitForAddedShard(ctx context.Context, storedCount int, timeout time.Duration) error {
 	shard := a.Config.Settings.ShardCount
 	if shard == storedCount {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	minDuration := getMinAvailableDuration(a.Config.Settings)
+	ctx, cancel := context.WithTimeout(ctx, minDuration+timeout)
 	defer cancel()
 	group := a.NewGroupClient(config.RoleCoordinator, uint32(shard))
 	defer group.Close()
@@ -30,7 +38,7 @@ func (a *Access) waitForAddedShard(ctx context.Context, storedCount int, timeout
 	for since := time.Now(); ; {
 		err := checkLedgersAvailable(ctx, group)
 		switch {
-		case err == nil && time.Since(since) >= minAvailableDuration:
+		case err == nil && time.Since(since) >= minDuration:
 			return nil
 		case err != nil && ctx.Err() == nil:
 			since, cause = time.Now(), err

@@ -49,3 +49,16 @@ func TestAddedShardGetsNoCycleUntilItReachesTheLedgers(t *testing.T) {
 		t.Errorf("stored shard_count = %d, %v; expected 2", stored.ShardCount, err)
 	}
 }
+
+// A ledger whose members accept connections is reported only after a longer silence.
+func TestAddedShardGetsNoCycleWhileALedgerIsSilent(t *testing.T) {
+	started := clustertest.Start(t, "ledger_count=2", "replica_count=1", "finder_count=0")
+	addition := newAddition(config.RoleCoordinator)
+	addition.NodeTimeout = 2 * time.Second
+	addition.OnWritten = func([]config.Node) {
+		started.RequireReady()
+		started.InjectFault(fault.Fault{Action: fault.ActionPartitionOutbound, Target: "ledger/2"})
+	}
+	_, err := started.AddNodes(t.Context(), addition)
+	requireErrorContaining(t, err, "shard=2 has not reached every ledger")
+}
