@@ -35,7 +35,7 @@ the result of reading the code for every such limit. The sizes are computed unle
 | from a shard's driver, to its shard | 1 MiB of allocations, and about 20 bytes a decision. A lost update is proposed again in the bounded steps of the sweep |
 | from a finder; from a gateway's submissions | 1,000 cycles; 256 KiB |
 | from the import of members | 3 MiB. It was 10,000 names, which with their look-alike keys exceeded the limit, so the import after a restore never finished (`TestImportOfNamesAboveTheCommandLimitFinishes`) |
-| from a client's batch | A request of 8 MiB. A batch that grows past the limit is refused without effect, as `BATCH_TOO_LARGE` |
+| from a client's batch | A request of 8 MiB, for which [the limit was raised](bug-largest-batch.md) |
 | from a close; from `reapply` | Records of 1 MiB, 2,000 payments; fixed batches |
 | Query: 8 MiB | 1,000 IDs, or 500 keys |
 | Watcher's query, subscription's silence: a timeout | It doubles without a maximum |

@@ -23,8 +23,9 @@ import (
 )
 
 const (
-	// MaxPayloadBytes bounds one command or query.
-	MaxPayloadBytes = 8 << 20
+	// MaxPayloadBytes bounds one command or query. It covers a client's batch of 8 MiB, to each of whose 10,000 writes
+	// a gateway adds up to two names.
+	MaxPayloadBytes = 12 << 20
 	// MaxMessageBytes bounds one gRPC message. The server that a Node registers
 	// with must accept messages of this size.
 	MaxMessageBytes = 64 << 20
