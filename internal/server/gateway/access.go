@@ -2,12 +2,9 @@ package gateway
 
 import (
 	"context"
-	"errors"
-	"io"
 	"net/http"
 	"path"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -84,9 +81,10 @@ func (g *Gateway) requireToken(service http.Handler, errorWriter *connect.ErrorW
 		if !getCaller(ctx).seesEverything() {
 			ctx, responseWriter = detectResponseStall(ctx, writer, responseStallTimeout)
 		}
-		defer interruptIOWhenDone(ctx, writer, path.Base(request.URL.Path))()
+		body := newInterruptibleBody(ctx, writer, request)
+		defer interruptIOWhenDone(body, writer, path.Base(request.URL.Path))()
 		request = request.WithContext(ctx)
-		request.Body = &interruptibleBody{ReadCloser: request.Body, ctx: ctx}
+		request.Body = body
 		service.ServeHTTP(responseWriter, request)
 	})
 }
@@ -126,44 +124,4 @@ func (g *Gateway) admitParticipantCall(client *caller, method string) (err *pb.E
 	}
 	client.quota, err = g.quotas.startCall(client.claims.Subject, classifyMethod(method))
 	return err
-}
-
-// interruptibleBody reports why the gateway has ended a call whose request is still arriving. Connect answers a
-// failed read by itself, before any interceptor runs.
-type interruptibleBody struct {
-	io.ReadCloser
-	ctx context.Context
-}
-
-func (b *interruptibleBody) Read(buffer []byte) (int, error) {
-	count, err := b.ReadCloser.Read(buffer)
-	if err != nil && !errors.Is(err, io.EOF) {
-		if cause, isEndedByGateway := errors.AsType[*pb.Error](context.Cause(b.ctx)); isEndedByGateway {
-			err = contract.EncodeError(cause)
-		}
-	}
-	return count, err
-}
-
-// interruptIOWhenDone unblocks a handler that waits for its client when the
-// gateway ends the call. The result must be called before the handler returns.
-func interruptIOWhenDone(ctx context.Context, writer http.ResponseWriter, method string) (stop func()) {
-	done := make(chan struct{})
-	unregister := context.AfterFunc(ctx, func() {
-		defer close(done)
-		if _, isEndedByGateway := errors.AsType[*pb.Error](context.Cause(ctx)); isEndedByGateway {
-			controller, timeout := http.NewResponseController(writer), shutdownTimeout
-			if getTokenEnd(ctx) != nil && !isReadOnly(method) {
-				timeout += verdictTimeout
-			}
-			// Both fail only if the connection is closed, which unblocks the handler too.
-			_ = controller.SetReadDeadline(time.Now())
-			_ = controller.SetWriteDeadline(time.Now().Add(timeout))
-		}
-	})
-	return func() {
-		if !unregister() {
-			<-done
-		}
-	}
 }

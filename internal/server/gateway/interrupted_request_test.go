@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptrace"
@@ -104,5 +105,31 @@ func TestActionsContinueAcrossAddedLedger(t *testing.T) {
 	}
 	if len(actions) != 2 {
 		t.Errorf("actions=%v, expected one for each of 2 members", actions)
+	}
+}
+
+func TestConnectionServesCallsAfterARevokedStream(t *testing.T) {
+	f := startFixture(t, singleProcessGroups...)
+	token := f.IssueParticipantToken("alice")
+	request, transport := f.newPlainRequest(t, cervanev1connect.ClearingServiceStreamParticipantEventsProcedure,
+		bytes.NewReader(make([]byte, 5)))
+	request.Header.Set("Content-Type", "application/connect+proto")
+	request.Header.Set("Authorization", "Bearer "+token)
+	transport.MaxConnsPerHost = 1
+	stream, err := transport.RoundTrip(request)
+	requireNoError(t, err)
+	requireNoError(t, getError(f.operator.RevokeToken(newTestContext(t), &pb.RevokeTokenRequest{Token: token})))
+	content, err := io.ReadAll(stream.Body)
+	requireNoError(t, errors.Join(err, stream.Body.Close()))
+	if !strings.Contains(string(content), "unauthenticated") {
+		t.Fatalf("the stream has content=%q, expected it to end with its token", content)
+	}
+	request, _ = f.newPlainRequest(t, cervanev1connect.ClearingServiceGetClusterStatusProcedure, strings.NewReader("{}"))
+	request.Header.Set("Content-Type", "application/json")
+	response, err := transport.RoundTrip(request)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		t.Errorf("the next call on the connection has status=%d, expected 200", response.StatusCode)
 	}
 }

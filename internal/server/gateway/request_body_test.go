@@ -97,7 +97,7 @@ func TestUnreadResponseEndsCall(t *testing.T) {
 	causes := make(chan error, 1)
 	server := startTestServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		ctx, detecting := detectResponseStall(request.Context(), writer, testStallTimeout)
-		defer interruptIOWhenDone(ctx, writer, "StreamCycles")()
+		defer interruptIOWhenDone(newInterruptibleBody(ctx, writer, request), writer, "StreamCycles")()
 		for err := error(nil); err == nil; {
 			_, err = detecting.Write(make([]byte, 1<<20))
 		}
