@@ -15,7 +15,12 @@ and copies the revocation to the ledgers until they have it. A member's revocati
 tokens that has a later date.
 
 **Cost.** Revoking an operator's token ends the members' tokens that it has issued. Tokens from release 0.3.0 name no
-ancestor. An unused token that was signed without a gateway, on a clock that is ahead, is listed nowhere and still escapes.
+ancestor.
+
+**What cannot be covered.** `token issue` lists its token at once if the cluster answers, and says so if it does not. Let it sign a token while
+the cluster is unreachable, and let that token first be used at a time T after the member's revocation. In E1 it was signed before the
+revocation, on a clock that read T. In E2 it was signed at T, on a right clock, to replace the revoked ones. The tokens and the cluster's states are
+the same, and the cluster must accept it in E2. `TestKnownIssueMemberRevocationCoversUnusedTokenOfFastClock` shows E1.
 
 **Tests.** `TestRevocationCoversDerivedTokens`, `TestRevocationWithoutRegistry`, `TestRevocationWithoutLedgersTakesEffect`
 and `TestMemberRevocationCoversTokenOfFastClock`.
