@@ -1,17 +1,39 @@
 # A restore on a slow clock can accept an undone cursor
 
-Open. A review of the project's own records found it, and `TestKnownIssueRestoreWithSlowClockSkipsUndoneCursors` shows it.
+## Found
+
+A review of the project's own records.
 
 ## Cause
 
 A restored log starts at an index that counts 10 µs intervals on the clock of the restoring machine. If the previous
 cluster was itself restored, and this clock is behind the time of that restore, the new log starts below the previous
-one. It refuses the previous cursors only until it reaches them. At 1,000 entries a second, that takes 100 s for each
-second of that difference.
+one. It refuses the previous cursors only until it reaches them. A backup of a cluster that a fast clock had restored
+could not be restored at all until that time.
 
-## Why it stays
+## Fix
 
-A restore has only the backup and the clock, because the previous cluster may be gone. Two restores of one backup that
-read the same time have equal inputs, so no rule can give the second a higher index. A clock that is more than a minute
-before the backup is already refused. A random index would make the overlap unlikely, but every restore must also exceed
-its backup's index, and a stream's cursor leaves the index 46 bits, of which time has used a third.
+A restore no longer has only the clock. `used-index.json` records the highest known index in the backup, in the restored
+cluster's directory and in the loss report, which adds the surviving ledgers' cursors and times. If the clock is not past
+that index and the backup's own, the new logs start 2^36 entries after it. An index that a partial cursor cannot hold is refused.
+
+Not built: a margin at every restore, which would put the logs ahead of right clocks, so that a restore of another backup would
+start below them; and a refusal, which after one fast clock would leave a lost cluster down until that time.
+
+## What stays
+
+A restore that has no loss report, from a copy of the backup that holds no record of the earlier restore. Its inputs are the
+backup and the clock, and both can equal those of the earlier one, so no rule gives it a higher index. A random index would only
+make the overlap unlikely: a stream's cursor leaves the index 46 bits, of which time has used a third.
+`TestKnownIssueRestoreOfSeparateCopyWithSlowClockSkipsUndoneCursors` shows it. Without a report, a record also lacks the length of the
+earlier log, so a clock that has passed that log's start by less than 10 µs for each of its entries goes unnoticed.
+
+## Cost
+
+A restore writes one file into its backup, unless that is read-only. Each restore with a wrong clock uses 8 days of the indexes,
+which last until 2042.
+
+## Tests
+
+`TestRestoreWithSlowClockSkipsUndoneCursors`, `TestRestoreFollowsRightClockAndBackupOfFastOne`,
+`TestLossReportKeepsRestoreAboveLogOfFastClock`.

@@ -64,6 +64,9 @@ The new cluster has new credentials, and its ledgers move no money until
 			}
 		}
 		if acceptLoss {
+			if err := backup.ReadUsedIndex(outputDirectory); err != nil {
+				return err
+			}
 			if _, err := backup.Restore(command.Context(), arguments[1], *deployment); err != nil {
 				return err
 			}

@@ -50,7 +50,10 @@ func (a *Access) WriteLossReport(ctx context.Context, backup *Backup, directory 
 		if err := a.measureRegistryLoss(ctx, backup, staging, &report); err != nil {
 			return err
 		}
-		return saveJSON(filepath.Join(staging, lossFileName), report)
+		if err := a.measureUsedIndex(ctx, backup); err != nil {
+			return err
+		}
+		return errors.Join(backup.saveUsedIndex(staging), saveJSON(filepath.Join(staging, lossFileName), report))
 	})
 	return report.Loss, err
 }

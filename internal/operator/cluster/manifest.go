@@ -85,6 +85,8 @@ type Backup struct {
 	Manifest
 	Settings  config.Settings
 	directory string
+	// usedIndex is the highest value of the usedIndexRecords that have been read.
+	usedIndex uint64
 }
 
 // OpenBackup reads a backup's manifest and settings. Restore verifies the snapshots.
@@ -105,5 +107,5 @@ func OpenBackup(directory string) (*Backup, error) {
 		return nil, fmt.Errorf("%s does not list exactly the groups of the %s beside it", path, config.ClusterFileName)
 	}
 	backup.Settings = cluster.Settings
-	return backup, nil
+	return backup, backup.ReadUsedIndex(directory)
 }

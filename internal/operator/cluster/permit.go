@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -34,7 +35,7 @@ func (l layout) writeAddedPermits(nodes []config.Node) error {
 		return l.writePermits(config.GenesisPermitName, nodes...)
 	}
 	var firstIndex uint64
-	if err == nil {
+	if err = cmp.Or(err, origin.ReadUsedIndex(l.getDirectory())); err == nil {
 		firstIndex, err = origin.chooseFirstIndex(time.Now())
 	}
 	if err != nil {

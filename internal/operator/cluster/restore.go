@@ -21,16 +21,6 @@ import (
 	"github.com/cervane/cervane/internal/server/config"
 )
 
-const (
-	// maxClockError is how far the clock of a restore may be behind that of its backup.
-	maxClockError = time.Minute
-	// indexInterval is far below the mean interval of log entries, each of which is
-	// a synced batch. It keeps indexes below 2^46 for 22 years from indexEpoch.
-	indexInterval = 10 * time.Microsecond
-)
-
-var indexEpoch = time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
-
 // Restore writes a new cluster with the backup's data into a directory that is
 // empty or absent: a local one, or one for the deployment's hosts if it has any.
 //
@@ -41,13 +31,12 @@ var indexEpoch = time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
 // money until an operator resumes them.
 func (b *Backup) Restore(ctx context.Context, directory string, deployment Deployment) (*config.Cluster, error) {
 	cluster := newCluster(b.Settings)
-	firstIndex, err := b.chooseFirstIndex(time.Now())
-	if err != nil {
-		return nil, err
-	}
 	return cluster, atomicfile.CreateDirectory(directory, config.ClusterFileName, func(staging string) error {
+		firstIndex, err := b.reserveFirstIndex(staging, time.Now())
+		if err != nil {
+			return err
+		}
 		layout := newLayout(staging)
-		var err error
 		if len(deployment.Hosts) > 0 {
 			err = deployment.writeFiles(layout, cluster)
 		} else {
@@ -74,17 +63,6 @@ func (b *Backup) Restore(ctx context.Context, directory string, deployment Deplo
 		}
 		return group.Wait()
 	})
-}
-
-// chooseFirstIndex returns a log index above those of the original cluster and of
-// every earlier restore, which may be unreachable. It counts the intervals since
-// indexEpoch, which no log can outrun.
-func (b *Backup) chooseFirstIndex(now time.Time) (uint64, error) {
-	if now.Before(b.CapturedAt.Add(-maxClockError)) {
-		return 0, fmt.Errorf("this machine's time=%s precedes the backup's captured_at=%s; correct its clock",
-			now.UTC().Format(time.RFC3339), b.CapturedAt.Format(time.RFC3339))
-	}
-	return uint64(max(now.Sub(indexEpoch), 0) / indexInterval), nil
 }
 
 // getRestoredData returns a node's data directory, or for a separate machine the

@@ -1,0 +1,114 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cervane/cervane/internal/server/config"
+)
+
+const (
+	// maxClockError is how far the clock of a restore may be behind that of its backup or of the previous cluster.
+	maxClockError = time.Minute
+	// indexInterval is far below the mean interval of log entries, each of which is
+	// a synced batch. It keeps indexes below maxFirstIndex for 22 years from indexEpoch.
+	indexInterval = 10 * time.Microsecond
+	// maxLogLength is the number of entries that a log is assumed to add to a known index: two years of 1,000 a second.
+	maxLogLength = 1 << 36
+	// maxFirstIndex keeps a log below 2^46, the limit of a partial cursor.
+	maxFirstIndex = 1<<46 - maxLogLength
+	// usedIndexFileName is in the directory of a backup, of a loss report and of a restored cluster.
+	usedIndexFileName = "used-index.json"
+)
+
+var indexEpoch = time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// usedIndexRecord is the content of usedIndexFileName.
+type usedIndexRecord struct {
+	// UsedIndex is a log index that a right clock has passed, unless an earlier restore had a fast one.
+	UsedIndex uint64 `json:"used_index"`
+}
+
+func convertTimeToIndex(moment time.Time) uint64 {
+	return uint64(max(moment.Sub(indexEpoch), 0) / indexInterval)
+}
+
+// ReadUsedIndex makes Restore start its logs above those that directory records, if it has such a record.
+// directory is that of a loss report, of a backup or of a restored cluster.
+func (b *Backup) ReadUsedIndex(directory string) error {
+	var record usedIndexRecord
+	err := loadJSON(filepath.Join(directory, usedIndexFileName), &record)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	b.usedIndex = max(b.usedIndex, record.UsedIndex)
+	return nil
+}
+
+// saveUsedIndex stores the record in directory, and in the backup for its later restores.
+func (b *Backup) saveUsedIndex(directory string) error {
+	record := usedIndexRecord{UsedIndex: b.usedIndex}
+	// A backup may be read-only.
+	_ = saveJSON(filepath.Join(b.directory, usedIndexFileName), record)
+	return saveJSON(filepath.Join(directory, usedIndexFileName), record)
+}
+
+// chooseFirstIndex returns a log index above those of the original cluster and of every earlier restore, which may be
+// unreachable. It counts the intervals since indexEpoch, which no log can outrun. If the backup or a record shows that
+// this clock or an earlier one is wrong, it continues after the highest known index instead.
+func (b *Backup) chooseFirstIndex(now time.Time) (uint64, error) {
+	if now.Before(b.CapturedAt.Add(-maxClockError)) {
+		return 0, fmt.Errorf("this machine's time=%s precedes the backup's captured_at=%s; correct its clock",
+			now.UTC().Format(time.RFC3339), b.CapturedAt.Format(time.RFC3339))
+	}
+	firstIndex, usedIndex := convertTimeToIndex(now), b.usedIndex
+	for _, entry := range b.Groups {
+		usedIndex = max(usedIndex, entry.Cursor)
+	}
+	if firstIndex <= usedIndex {
+		firstIndex = usedIndex + maxLogLength
+	}
+	if firstIndex > maxFirstIndex {
+		return 0, fmt.Errorf("first_index=%d, expected at most %d; check this machine's time=%s and used_index=%d",
+			firstIndex, uint64(maxFirstIndex), now.UTC().Format(time.RFC3339), usedIndex)
+	}
+	return firstIndex, nil
+}
+
+// reserveFirstIndex is chooseFirstIndex for a restore into directory, and records the result.
+func (b *Backup) reserveFirstIndex(directory string, now time.Time) (uint64, error) {
+	firstIndex, err := b.chooseFirstIndex(now)
+	if err != nil {
+		return 0, err
+	}
+	b.usedIndex = firstIndex
+	return firstIndex, b.saveUsedIndex(directory)
+}
+
+// measureUsedIndex raises the backup's used index to what the cluster's directory and its surviving ledgers show.
+func (a *Access) measureUsedIndex(ctx context.Context, backup *Backup) error {
+	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
+	defer cancel()
+	var queries sync.WaitGroup
+	indexes := make([]uint64, a.Config.Settings.LedgerCount)
+	for position := range indexes {
+		queries.Go(func() {
+			group := a.NewGroupClient(config.RoleLedger, uint32(position+1))
+			defer group.Close()
+			// The report names a ledger that does not answer.
+			status, _ := getLedgerStatus(ctx, group)
+			// The ledger's time covers the longer log of a lost group, but may itself be far ahead.
+			timeIndex := convertTimeToIndex(time.UnixMilli(status.GetTimeMs()).Add(-maxClockError))
+			indexes[position] = min(max(status.GetCursor(), timeIndex), status.GetCursor()+maxLogLength)
+		})
+	}
+	queries.Wait()
+	backup.usedIndex = max(backup.usedIndex, slices.Max(indexes))
+	return backup.ReadUsedIndex(a.layout.getDirectory())
+}
