@@ -30,6 +30,3 @@ it (`TestMemberRemovedAfterBackupStaysRemovedInNextRestore`).
 
 That first added all such names at once, so two that look alike failed every run. Each is now added and removed by
 itself (`TestReapplyRemovesNamesThatLookAlike`).
-
-A name that looks like a present member's cannot be added, so its removal gets no record, and the next restore makes it
-a member again. That is open (`TestKnownIssueRemovedLookalikeStaysRemovedInNextRestore`); a fix would log a removal without an addition.

@@ -10,6 +10,9 @@ import (
 	"slices"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/settlement/registry"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -53,7 +56,7 @@ func (a *Access) reapplyRegistry(
 		{
 			kind: "remove_member", lostNames: loss.RemovedMembers, pendingNames: loss.RemovedMembers,
 			apply: func(ctx context.Context, api *client.Client, names []string) (map[string]*pb.Error, error) {
-				return removeLostMembers(ctx, api, names, present)
+				return a.removeLostMembers(ctx, api, names, present)
 			},
 			predictedRejections: predictRemovalErrors(ledgers),
 		},
@@ -101,7 +104,7 @@ func predictRemovalErrors(ledgers []*ledgerReapplication) map[string]*pb.Error {
 
 // removeLostMembers also adds and removes each of names that is not present. Without the record of its removal, the
 // next restore would take its accounts for a member's. Two such names may look alike, so each is handled by itself.
-func removeLostMembers(
+func (a *Access) removeLostMembers(
 	ctx context.Context, api *client.Client, names, present []string,
 ) (map[string]*pb.Error, error) {
 	absent := subtractNames(names, present)
@@ -112,8 +115,8 @@ func removeLostMembers(
 	for name := range slices.Chunk(absent, 1) {
 		rejected, err := addMembers(ctx, api, name)
 		if len(rejected) > 0 {
-			// It looks like a member's name, and stays absent.
-			continue
+			// It looks like a member's name, which only an import permits.
+			err = a.importMember(ctx, name[0])
 		}
 		if err == nil {
 			rejected, err = removeMembers(ctx, api, name)
@@ -124,6 +127,22 @@ func removeLostMembers(
 		maps.Copy(rejections, rejected)
 	}
 	return rejections, nil
+}
+
+// importMember registers name without its look-alike keys. A later addition of name supplies them.
+func (a *Access) importMember(ctx context.Context, name string) error {
+	shard := a.NewGroupClient(config.RoleCoordinator, registry.HostShard)
+	defer shard.Close()
+	kind := &pb.RegistryCommand_ImportMembers{ImportMembers: &pb.MemberNames{Names: []*pb.MemberName{{Name: name}}}}
+	reply, err := shard.Execute(ctx, registry.EncodeRequest(&pb.RegistryCommand{Kind: kind}), replica.PriorityHigh)
+	var result pb.RegistryResult
+	if err == nil {
+		err = result.UnmarshalVT(reply)
+	}
+	if err == nil && result.Error != nil {
+		return result.Error
+	}
+	return err
 }
 
 func removeMembers(ctx context.Context, api *client.Client, names []string) (map[string]*pb.Error, error) {

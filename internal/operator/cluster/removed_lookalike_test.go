@@ -1,15 +1,13 @@
 package cluster_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
-func TestKnownIssueRemovedLookalikeStaysRemovedInNextRestore(t *testing.T) {
+func TestRemovedLookalikeStaysRemovedInNextRestore(t *testing.T) {
 	original := clustertest.Start(t, singleLedgerProfile...)
 	backup, _ := createBackup(t, original)
 	api, ctx := original.NewOperatorClient(), t.Context()
@@ -23,10 +21,14 @@ func TestKnownIssueRemovedLookalikeStaysRemovedInNextRestore(t *testing.T) {
 	backup, _ = createBackup(t, restored)
 	restored.Kill()
 	restored, _ = restoreBackup(t, backup, singleLedgerProfile)
-	response, err := restored.NewOperatorClient().ListMembers(ctx, &pb.ListMembersRequest{Participant: "Acme"})
-	requireNoError(t, err)
-	if len(response.Members) > 0 {
-		err = fmt.Errorf("members=%v, expected no Acme", response.Members)
+	api = restored.NewOperatorClient()
+	// A name is registered only once the import of the accounts' names has ended.
+	requireNoError(t, dropResult(api.AddMember(ctx, &pb.AddMemberRequest{Participant: "north"})))
+	for name, expectedCount := range map[string]int{"Acme": 0, "acme": 1} {
+		response, err := api.ListMembers(ctx, &pb.ListMembersRequest{Participant: name})
+		requireNoError(t, err)
+		if len(response.Members) != expectedCount {
+			t.Errorf("participant=%s has members=%v, expected %d", name, response.Members, expectedCount)
+		}
 	}
-	knownissue.ExpectFailure(t, "expected no Acme", err)
 }
