@@ -20,7 +20,7 @@ const (
 	idleCloseInterval = time.Second
 	// activeCloseInterval separates the steps of a close.
 	activeCloseInterval = 100 * time.Millisecond
-	// closeCallTimeout covers the read of a ledger's open obligations on a loaded machine.
+	// closeCallTimeout covers a page of a ledger's open obligations, which waits for the ledger's other scans.
 	closeCallTimeout = 60 * time.Second
 	// maxListedDays keeps a page of days with 64 ledgers each below pb.MaxPageBytes.
 	maxListedDays = 366
@@ -51,7 +51,7 @@ func (e closingEnvironment) QueryLedger(
 	if err != nil {
 		return nil, err
 	}
-	if query.GetOpenState() == nil {
+	if query.GetObligations() == nil {
 		return ledger.executeQuery(ctx, query)
 	}
 	ctx, cancel := context.WithTimeout(ctx, closeCallTimeout)

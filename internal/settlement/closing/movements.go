@@ -40,6 +40,20 @@ type laterPayments struct {
 	creditor uint32
 }
 
+// debtChange is the state of an obligation after its last record.
+type debtChange struct {
+	unsettledAmount       int64
+	isClosed, hasPayments bool
+	// attributes is nil unless a change outside any cycle has set them.
+	attributes *debtAttributes
+}
+
+type debtAttributes struct {
+	references debtReferences
+	dueAtMS    int64
+	isHeld     bool
+}
+
 // dayCollector sorts a ledger's journal into the movements of one day and those of later days.
 type dayCollector struct {
 	// previous is nil for the ledger's first day.
@@ -49,6 +63,9 @@ type dayCollector struct {
 	// changes and laterChanges are indexed by account number.
 	changes, laterChanges []int64
 	laterPayments         map[obligationKey]*laterPayments
+	// debtChanges has the obligations with a record after debtsCursor, from which on the open ones were read.
+	debtChanges map[obligationKey]debtChange
+	debtsCursor uint64
 	// references has the obligations with any, closed ones and then open ones.
 	references map[obligationKey]debtReferences
 	paidCount  uint64
@@ -65,8 +82,9 @@ type dayCollector struct {
 	leg        journal.Leg
 }
 
-func newDayCollector(day, previous *pb.LedgerDay, accountCount int) *dayCollector {
+func newDayCollector(day, previous *pb.LedgerDay, accountCount int, debtsCursor uint64) *dayCollector {
 	return &dayCollector{
+		debtChanges: map[obligationKey]debtChange{}, debtsCursor: debtsCursor,
 		day: day, previous: previous, lastCursor: previous.GetSeal().GetNextAfterCursor(),
 		changes: make([]int64, accountCount), laterChanges: make([]int64, accountCount),
 		laterPayments: map[obligationKey]*laterPayments{}, references: map[obligationKey]debtReferences{},
@@ -81,7 +99,7 @@ func (c *dayCollector) collectBatch(cursor uint64, batch []byte) error {
 			if _, state := c.reader.PeekLeg(); state == pb.LegClaimed {
 				c.collectClaim(cursor)
 			} else if !swap.IsOpen(state) {
-				c.collectRelease()
+				c.collectRelease(cursor)
 			}
 		case journal.KindTransfer:
 			c.collectTransfer(cursor)
@@ -124,16 +142,18 @@ func (c *dayCollector) collectClaim(cursor uint64) {
 			addMovement(c, paid, allocation.Obligation.ID, leg.Terms.Hashlock[:])
 		}
 		c.collectClosing(leg.Payer, leg.Payee, &allocation.Obligation)
+		c.trackDebt(cursor, leg.Payer, &allocation.Obligation, false)
 	}
 }
 
 // collectRelease covers a leg that ends unpaid, which closes a debt that was cancelled meanwhile.
-func (c *dayCollector) collectRelease() {
+func (c *dayCollector) collectRelease(cursor uint64) {
 	leg := &c.leg
 	c.reader.DecodeLeg(leg)
 	c.reader.DecodeAllocations(leg)
 	for index := range leg.Allocations {
 		c.collectClosing(leg.Payer, leg.Payee, &leg.Allocations[index].Obligation)
+		c.trackDebt(cursor, leg.Payer, &leg.Allocations[index].Obligation, false)
 	}
 }
 
@@ -179,6 +199,26 @@ func (c *dayCollector) collectChange(cursor uint64) {
 		}
 	}
 	c.collectClosing(change.Debtor, change.Creditor, &change.Obligation)
+	c.trackDebt(cursor, change.Debtor, &change.Obligation, true)
+}
+
+// trackDebt takes the obligation of the record at cursor. hasAttributes is false for the record of a leg.
+func (c *dayCollector) trackDebt(cursor uint64, debtor uint32, obligation *journal.Obligation, hasAttributes bool) {
+	if cursor <= c.debtsCursor {
+		return
+	}
+	key := obligationKey{debtor, strings.Clone(obligation.ID)}
+	change := debtChange{
+		unsettledAmount: obligation.Amount - obligation.Settled, isClosed: obligation.IsClosed,
+		hasPayments: obligation.Settled > 0, attributes: c.debtChanges[key].attributes,
+	}
+	if hasAttributes {
+		change.attributes = &debtAttributes{
+			references: debtReferences{strings.Clone(obligation.Reference), strings.Clone(obligation.CounterpartyID)},
+			dueAtMS:    obligation.DueAtMS, isHeld: obligation.IsHeldByDebtor || obligation.IsHeldByCreditor,
+		}
+	}
+	c.debtChanges[key] = change
 }
 
 func addMovement[Text string | []byte](c *dayCollector, paid movement, obligationID string, source Text) {

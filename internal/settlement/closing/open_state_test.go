@@ -9,7 +9,6 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/closing"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // measuringEnvironment records the size of the largest answer that has obligations.
@@ -28,7 +27,7 @@ func (e *measuringEnvironment) QueryLedger(
 	return result, err
 }
 
-func TestKnownIssueCloseReadsOpenDebtsInPages(t *testing.T) {
+func TestCloseReadsOpenDebtsInPages(t *testing.T) {
 	const referenceBytes, maxAnswerBytes = 512, 2 * pb.MaxPageBytes
 	f, request := newFixture(t), &pb.LedgerRequest{}
 	for index := range maxAnswerBytes / referenceBytes {
@@ -41,10 +40,12 @@ func TestKnownIssueCloseReadsOpenDebtsInPages(t *testing.T) {
 	f.applyPayload(1, machine.RoleGateway, pb.Encode(request))
 	environment := &measuringEnvironment{fixture: f}
 	f.closer = closing.NewCloser(environment, "gateway-1")
-	f.closeDay(monday)
-	var err error
+	f.closeDayWithPayments(monday)
 	if environment.maxAnswerBytes > maxAnswerBytes {
-		err = fmt.Errorf("one answer has %d bytes, expected at most %d", environment.maxAnswerBytes, maxAnswerBytes)
+		t.Errorf("one answer has %d bytes, expected at most %d", environment.maxAnswerBytes, maxAnswerBytes)
 	}
-	knownissue.ExpectFailure(t, "one answer has", err)
+	totals := f.readCalendar().ListDays()[0].Ledgers[0].Totals
+	if totals.GetUnpaidCount() != uint64(len(request.Commands)) {
+		t.Errorf("totals = {%v}, expected unpaid_count=%d", totals, len(request.Commands))
+	}
 }

@@ -17,21 +17,26 @@ const (
 	paymentsPerCommand = 2000
 )
 
-func (c *Closer) readOpenState(ctx context.Context, ledger uint32) (*pb.LedgerQueryResult, *pb.Error) {
-	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenState{OpenState: &pb.OpenStateQuery{}}}
-	return c.environment.QueryLedger(ctx, ledger, query)
-}
+// plannedPayment has the index of a debt, and of the next older one that its debtor has to pay, or noDebt.
+type plannedPayment struct{ debt, precedingDebt int32 }
 
-// plannedPayment names a debt, and the next older one that its debtor has to pay, if there is one.
-type plannedPayment struct{ debtor, id, precedingID string }
+const noDebt = -1
 
 func (c *Closer) payDueDebts(ctx context.Context, ledger, date uint32) *pb.Error {
+	getFreeAmount := func(debt *pb.Obligation, timeMS int64) (int64, bool) {
+		return debt.Amount - debt.Pending - debt.Settled,
+			!debt.HeldByDebtor && !debt.HeldByCreditor && swap.IsDueInClose(debt.DueAtMs, date, timeMS)
+	}
 	for range maxPaymentPlans {
-		state, err := c.readOpenState(ctx, ledger)
+		table, err := readOpenDebts(ctx, c.environment, ledger, getFreeAmount)
 		if err != nil {
 			return err
 		}
-		if isOutdated, err := c.executePlan(ctx, ledger, date, planPayments(state, date)); !isOutdated {
+		pages, err := readAccountPages(ctx, c.environment, ledger)
+		if err != nil {
+			return err
+		}
+		if isOutdated, err := c.executePlan(ctx, ledger, date, table, planPayments(table, pages)); !isOutdated {
 			return err
 		}
 	}
@@ -40,15 +45,19 @@ func (c *Closer) payDueDebts(ctx context.Context, ledger, date uint32) *pb.Error
 
 // executePlan leaves out the rest of a debtor's payments once the ledger has found an older debt of it unpaid.
 func (c *Closer) executePlan(
-	ctx context.Context, ledger, date uint32, plan []plannedPayment,
+	ctx context.Context, ledger, date uint32, table *debtTable, plan []plannedPayment,
 ) (isOutdated bool, err *pb.Error) {
 	isSkipped := map[string]bool{}
 	for payments := range slices.Chunk(plan, paymentsPerCommand) {
 		command := &pb.PayDueCommand{Date: date}
 		for _, payment := range payments {
-			if !isSkipped[payment.debtor] {
-				command.Debts = append(command.Debts, &pb.UnpaidDebt{Debtor: payment.debtor, ObligationId: payment.id})
-				command.PrecedingIds = append(command.PrecedingIds, payment.precedingID)
+			debt, precedingID := &table.debts[payment.debt], ""
+			if payment.precedingDebt != noDebt {
+				precedingID = table.debts[payment.precedingDebt].getID()
+			}
+			if debtor := table.names[debt.debtor]; !isSkipped[debtor] {
+				command.Debts = append(command.Debts, &pb.UnpaidDebt{Debtor: debtor, ObligationId: debt.getID()})
+				command.PrecedingIds = append(command.PrecedingIds, precedingID)
 			}
 		}
 		kind := &pb.DayCommand_PayDue{PayDue: command}
@@ -63,37 +72,39 @@ func (c *Closer) executePlan(
 	return len(isSkipped) > 0, nil
 }
 
-// planPayments lists the debts of date to pay, each debtor's oldest first, and again where a receipt funds more of one.
-// It modifies state. The plan is a hint: the ledger decides each payment when it applies it.
-func planPayments(state *pb.LedgerQueryResult, date uint32) (plan []plannedPayment) {
-	accounts := make(map[string]*pb.Account, len(state.Accounts))
-	for _, account := range state.Accounts {
-		accounts[account.Participant] = account
+// planPayments lists the debts to pay, each debtor's oldest first, and again where a receipt funds more of one.
+// It modifies table and accountPages. The plan is a hint: the ledger decides each payment when it applies it.
+func planPayments(table *debtTable, accountPages []*pb.LedgerQueryResult) (plan []plannedPayment) {
+	accounts := make([]*pb.Account, len(table.names))
+	for _, page := range accountPages {
+		for _, account := range page.Accounts {
+			if index, isParty := table.nameIndexes[account.Participant]; isParty {
+				accounts[index] = account
+			}
+		}
 	}
-	debts := slices.DeleteFunc(state.Obligations, func(debt *pb.Obligation) bool {
-		debtor := accounts[debt.Debtor]
-		return debt.HeldByDebtor || debt.HeldByCreditor || !swap.IsDueInClose(debt.DueAtMs, date, state.TimeMs) ||
-			debtor.Suspended || debtor.SelfLocking || accounts[debt.Creditor].Suspended
+	table.debts = slices.DeleteFunc(table.debts, func(debt openDebt) bool {
+		return accounts[debt.debtor].Suspended || accounts[debt.debtor].SelfLocking || accounts[debt.creditor].Suspended
 	})
-	lastPaidIDs := map[string]string{}
+	lastPaidDebts := slices.Repeat([]int32{noDebt}, len(accounts))
 	for range maxPaymentPasses {
-		previousCount, hasUnpaidDebt := len(plan), map[string]bool{}
-		for _, debt := range debts {
-			debtor, freeAmount := accounts[debt.Debtor], debt.Amount-debt.Pending-debt.Settled
-			if freeAmount == 0 || hasUnpaidDebt[debt.Debtor] {
+		previousCount, hasUnpaidDebt := len(plan), make([]bool, len(accounts))
+		for index := range table.debts {
+			debt := &table.debts[index]
+			if debt.amount == 0 || hasUnpaidDebt[debt.debtor] {
 				continue
 			}
-			amount := min(freeAmount, debtor.Balance-debtor.Reserved)
-			if amount > 0 {
-				debt.Settled += amount
+			debtor := accounts[debt.debtor]
+			if amount := min(debt.amount, debtor.Balance-debtor.Reserved); amount > 0 {
+				debt.amount -= amount
 				debtor.Balance -= amount
-				accounts[debt.Creditor].Balance += amount
-				plan = append(plan, plannedPayment{debt.Debtor, debt.Id, lastPaidIDs[debt.Debtor]})
+				accounts[debt.creditor].Balance += amount
+				plan = append(plan, plannedPayment{int32(index), lastPaidDebts[debt.debtor]})
 			}
-			if amount == freeAmount {
-				lastPaidIDs[debt.Debtor] = debt.Id
+			if debt.amount == 0 {
+				lastPaidDebts[debt.debtor] = int32(index)
 			} else {
-				hasUnpaidDebt[debt.Debtor] = true
+				hasUnpaidDebt[debt.debtor] = true
 			}
 		}
 		if len(plan) == previousCount {

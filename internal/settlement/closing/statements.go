@@ -14,27 +14,48 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+// leaseRenewalLeadMS before its end, a lease is renewed. It is two thirds of a lease.
+const leaseRenewalLeadMS = 10_000
+
 // writeStatements builds, stores and seals one ledger's day, which has no open leg.
 //
 // A closing balance is the present one less the later days' movements. It owes nothing to the
 // previous day's statement, so their continuity is a check that the audit can make.
+//
+// The debts and the accounts are read in pages while the ledger runs, so the journal brings each to the same cursor.
 func (c *Closer) writeStatements(ctx context.Context, ledger uint32, day, previous *pb.LedgerDay) *pb.Error {
-	state, err := c.readOpenState(ctx, ledger)
+	reader := &leasingEnvironment{Environment: c.environment, day: day}
+	table, err := readOpenDebts(ctx, reader, ledger, func(debt *pb.Obligation, _ int64) (int64, bool) {
+		return debt.Amount - debt.Settled, true
+	})
 	if err != nil {
 		return err
 	}
-	collector := newDayCollector(day, previous, len(state.Accounts))
-	if err := c.collectJournal(ctx, ledger, state.Cursor, collector); err != nil {
+	pages, err := readAccountPages(ctx, reader, ledger)
+	if err != nil {
 		return err
 	}
-	collector.addOpenReferences(state)
-	unpaid := collector.listUnpaidDebts(state)
+	var accounts []*pb.Account
+	for _, page := range pages {
+		accounts = append(accounts, page.Accounts...)
+	}
+	collector, closingBalances := newDayCollector(day, previous, len(accounts), table.firstCursor), []int64{}
+	for _, page := range pages {
+		if err := collectJournal(ctx, reader, ledger, page.Cursor, collector); err != nil {
+			return err
+		}
+		for _, account := range page.Accounts {
+			laterChange := collector.laterChanges[len(closingBalances)]
+			closingBalances = append(closingBalances, account.Balance+account.Escrowed-laterChange)
+		}
+	}
+	collector.selectUnpaidDebts(table, accounts)
 	description := c.environment.ListLedgers()[ledger-1]
 	index := &pb.ArchiveIndex{
 		Date: swap.FormatDate(day.Date), PreviousDate: swap.FormatDate(previous.GetDate()),
 		PreviousSha256: previous.GetSeal().GetIndexSha256(), Ledger: ledger, LedgerCount: day.LedgerCount,
 		Currency: description.Currency, DecimalPlaces: description.DecimalPlaces,
-		CutOffCursor: day.CutOffCursor, CutOffAtMs: day.CutOffAtMs, Totals: collector.buildTotals(unpaid),
+		CutOffCursor: day.CutOffCursor, CutOffAtMs: day.CutOffAtMs, Totals: collector.buildTotals(table.debts),
 		HasExactUnpaid: true,
 	}
 	writer := archive.NewWriter(index, func(record []byte) (uint64, error) {
@@ -46,7 +67,7 @@ func (c *Closer) writeStatements(ctx context.Context, ledger uint32, day, previo
 		}
 		return result.Day.GetRecordCursor(), nil
 	})
-	collector.writeAccounts(writer, state.Accounts, unpaid)
+	collector.writeAccounts(writer, accounts, closingBalances, table)
 	seal := &pb.DaySeal{
 		Date: day.Date, Totals: index.Totals, NextAfterCursor: collector.nextAfterCursor,
 		NextFromMs: collector.nextFromMS,
@@ -62,12 +83,34 @@ func (c *Closer) writeStatements(ctx context.Context, ledger uint32, day, previo
 	return err
 }
 
-func (c *Closer) collectJournal(
-	ctx context.Context, ledger uint32, lastCursor uint64, collector *dayCollector,
+// leasingEnvironment renews the lease of day during a long read, so that no other gateway repeats the work.
+type leasingEnvironment struct {
+	Environment
+	day *pb.LedgerDay
+}
+
+func (e *leasingEnvironment) QueryLedger(
+	ctx context.Context, ledger uint32, query *pb.LedgerQuery,
+) (*pb.LedgerQueryResult, *pb.Error) {
+	result, err := e.Environment.QueryLedger(ctx, ledger, query)
+	if err != nil || result.TimeMs < e.day.LeaseUntilMs-leaseRenewalLeadMS {
+		return result, err
+	}
+	lease := buildAdvance(e.day, pb.DayFenced)
+	lease.LeaseHolder = e.day.LeaseHolder
+	e.day, err = advanceDay(ctx, e.Environment, ledger, lease)
+	if err == nil && e.day.LeaseHolder != lease.LeaseHolder {
+		err = newUnavailableError("another gateway writes date=%s on ledger=%d", swap.FormatDate(lease.Date), ledger)
+	}
+	return result, err
+}
+
+func collectJournal(
+	ctx context.Context, environment Environment, ledger uint32, lastCursor uint64, collector *dayCollector,
 ) *pb.Error {
 	for {
 		page := &pb.JournalRange{AfterCursor: collector.lastCursor, LastCursor: lastCursor}
-		result, err := queryDay(ctx, c.environment, ledger, &pb.DayQuery{Kind: &pb.DayQuery_Journal{Journal: page}})
+		result, err := queryDay(ctx, environment, ledger, &pb.DayQuery{Kind: &pb.DayQuery_Journal{Journal: page}})
 		if err != nil || len(result.Day.GetBatches()) == 0 {
 			return err
 		}
@@ -79,50 +122,10 @@ func (c *Closer) collectJournal(
 	}
 }
 
-func (c *dayCollector) addOpenReferences(state *pb.LedgerQueryResult) {
-	numbers := make(map[string]uint32, len(state.Accounts))
-	for number, account := range state.Accounts {
-		numbers[account.Participant] = uint32(number)
-	}
-	for _, debt := range state.Obligations {
-		if debt.Settled > 0 {
-			c.addReferences(numbers[debt.Debtor], debt.Id, debt.Reference, debt.CounterpartyId)
-		}
-	}
-}
-
-// listUnpaidDebts returns, in posting order, what was due at the cut-off and is open or was paid by a later day.
-func (c *dayCollector) listUnpaidDebts(state *pb.LedgerQueryResult) (unpaid []*pb.UnpaidDebt) {
-	debts, laterAmounts := state.Obligations, map[[2]string]int64{}
-	for key, later := range c.laterPayments {
-		debtor := state.Accounts[key.debtor].Participant
-		laterAmounts[[2]string{debtor, key.id}] = later.amount
-		if closed := later.closed; closed != nil {
-			debts = append(debts, &pb.Obligation{
-				Debtor: debtor, Id: key.id, Creditor: state.Accounts[later.creditor].Participant,
-				Sequence: closed.Sequence,
-				DueAtMs:  closed.DueAtMS, Reference: closed.Reference, CounterpartyId: closed.CounterpartyID,
-			})
-		}
-	}
-	slices.SortFunc(debts, func(left, right *pb.Obligation) int { return cmp.Compare(left.Sequence, right.Sequence) })
-	for _, debt := range debts {
-		if debt.Sequence <= c.postedCount && swap.IsDueInClose(debt.DueAtMs, c.day.Date, c.day.CutOffAtMs) {
-			unpaid = append(unpaid, &pb.UnpaidDebt{
-				Debtor: debt.Debtor, ObligationId: debt.Id, Creditor: debt.Creditor,
-				Amount:    debt.Amount - debt.Settled + laterAmounts[[2]string{debt.Debtor, debt.Id}],
-				Reference: debt.Reference, CounterpartyId: debt.CounterpartyId,
-				IsHeld: debt.HeldByDebtor || debt.HeldByCreditor,
-			})
-		}
-	}
-	return unpaid
-}
-
-func (c *dayCollector) buildTotals(unpaid []*pb.UnpaidDebt) *pb.DayTotals {
+func (c *dayCollector) buildTotals(unpaid []openDebt) *pb.DayTotals {
 	var unpaidAmount money.Total
 	for _, debt := range unpaid {
-		unpaidAmount.Add(debt.Amount)
+		unpaidAmount.Add(debt.amount)
 	}
 	return &pb.DayTotals{
 		EntryCount: 2 * uint64(len(c.movements)), PaidCount: c.paidCount,
@@ -131,17 +134,20 @@ func (c *dayCollector) buildTotals(unpaid []*pb.UnpaidDebt) *pb.DayTotals {
 	}
 }
 
-// writeAccounts requires accounts in the order of their numbers.
-func (c *dayCollector) writeAccounts(writer *archive.Writer, accounts []*pb.Account, unpaid []*pb.UnpaidDebt) {
-	movementIndexes, unpaidByName := make([][]int32, len(accounts)), map[string][]*pb.UnpaidDebt{}
+// writeAccounts requires accounts and closingBalances in the order of their numbers.
+func (c *dayCollector) writeAccounts(
+	writer *archive.Writer, accounts []*pb.Account, closingBalances []int64, unpaid *debtTable,
+) {
+	movementIndexes, unpaidIndexes := make([][]int32, len(accounts)), make([][]int32, len(unpaid.names))
 	for index := range c.movements {
 		for _, number := range [...]uint32{c.movements[index].payer, c.movements[index].payee} {
 			movementIndexes[number] = append(movementIndexes[number], int32(index))
 		}
 	}
-	for _, debt := range unpaid {
-		unpaidByName[debt.Debtor] = append(unpaidByName[debt.Debtor], debt)
-		unpaidByName[debt.Creditor] = append(unpaidByName[debt.Creditor], debt)
+	for index, debt := range unpaid.debts {
+		for _, party := range [...]uint32{debt.debtor, debt.creditor} {
+			unpaidIndexes[party] = append(unpaidIndexes[party], int32(index))
+		}
 	}
 	numbers, names := make([]uint32, len(accounts)), make([]string, len(accounts))
 	for number, account := range accounts {
@@ -149,20 +155,20 @@ func (c *dayCollector) writeAccounts(writer *archive.Writer, accounts []*pb.Acco
 	}
 	slices.SortFunc(numbers, func(left, right uint32) int { return cmp.Compare(names[left], names[right]) })
 	texts := unsafe.String(unsafe.SliceData(c.texts), len(c.texts))
-	renderer := &entryRenderer{collector: c, names: names, texts: texts}
+	renderer, message := &entryRenderer{collector: c, names: names, texts: texts}, pb.UnpaidDebt{}
 	for _, number := range numbers {
-		account := accounts[number]
-		closingBalance := account.Balance + account.Escrowed - c.laterChanges[number]
-		balance := closingBalance - c.changes[number]
-		writer.StartAccount(account.Participant, balance, closingBalance)
+		balance := closingBalances[number] - c.changes[number]
+		writer.StartAccount(names[number], balance, closingBalances[number])
 		for _, index := range movementIndexes[number] {
 			entry := renderer.renderEntry(&c.movements[index], number)
 			balance += entry.BalanceChange
 			entry.Balance = balance
 			writer.AddEntry(entry)
 		}
-		for _, debt := range unpaidByName[account.Participant] {
-			writer.AddUnpaid(debt)
+		if party, isParty := unpaid.nameIndexes[names[number]]; isParty {
+			for _, index := range unpaidIndexes[party] {
+				writer.AddUnpaid(unpaid.describeUnpaid(&unpaid.debts[index], &message))
+			}
 		}
 	}
 }
