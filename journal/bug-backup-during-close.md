@@ -17,7 +17,8 @@ entry's result, so it also covers backups of 0.3.0.
 
 ## Cost
 
-Such a day waits until its cut-off is repeated on every ledger, or until every ledger is resumed.
+Such a day waits until its cut-off is repeated on every ledger, or until the ledgers are
+[resumed](bug-restored-close-waits-for-paused-ledger.md).
 
 ## Tests
 

@@ -15,8 +15,7 @@ Before the writes of such a ledger, the command lifts each suspension that the l
 
 ## Cost
 
-One more account event for each such member. If two ledgers are added again at once, a suspension between their first
-additions is still listed as rejected, with the earlier writes of its member.
+One more account event for each such member.
 
 ## Tests
 

@@ -19,7 +19,7 @@ and after them otherwise. From version 4 on `--pay-due` skips a restored ledger,
 ## Cost
 
 Those days close before the lost ledger is reconciled, so the writes that an operator repeats there by hand fall in the
-open day. A close that the backup caught, and of which no file has a cut-off, still waits until every ledger is resumed.
+open day.
 
 ## Tests
 

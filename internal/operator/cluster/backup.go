@@ -187,18 +187,24 @@ func (j *backupJob) getLedgerStatuses(ctx context.Context) ([]*pb.LedgerStatus, 
 
 func getLedgerStatus(ctx context.Context, ledger *replica.Client) (*pb.LedgerStatus, error) {
 	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}}
+	result, err := queryLedger(ctx, ledger, query)
+	return result.GetStatus(), err
+}
+
+// queryLedger is linearizable, and returns a rejection as its error.
+func queryLedger(ctx context.Context, ledger *replica.Client, query *pb.LedgerQuery) (*pb.LedgerQueryResult, error) {
 	answer, err := ledger.Query(ctx, pb.Encode(query), replica.Linearizable)
 	if err != nil {
 		return nil, err
 	}
-	var result pb.LedgerQueryResult
+	result := &pb.LedgerQueryResult{}
 	if err := result.UnmarshalVT(answer); err != nil {
 		return nil, err
 	}
 	if result.Error != nil {
 		return nil, result.Error
 	}
-	return result.Status, nil
+	return result, nil
 }
 
 func countOpenLegs(status *pb.LedgerStatus) uint64 {

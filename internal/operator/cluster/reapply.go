@@ -121,7 +121,11 @@ func (a *Access) ReapplyWrites(ctx context.Context, directory string, isDryRun b
 			removedNames: report.Registry.RemovedMembers, clusterLedgerCount: a.Config.Settings.LedgerCount,
 		})
 	}
+	hasAbsentLedger := len(result.Rejected) > 0
 	if err := planExtraWrites(ledgers); err != nil {
+		return nil, fmt.Errorf("%w; nothing was applied", err)
+	}
+	if err := planControls(ctx, ledgers); err != nil {
 		return nil, fmt.Errorf("%w; nothing was applied", err)
 	}
 	// A simulation holds a whole ledger in memory.
@@ -135,6 +139,10 @@ func (a *Access) ReapplyWrites(ctx context.Context, directory string, isDryRun b
 	if err == nil {
 		err = a.reapplyRegistry(ctx, report.Registry, filepath.Join(directory, lossFileName), ledgers, isDryRun,
 			result)
+	}
+	// The file of an absent ledger may have a further cut-off, or writes that precede one.
+	if err == nil && !isDryRun && !hasAbsentLedger {
+		err = runOnLedgers(ctx, ledgers, len(ledgers), (*ledgerReapplication).endReapplication)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; repeat the command to continue", err)

@@ -12,8 +12,7 @@ import (
 // planExtraWrites sets the commands that precede and follow each ledger's file, which lacks them.
 //
 // Every ledger gets every cut-off that covers it, so that no day waits for a ledger that was lost, or whose oldest
-// events had expired. A ledger that was added again has inherited the final suspensions, so those in its file are
-// collected for listResumptions.
+// events had expired.
 func planExtraWrites(ledgers []*ledgerReapplication) error {
 	cutOffs, ownDates := map[uint32]*pb.LedgerDay{}, make([][]uint32, len(ledgers))
 	for index, r := range ledgers {
@@ -23,11 +22,6 @@ func planExtraWrites(ledgers []*ledgerReapplication) error {
 				if day.LedgerCount > cutOffs[day.Date].GetLedgerCount() {
 					cutOffs[day.Date] = day
 				}
-			}
-			// A ledger refuses a change for fewer ledgers than the cluster has.
-			if change := command.GetConfigureAccount(); r.isAdded && change.GetSuspended() &&
-				(change.LedgerCount == 0 || int(change.LedgerCount) >= r.clusterLedgerCount) {
-				r.suspensions = append(r.suspensions, change)
 			}
 			return nil
 		})
@@ -93,4 +87,15 @@ func (r *ledgerReapplication) submitExtraWrites(ctx context.Context, commands []
 		}
 	}
 	return nil
+}
+
+// endReapplication lets a close that the backup holds without its cut-off continue. It follows every ledger's writes.
+func (r *ledgerReapplication) endReapplication(ctx context.Context) error {
+	days := &pb.DayQuery{Kind: &pb.DayQuery_StateFromDate{}}
+	result, err := queryLedger(ctx, r.group, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Day{Day: days}})
+	if last := result.GetDay().GetState().GetLastDay(); !last.GetIsReapplied() || last.Phase >= pb.DayFenced {
+		return err
+	}
+	kind := &pb.DayCommand_EndReapplication{EndReapplication: true}
+	return r.submitBatch(ctx, []*pb.LedgerCommand{pb.NewDayCommand(&pb.DayCommand{Kind: kind})})
 }

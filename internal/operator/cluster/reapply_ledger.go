@@ -45,6 +45,8 @@ type ledgerReapplication struct {
 	firstWrites, lastWrites []*pb.LedgerCommand
 	// suspensions are those in the file of an added ledger.
 	suspensions []*pb.ConfigureAccountCommand
+	// isInherited is keyed by line number, and has the values of pb.Reapplication.is_inherited.
+	isInherited map[int]bool
 	// clusterLedgerCount is the number of ledgers that the restored cluster has now.
 	clusterLedgerCount int
 	// isAdded is true for a ledger that the backup lacks.
@@ -120,7 +122,7 @@ func (r *ledgerReapplication) classifyRun(ctx context.Context, state ledgerCopy)
 // cancellation would write off the part that a rejected payment should have settled.
 func (r *ledgerReapplication) classifyWrites(ctx context.Context, state ledgerCopy) error {
 	rejectedLines, restrictions := map[obligationKey]int{}, map[obligationKey]restriction{}
-	err := readLostWrites(r.getPath(), r.writeCount, func(lineNumber int, command *pb.LedgerCommand) (err error) {
+	err := r.readWrites(func(lineNumber int, command *pb.LedgerCommand) (err error) {
 		key, result := getObligationKey(command), &pb.LedgerResult{}
 		if earlierLine := rejectedLines[key]; earlierLine != 0 {
 			result.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
@@ -231,7 +233,7 @@ func (r *ledgerReapplication) submitWrites(ctx context.Context) error {
 		return err
 	}
 	var batch []*pb.LedgerCommand
-	err := readLostWrites(r.getPath(), r.writeCount, func(lineNumber int, command *pb.LedgerCommand) error {
+	err := r.readWrites(func(lineNumber int, command *pb.LedgerCommand) error {
 		if lineNumber <= len(r.isNew) && r.isNew[lineNumber-1] {
 			batch = append(batch, command)
 		}

@@ -14,6 +14,8 @@ const (
 	maxConcurrentLedgers = 2
 	// maxShardWaitMS after the cut-off, a day is fenced without its shards. It is twice the default first timeout.
 	maxShardWaitMS = 60_000
+	// maxResumptionMS covers the calls of one command that resumes every ledger. A close pays nothing on a paused one.
+	maxResumptionMS = 10_000
 )
 
 // Closer continues the closes that have begun, and begins the scheduled ones. It is not safe for concurrent use.
@@ -23,6 +25,8 @@ type Closer struct {
 	name string
 	// Every day up to closedDate is known to be closed.
 	closedDate uint32
+	// partlyResumedAtMS is when skipsPausedLedgers first saw a resumed ledger, on the clock of ledger 1, or 0.
+	partlyResumedAtMS int64
 	// failures is indexed by ledger - 1.
 	failures []statementFailure
 }
@@ -98,7 +102,7 @@ func (c *Closer) AdvanceCutOffs(ctx context.Context) (isInProgress bool, err *pb
 	}
 	calendar := p.calendar
 	if p.uncut != nil {
-		if calendar.awaitsRepeatedCutOff(p.uncut) {
+		if calendar.awaitsRepeatedCutOff(p.uncut) && !c.skipsPausedLedgers(calendar, p.uncut) {
 			return true, c.cutOffLaterLedgers(ctx, p)
 		}
 		return true, c.cutOffDay(ctx, calendar, p.uncut)
@@ -111,6 +115,17 @@ func (c *Closer) AdvanceCutOffs(ctx context.Context) (isInProgress bool, err *pb
 		return true, err
 	}
 	return false, scheduleErr
+}
+
+// skipsPausedLedgers reports whether day, which a backup holds without its cut-off, continues although some ledgers are
+// paused. They have no cut-off left to repeat, and the operator has resumed the others.
+func (c *Closer) skipsPausedLedgers(calendar *Calendar, day *pb.LedgerDay) bool {
+	if !day.HasEndedReapplication || calendar.pausedCount == len(calendar.States) {
+		c.partlyResumedAtMS = 0
+		return false
+	}
+	c.partlyResumedAtMS = cmp.Or(c.partlyResumedAtMS, calendar.timeMS)
+	return !day.PayDue || calendar.timeMS >= c.partlyResumedAtMS+maxResumptionMS
 }
 
 // AdvanceStatements is the rest of AdvanceCloses. It waits while a day lacks its cut-off.

@@ -117,6 +117,7 @@ func (c *Calendar) mergeDay(date uint32) *pb.LedgerDay {
 	for _, state := range c.States {
 		day := state.FindDay(date)
 		merged.PayDue, merged.IsReapplied = merged.PayDue || day.GetPayDue(), merged.IsReapplied || day.GetIsReapplied()
+		merged.HasEndedReapplication = merged.HasEndedReapplication || day.GetHasEndedReapplication()
 		merged.LedgerCount = max(merged.LedgerCount, day.GetLedgerCount())
 		merged.CompleteFromMs = max(merged.CompleteFromMs, day.GetCompleteFromMs())
 	}

@@ -25,18 +25,3 @@ func TestKnownIssueHistoryIsBoundedWhileLedgerIsDown(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "retains 30 days", err)
 }
-
-func TestKnownIssueCloseInBackupEndsWhileOneLedgerStaysPaused(t *testing.T) {
-	f := newFixture(t)
-	// The backup has the day's beginning, and the previous cluster never reached its cut-off.
-	for number := range uint32(2) {
-		f.applyText(number+1, `day {advance {date: 20822 ledger_count: 2 is_reapplied: true}}`)
-	}
-	f.applyText(2, `set_paused {request_id: "restored" paused: true}`)
-	f.advanceCloses()
-	var err error
-	if day := f.readCalendar().ListDays()[0]; day.Phase != pb.DayClosed {
-		err = fmt.Errorf("phase=%s after ledger=1 was resumed, expected %s", day.Phase, pb.DayClosed)
-	}
-	knownissue.ExpectFailure(t, "phase=DAY_PHASE_BEGUN", err)
-}

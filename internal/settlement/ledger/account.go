@@ -105,7 +105,7 @@ func (l *Ledger) checkFreeFunds(payer int32, payerName string, amount int64) *pb
 
 // configureAccount changes settings. They apply to later reservations: a leg
 // that is already reserved keeps the mandate under which it was granted.
-func (l *Ledger) configureAccount(command *pb.ConfigureAccountCommand) *pb.LedgerResult {
+func (l *Ledger) configureAccount(command *pb.ConfigureAccountCommand, isInherited bool) *pb.LedgerResult {
 	if err := swap.ValidateParticipant("participant", command.Participant); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
@@ -114,7 +114,7 @@ func (l *Ledger) configureAccount(command *pb.ConfigureAccountCommand) *pb.Ledge
 			return &pb.LedgerResult{Error: err}
 		}
 	}
-	if rejection := l.checkLedgerCount(command.LedgerCount); rejection != nil {
+	if rejection := l.checkLedgerCount(command.LedgerCount); rejection != nil && !isInherited {
 		return rejection
 	}
 	number, rejection := l.openAccount(command.Participant)

@@ -6,6 +6,9 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+// inheritedChangeVersion is the first that reads pb.Reapplication.is_inherited.
+const inheritedChangeVersion = 5
+
 // controlSet is a bit set of an account's controls.
 type controlSet uint8
 
@@ -107,9 +110,10 @@ func (l *Ledger) configureAccountOnce(command *pb.LedgerCommand) *pb.LedgerResul
 	change := command.GetConfigureAccount()
 	ledgerCount := change.LedgerCount
 	change.LedgerCount = 0
+	isInherited := l.version >= inheritedChangeVersion && command.GetReapplication().GetIsInherited()
 	result := l.applyOnce(change.Participant, change.RequestId, command, func() *pb.LedgerResult {
 		change.LedgerCount = ledgerCount
-		return l.configureAccount(change)
+		return l.configureAccount(change, isInherited)
 	})
 	if l.version >= 4 && ledgerCount != 0 && result.Error == nil && !result.Duplicate {
 		// A gateway keeps a repetition from the ledgers that are added later, which inherit the change.

@@ -12,8 +12,12 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// dayLeaseMS is how long a silent gateway keeps another from writing a day's statements.
-const dayLeaseMS = 15_000
+const (
+	// dayLeaseMS is how long a silent gateway keeps another from writing a day's statements.
+	dayLeaseMS = 15_000
+	// endReapplicationVersion is the first that knows pb.DayCommand.end_reapplication.
+	endReapplicationVersion = 5
+)
 
 // applyDayCommand executes one step of a close. Package closing describes the steps.
 func (l *Ledger) applyDayCommand(command *pb.LedgerCommand) *pb.LedgerResult {
@@ -46,6 +50,10 @@ func (l *Ledger) applyDayCommand(command *pb.LedgerCommand) *pb.LedgerResult {
 	case *pb.DayCommand_ConfirmActions:
 		if l.version >= 4 {
 			return l.confirmDayActions(kind.ConfirmActions)
+		}
+	case *pb.DayCommand_EndReapplication:
+		if l.version >= endReapplicationVersion {
+			return l.endReapplication()
 		}
 	}
 	return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "DayCommand has no known kind")
@@ -132,6 +140,16 @@ func (l *Ledger) addDay(command *pb.LedgerDay, storesAction bool) *pb.LedgerResu
 		l.addCloseAction(day)
 	}
 	return nil
+}
+
+// endReapplication tells the closers that no further cut-off will be repeated.
+func (l *Ledger) endReapplication() *pb.LedgerResult {
+	for _, day := range l.days.GetDays() {
+		if day.IsReapplied && day.Phase < pb.DayFenced {
+			l.replaceDay(day.Date).HasEndedReapplication = true
+		}
+	}
+	return accepted
 }
 
 func (l *Ledger) storeBlocks(command *pb.StoreBlocksCommand) *pb.LedgerResult {

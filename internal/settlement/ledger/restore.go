@@ -13,6 +13,7 @@ func (l *Ledger) suspendPayments() {
 func markRestoredDays(days *pb.DayState) {
 	for _, day := range days.GetDays() {
 		day.IsReapplied = day.IsReapplied || day.Phase < pb.DayFenced
+		day.HasEndedReapplication = false
 	}
 }
 

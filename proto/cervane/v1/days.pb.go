@@ -1248,8 +1248,10 @@ type LedgerDay struct {
 	// Set with the cut-off if every ledger of the day had reported refuses_later_legs. The shards may then date cycles
 	// with the next day before the last ledger has its cut-off.
 	AllRefuseLaterLegs bool `protobuf:"varint,80,opt,name=all_refuse_later_legs,json=allRefuseLaterLegs,proto3" json:"all_refuse_later_legs,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With is_reapplied, from version 5 on: the loss report's cut-offs have been repeated. A restore resets it.
+	HasEndedReapplication bool `protobuf:"varint,81,opt,name=has_ended_reapplication,json=hasEndedReapplication,proto3" json:"has_ended_reapplication,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LedgerDay) Reset() {
@@ -1380,6 +1382,13 @@ func (x *LedgerDay) GetAllRefuseLaterLegs() bool {
 	return false
 }
 
+func (x *LedgerDay) GetHasEndedReapplication() bool {
+	if x != nil {
+		return x.HasEndedReapplication
+	}
+	return false
+}
+
 // DaySeal makes one version of a day's statements the final one.
 type DaySeal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1496,6 +1505,7 @@ type DayCommand struct {
 	//	*DayCommand_Seal
 	//	*DayCommand_SetSchedule
 	//	*DayCommand_ConfirmActions
+	//	*DayCommand_EndReapplication
 	Kind isDayCommand_Kind `protobuf_oneof:"kind"`
 	// Asks ledger 1 to keep a new close or schedule in unrecorded_actions. A gateway of release 0.3.0 records the action
 	// by itself. From version 4 on, it is not compared when request_id is reused.
@@ -1595,6 +1605,15 @@ func (x *DayCommand) GetConfirmActions() uint64 {
 	return 0
 }
 
+func (x *DayCommand) GetEndReapplication() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*DayCommand_EndReapplication); ok {
+			return x.EndReapplication
+		}
+	}
+	return false
+}
+
 func (x *DayCommand) GetStoresAction() bool {
 	if x != nil {
 		return x.StoresAction
@@ -1634,6 +1653,11 @@ type DayCommand_ConfirmActions struct {
 	ConfirmActions uint64 `protobuf:"varint,80,opt,name=confirm_actions,json=confirmActions,proto3,oneof"`
 }
 
+type DayCommand_EndReapplication struct {
+	// Sets has_ended_reapplication of each day that awaits its cut-off or its fence. Its value is not used.
+	EndReapplication bool `protobuf:"varint,82,opt,name=end_reapplication,json=endReapplication,proto3,oneof"`
+}
+
 func (*DayCommand_Advance) isDayCommand_Kind() {}
 
 func (*DayCommand_PayDue) isDayCommand_Kind() {}
@@ -1645,6 +1669,8 @@ func (*DayCommand_Seal) isDayCommand_Kind() {}
 func (*DayCommand_SetSchedule) isDayCommand_Kind() {}
 
 func (*DayCommand_ConfirmActions) isDayCommand_Kind() {}
+
+func (*DayCommand_EndReapplication) isDayCommand_Kind() {}
 
 // PayDueCommand pays as much as possible of each debt, in order, unless the day is past BEGUN.
 type PayDueCommand struct {
@@ -2303,7 +2329,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\vLaterChange\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x05R\aaccount\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\x8e\x04\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xc6\x04\n" +
 	"\tLedgerDay\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.cervane.v1.DayPhaseR\x05phase\x12\x17\n" +
@@ -2320,7 +2346,8 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x04seal\x18\v \x01(\v2\x13.cervane.v1.DaySealR\x04seal\x12!\n" +
 	"\fis_reapplied\x18\f \x01(\bR\visReapplied\x12'\n" +
 	"\x05actor\x18\r \x01(\v2\x11.cervane.v1.ActorR\x05actor\x121\n" +
-	"\x15all_refuse_later_legs\x18P \x01(\bR\x12allRefuseLaterLegs\"\xcf\x02\n" +
+	"\x15all_refuse_later_legs\x18P \x01(\bR\x12allRefuseLaterLegs\x126\n" +
+	"\x17has_ended_reapplication\x18Q \x01(\bR\x15hasEndedReapplication\"\xcf\x02\n" +
 	"\aDaySeal\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x121\n" +
 	"\x05index\x18\x02 \x01(\v2\x1b.cervane.v1.ArchiveLocationR\x05index\x12!\n" +
@@ -2332,7 +2359,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\vlast_cursor\x18\a \x01(\x04R\n" +
 	"lastCursor\x12<\n" +
 	"\vindex_parts\x18P \x03(\v2\x1b.cervane.v1.ArchiveLocationR\n" +
-	"indexParts\"\x87\x03\n" +
+	"indexParts\"\xb6\x03\n" +
 	"\n" +
 	"DayCommand\x121\n" +
 	"\aadvance\x18\x01 \x01(\v2\x15.cervane.v1.LedgerDayH\x00R\aadvance\x124\n" +
@@ -2340,7 +2367,8 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\fstore_blocks\x18\x03 \x01(\v2\x1e.cervane.v1.StoreBlocksCommandH\x00R\vstoreBlocks\x12)\n" +
 	"\x04seal\x18\x04 \x01(\v2\x13.cervane.v1.DaySealH\x00R\x04seal\x12H\n" +
 	"\fset_schedule\x18\x05 \x01(\v2#.cervane.v1.SetCloseScheduleRequestH\x00R\vsetSchedule\x12)\n" +
-	"\x0fconfirm_actions\x18P \x01(\x04H\x00R\x0econfirmActions\x12#\n" +
+	"\x0fconfirm_actions\x18P \x01(\x04H\x00R\x0econfirmActions\x12-\n" +
+	"\x11end_reapplication\x18R \x01(\bH\x00R\x10endReapplication\x12#\n" +
 	"\rstores_action\x18Q \x01(\bR\fstoresActionB\x06\n" +
 	"\x04kind\"v\n" +
 	"\rPayDueCommand\x12\x12\n" +
@@ -2494,6 +2522,7 @@ func file_cervane_v1_days_proto_init() {
 		(*DayCommand_Seal)(nil),
 		(*DayCommand_SetSchedule)(nil),
 		(*DayCommand_ConfirmActions)(nil),
+		(*DayCommand_EndReapplication)(nil),
 	}
 	file_cervane_v1_days_proto_msgTypes[18].OneofWrappers = []any{
 		(*DayQuery_StateFromDate)(nil),

@@ -999,6 +999,18 @@ func (m *LedgerDay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasEndedReapplication {
+		i--
+		if m.HasEndedReapplication {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.AllRefuseLaterLegs {
 		i--
 		if m.AllRefuseLaterLegs {
@@ -1356,6 +1368,25 @@ func (m *DayCommand_ConfirmActions) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	dAtA[i] = 0x5
 	i--
 	dAtA[i] = 0x80
+	return len(dAtA) - i, nil
+}
+func (m *DayCommand_EndReapplication) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DayCommand_EndReapplication) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.EndReapplication {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x5
+	i--
+	dAtA[i] = 0x90
 	return len(dAtA) - i, nil
 }
 func (m *PayDueCommand) MarshalVT() (dAtA []byte, err error) {
@@ -2332,6 +2363,9 @@ func (m *LedgerDay) SizeVT() (n int) {
 	if m.AllRefuseLaterLegs {
 		n += 3
 	}
+	if m.HasEndedReapplication {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2459,6 +2493,15 @@ func (m *DayCommand_ConfirmActions) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmActions))
+	return n
+}
+func (m *DayCommand_EndReapplication) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
 	return n
 }
 func (m *PayDueCommand) SizeVT() (n int) {
@@ -5611,6 +5654,26 @@ func (m *LedgerDay) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllRefuseLaterLegs = bool(v != 0)
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasEndedReapplication", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasEndedReapplication = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6174,6 +6237,27 @@ func (m *DayCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StoresAction = bool(v != 0)
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndReapplication", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Kind = &DayCommand_EndReapplication{EndReapplication: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
