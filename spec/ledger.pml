@@ -125,6 +125,29 @@ inline relay(source, destination, reaches_first_timeout) {
 
 #define IS_CLAIMED_ON(ledger, leg) (ledger_of[leg] == ledger && IS_CLAIMED(attempt, leg))
 
+#define ALL_LEDGERS ((1 << ledger_count) - 1)
+#define IS_CLAIMED_HERE(a, leg) (ledger_of[leg] == ledger && IS_CLAIMED(a, leg))
+
+/* A ledger without a claim answers an inquiry. Unless it holds all its legs, no ledger can have claimed. */
+inline answer_inquiry(ledger, a) {
+  if
+  :: ALL_LEGS(IS_ELSEWHERE_OR_LOCKED, a) && !has_marker[ledger] && FLAW != ANSWER_IGNORES_WATERMARKS ->
+     excluded_ledgers[a] = (excluded_ledgers[a] | reached_sources[ledger] | (1 << ledger)) & ALL_LEDGERS
+  :: else -> excluded_ledgers[a] = ALL_LEDGERS
+  fi
+}
+
+/* It writes no marker, and leaves the lock reports as they are. */
+inline refund_held_legs(ledger, a) {
+  for (leg_index : 0 .. LEG_COUNT - 1) {
+    if
+    :: ledger_of[leg_index] == ledger && IS_LOCKED(a, leg_index) -> release_leg(a, leg_index)
+    :: else
+    fi
+  }
+  check_properties()
+}
+
 inline cancel(ledger, a, is_superseded) {
   if
   :: a == attempt && ANY_LEG(IS_CLAIMED_ON, ledger)

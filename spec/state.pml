@@ -45,6 +45,9 @@
 #define REFUNDED_WITHOUT_LOCK_REPORTS 14
 #define REFUND_WITHOUT_OWN_CLOCK 15
 #define CANCEL_AFTER_ONE_EXPIRY 16
+#define ANSWER_BEFORE_FIRST_TIMEOUT 17
+#define ANSWER_WITHOUT_HISTORY 18
+#define ANSWER_IGNORES_WATERMARKS 19
 
 /* The lease ends at the first timeout, which is its latest possible end. */
 #define FIRST_TIMEOUT 1
@@ -74,6 +77,12 @@ byte lock_reports[3]; /* Bit a: at the first timeout, the ledger had its legs of
 byte reveal_time[3] = NEVER;
 byte reached_sources[3]; /* One bit for each source. */
 bool is_secret_leaked;
+
+/*
+ * The watchers' inquiries: by attempt, a bit for each ledger that some answer has excluded from the first claim. All
+ * watchers share it for ever, which covers each of them combining any answers of any age.
+ */
+byte excluded_ledgers[ATTEMPT_COUNT];
 
 #define STATE(a, leg) leg_states[(a) * LEG_COUNT + (leg)]
 

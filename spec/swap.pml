@@ -53,7 +53,7 @@ end:
        (expired_ledgers == (1 << ledger_count) - 1 || ANY_LEG(IS_REFUNDED, attempt) || FLAW == CANCEL_AFTER_ONE_EXPIRY) ->
        cancel(ledger, attempt, false)
      }
-  /* The coordinator's follow-up claim. */
+  /* The coordinator's follow-up claim, or a secret that a watcher's inquiry has read from any ledger's claim. */
   :: d_step { ANY_LEG(IS_CLAIMED, attempt) -> claim(ledger, false, true) }
   /* Any participant's claim, at any time after the secret has become public. */
   :: d_step { ANY_LEG(IS_CLAIMED, attempt) || is_secret_leaked -> claim(ledger, false, false) }
@@ -66,6 +66,18 @@ end:
   do
   :: d_step { reveal_time[source] < clock[source] -> relay(source, destination, false) }
   :: d_step { GUARD && clock[source] >= FIRST_TIMEOUT -> relay(source, destination, true) }
+  od
+}
+
+/* One ledger's answers to the inquiries about an attempt, and its refund once they exclude every ledger. */
+proctype inquiry(byte ledger; byte a) {
+end:
+  do
+  :: d_step {
+       GUARD && a <= attempt && (clock[ledger] >= FIRST_TIMEOUT || FLAW == ANSWER_BEFORE_FIRST_TIMEOUT) &&
+       (!ANY_LEG(IS_CLAIMED_HERE, a) || FLAW == ANSWER_WITHOUT_HISTORY) -> answer_inquiry(ledger, a)
+     }
+  :: d_step { excluded_ledgers[a] == ALL_LEDGERS && clock[ledger] >= FIRST_TIMEOUT -> refund_held_legs(ledger, a) }
   od
 }
 
@@ -107,6 +119,9 @@ init {
            :: other != index -> run watcher(other, index)
            :: else
            fi
+         }
+         for (other : 0 .. ATTEMPT_COUNT - 1) {
+           run inquiry(index, other)
          }
        }
     :: else
