@@ -205,7 +205,10 @@ func (g *group) queryLinearizable(client caller, payload []byte, done func(respo
 func (g *group) queryStale(client caller, payload []byte, done func(response []byte)) {
 	drawServer := func() *member { return drawElement(g.world, g.members) }
 	g.callWithRetries(client.process, drawServer, func(server *member, reply func([]byte)) {
-		if !server.core.IsFenced() {
+		if server.core.IsFenced() {
+			return
+		}
+		if role, isLedger := server.role.(*ledgerRole); !isLedger || !role.forwardQuery(payload, reply) {
 			reply(server.runQuery(client.role, payload))
 		}
 	}, done)

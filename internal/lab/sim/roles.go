@@ -7,78 +7,17 @@ import (
 	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
-	"github.com/cervane/cervane/internal/settlement/ledger"
 	"github.com/cervane/cervane/internal/settlement/swap"
-	"github.com/cervane/cervane/internal/settlement/watcher"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// The roles in this file are the simulated counterparts of those in package node.
+// The roles in this file and in ledger_role.go are the simulated counterparts of those in package node.
 
 const (
 	finderTickInterval   = 25 * time.Millisecond
 	ledgerSilenceTimeout = 2 * time.Second
 )
-
-// ledgerRole is a ledger with its watcher, which runs while its member leads.
-type ledgerRole struct {
-	*member
-	id        uint32
-	state     *ledger.Ledger
-	watcher   *watcher.Watcher
-	isLeader  bool
-	isPolling map[uint32]bool
-}
-
-func (w *world) newLedger(id uint32) *ledger.Ledger {
-	return ledger.New(ledger.Config{ID: id, LedgerCount: w.settings.LedgerCount})
-}
-
-func startLedgerRole(m *member, id uint32) *ledgerRole {
-	w := m.world
-	r := &ledgerRole{
-		member: m, id: id, state: w.newLedger(id), watcher: watcher.New(id, len(w.ledgers)),
-		isPolling: map[uint32]bool{},
-	}
-	m.runEvery(watcher.GetPollInterval(w.settings.Stagger), func() bool {
-		r.pollSources()
-		return true
-	})
-	return r
-}
-
-func (r *ledgerRole) getStateMachine() machine.StateMachine { return r.state }
-func (r *ledgerRole) onApplied()                            {}
-func (r *ledgerRole) onLeadership(isLeader bool)            { r.isLeader = isLeader }
-
-func (r *ledgerRole) pollSources() {
-	if !r.isLeader || r.world.isWatcherPaused[r.id] {
-		return
-	}
-	for source := uint32(1); int(source) <= len(r.world.ledgers); source++ {
-		if source != r.id && !r.isPolling[source] {
-			r.pollSource(source)
-		}
-	}
-}
-
-func (r *ledgerRole) pollSource(source uint32) {
-	w := r.world
-	r.isPolling[source] = true
-	query := r.watcher.BuildQuery(source, r.state.GetWatermarkMS(source), w.watcherLags[r.id])
-	w.ledgers[source-1].queryStale(caller{r.process, machine.RoleLedger}, query, func(answer []byte) {
-		r.isPolling[source] = false
-		if answer == nil {
-			return
-		}
-		relay, err := r.watcher.BuildRelay(source, answer)
-		w.requireNoError(err)
-		if relay != nil {
-			r.submitToSelf(relay, func(response []byte) { r.watcher.HandleResponse(source, response) })
-		}
-	})
-}
 
 // coordinatorRole is a shard with its driver.
 type coordinatorRole struct {

@@ -24,8 +24,10 @@ type ledgerRole struct {
 	member      *replica.Node
 	isLeader    atomic.Bool
 
+	// watcherMutex guards watcher and router.
 	watcherMutex sync.Mutex
 	watcher      *watcher.Watcher
+	router       *watcher.Router
 	// watcherFailureCount counts the polls and relays that failed, other than by an outage or an overload.
 	watcherFailureCount atomic.Uint64
 }
@@ -47,6 +49,7 @@ func startLedger(environment *Environment) error {
 		environment: environment,
 		state:       ledger.New(ledgerConfig),
 		watcher:     watcher.New(ledgerConfig.ID, config.MaxLedgerCount),
+		router:      watcher.NewRouter(ledgerConfig.ID),
 	}
 	// Format 1 predates every added ledger.
 	ledgerConfig.LedgerCount = environment.Cluster.Settings.GetInitialLedgerCount()
@@ -55,11 +58,13 @@ func startLedger(environment *Environment) error {
 		OnLeadership: role.isLeader.Store, OnApplied: func(*machine.Entry) { load.endEntry(time.Now()) },
 		ReduceRecord: journal.ReduceBatch,
 	}
-	role.member, err = environment.StartReplica(role.state, migration.NewForLedger(ledgerConfig, role.state), hooks)
+	role.member, err = environment.StartReplica(forwardingLedger{role.state, role},
+		migration.NewForLedger(ledgerConfig, role.state), hooks)
 	if err != nil {
 		return err
 	}
 	environment.Go("watcher", role.runWatcher)
+	environment.Go("inquiries", role.runInquiries)
 	return environment.Metrics.Register(ledgerCollector{role})
 }
 
@@ -69,48 +74,82 @@ func startLedger(environment *Environment) error {
 func (r *ledgerRole) runWatcher(ctx context.Context) error {
 	var polls sync.WaitGroup
 	defer polls.Wait()
-	isPolling := make([]atomic.Bool, config.MaxLedgerCount+1)
+	var isPolling, isPollingIndirectly [config.MaxLedgerCount + 1]atomic.Bool
+	startUnlessRunning := func(isRunning *atomic.Bool, poll func()) {
+		if !isRunning.Swap(true) {
+			polls.Go(func() {
+				defer isRunning.Store(false)
+				poll()
+			})
+		}
+	}
 	for {
 		interval := watcher.GetPollInterval(r.environment.GetSettings().Stagger)
 		if !wait.SleepUntilMultiple(ctx, interval) {
 			return nil
 		}
 		for source := uint32(1); int(source) <= r.environment.GetSettings().LedgerCount && r.isLeader.Load(); source++ {
-			if source == r.environment.ID.Group || isPolling[source].Swap(true) {
+			if source == r.environment.ID.Group {
 				continue
 			}
-			polls.Go(func() {
-				defer isPolling[source].Store(false)
-				r.reportWatcherError(source, r.pollSource(ctx, source))
-			})
+			startUnlessRunning(&isPolling[source], func() { r.pollSource(ctx, watcher.NewDirectRoute(source)) })
+			r.watcherMutex.Lock()
+			routes := r.router.ListIndirectRoutes(source, r.readMonotonicClock())
+			r.watcherMutex.Unlock()
+			if len(routes) > 0 {
+				startUnlessRunning(&isPollingIndirectly[source], func() { r.pollUntilProgress(ctx, routes) })
+			}
 		}
 	}
 }
 
-func (r *ledgerRole) pollSource(ctx context.Context, source uint32) error {
+func (r *ledgerRole) readMonotonicClock() time.Duration { return time.Since(r.environment.startTime) }
+
+func (r *ledgerRole) pollUntilProgress(ctx context.Context, routes []watcher.Route) {
+	for _, route := range routes {
+		if r.pollSource(ctx, route) {
+			return
+		}
+	}
+}
+
+// pollSource returns the result of watcher.Router.ObserveAnswer.
+func (r *ledgerRole) pollSource(ctx context.Context, route watcher.Route) (hasProgress bool) {
+	source := route.Ledger
 	var watermarkMS int64
 	r.member.WithState(func() { watermarkMS = r.state.GetWatermarkMS(source) })
 
 	r.watcherMutex.Lock()
+	timeout := r.router.GetQueryTimeout(route)
 	query := r.watcher.BuildQuery(source, watermarkMS, r.environment.getInjectedWatcherLag())
-	queryCtx, cancel := context.WithTimeout(ctx, r.watcher.GetQueryTimeout(source))
+	query = r.router.EncodeQuery(route, query, 0, timeout)
 	r.watcherMutex.Unlock()
-	defer cancel()
-	startedAt := time.Now()
-	// A stale replica is as safe as the leader: its committed state only yields an earlier watermark.
-	answer, err := r.environment.GetLedgerClient(source).Query(queryCtx, query, replica.Stale)
+	startedAt := r.readMonotonicClock()
+	answer, err := r.queryAnyReplica(ctx, route.Via, query, timeout)
 
 	var relay []byte
 	r.watcherMutex.Lock()
-	r.watcher.ObserveQueryDuration(source, time.Since(startedAt))
-	if err == nil {
+	hasProgress = r.router.ObserveAnswer(route, answer, startedAt, r.readMonotonicClock())
+	// Another ledger may lack a route, or be of a release that forwards nothing.
+	if err == nil && (hasProgress || route.IsDirect()) {
 		relay, err = r.watcher.BuildRelay(source, answer)
 	}
 	r.watcherMutex.Unlock()
-	if relay == nil {
-		return err
+	if relay != nil {
+		err = r.submitRelay(source, relay)
 	}
-	return r.submitRelay(source, relay)
+	r.reportWatcherError(source, err)
+	return hasProgress
+}
+
+// queryAnyReplica is as safe as a query of the leader: a stale replica only yields an earlier watermark, and less
+// evidence.
+func (r *ledgerRole) queryAnyReplica(
+	ctx context.Context, ledger uint32, query []byte, timeout time.Duration,
+) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return r.environment.GetLedgerClient(ledger).Query(ctx, query, replica.Stale)
 }
 
 // submitRelay waits for each part of relay but the last. A later range would be rejected until then.

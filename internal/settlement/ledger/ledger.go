@@ -69,6 +69,8 @@ type Ledger struct {
 	// laterChanges has, for each day between its cut-off and its fence, what later days have added to an account.
 	laterChanges map[dayAccount]int64
 	inheritance  inheritance
+	// lossAcceptedBeforeMS is that of the latest entry, or unknownLossTimeMS before the first. It affects only queries.
+	lossAcceptedBeforeMS int64
 
 	// The remaining fields are valid only during Apply.
 	history machine.History
@@ -119,6 +121,8 @@ func newEmpty(config Config) *Ledger {
 		laterChanges: map[dayAccount]int64{},
 		heldSwaps:    map[int32]struct{}{},
 		queues:       map[int32]*waitQueue{},
+
+		lossAcceptedBeforeMS: unknownLossTimeMS,
 	}
 }
 
@@ -132,6 +136,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 		l.numberRevocations()
 	}
 	l.history, l.cursor, l.version = history, entry.Index, entry.Version
+	l.lossAcceptedBeforeMS = entry.LossAcceptedBeforeMS
 	l.records.writer, l.journal = l.journal, nil
 	l.debts.resetEntryCounts()
 	l.startWorkers(entry)
@@ -273,6 +278,8 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 		return l.retainHistory(kind.Retain)
 	case *pb.LedgerCommand_Relay:
 		return l.relayReveals(kind.Relay)
+	case *pb.LedgerCommand_ReleaseHeld:
+		return l.releaseHeldSwaps(kind.ReleaseHeld)
 	default:
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "command has no known kind")
 	}
@@ -286,7 +293,7 @@ func isAllowed(caller machine.Role, command *pb.LedgerCommand) bool {
 		return caller == machine.RoleCoordinator || caller == machine.RoleGateway
 	case *pb.LedgerCommand_Claim:
 		return caller == machine.RoleCoordinator || caller == machine.RoleGateway && !kind.Claim.FollowUp
-	case *pb.LedgerCommand_Relay:
+	case *pb.LedgerCommand_Relay, *pb.LedgerCommand_ReleaseHeld:
 		return caller == machine.RoleSelf
 	default:
 		return caller == machine.RoleGateway

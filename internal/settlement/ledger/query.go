@@ -92,6 +92,8 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 		step = l.listOpenSwaps(kind.OpenSwaps, result)
 	case *pb.LedgerQuery_Reveals:
 		return l.readReveals(kind.Reveals, result)
+	case *pb.LedgerQuery_HeldSwaps:
+		return l.readSwapEvidence(kind.HeldSwaps, result)
 	case *pb.LedgerQuery_ParticipantEvents:
 		step = l.readParticipantEvents(kind.ParticipantEvents, result)
 	case *pb.LedgerQuery_Statement:

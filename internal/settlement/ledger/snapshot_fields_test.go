@@ -11,6 +11,8 @@ import (
 var unstoredFields = []string{
 	// Configuration.
 	"Ledger.config", "state.ledger", "termIndex.kind",
+	// Each entry sets it.
+	"Ledger.lossAcceptedBeforeMS",
 	// Scratch space of one entry.
 	"Ledger.history", "Ledger.version", "Ledger.notify", "Ledger.notices", "Ledger.changedQueues",
 	"Ledger.touchedSubmissions", "Ledger.chunks", "Ledger.reveals", "Ledger.records", "Ledger.workerState",

@@ -58,16 +58,16 @@ func TestRelayOfOneMillisecondAboveTheCommandLimitIsAppliedInParts(t *testing.T)
 
 func TestQueryTimeoutGrowsUntilTheAnswerArrives(t *testing.T) {
 	const sourceID, transferDuration = 2, time.Minute
-	relayer := watcher.New(1, 2)
-	initialTimeout := relayer.GetQueryTimeout(sourceID)
-	for failureCount := 0; relayer.GetQueryTimeout(sourceID) < transferDuration; failureCount++ {
+	router, route := watcher.NewRouter(1), watcher.NewDirectRoute(sourceID)
+	initialTimeout := router.GetQueryTimeout(route)
+	for failureCount := 0; router.GetQueryTimeout(route) < transferDuration; failureCount++ {
 		if failureCount == 5 {
-			t.Fatalf("timeout=%s after 5 timeouts, expected %s", relayer.GetQueryTimeout(sourceID), transferDuration)
+			t.Fatalf("timeout=%s after 5 timeouts, expected %s", router.GetQueryTimeout(route), transferDuration)
 		}
-		relayer.ObserveQueryDuration(sourceID, relayer.GetQueryTimeout(sourceID))
+		router.ObserveAnswer(route, nil, 0, router.GetQueryTimeout(route))
 	}
-	relayer.ObserveQueryDuration(sourceID, time.Millisecond)
-	if actual := relayer.GetQueryTimeout(sourceID); actual != initialTimeout {
+	router.ObserveAnswer(route, nil, 0, time.Millisecond)
+	if actual := router.GetQueryTimeout(route); actual != initialTimeout {
 		t.Errorf("timeout=%s after a quick answer, expected %s", actual, initialTimeout)
 	}
 }

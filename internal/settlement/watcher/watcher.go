@@ -1,6 +1,8 @@
 // Package watcher relays secrets and watermarks from the other ledgers to one
 // ledger. It runs beside that ledger's leader and needs no coordinator, so a
-// revealed secret reaches every leg even if all coordinators are gone.
+// revealed secret reaches every leg even if all coordinators are gone. A Router
+// carries its queries around failed links, and an Inquiry releases the escrows
+// whose fate another ledger knows while one is unreachable.
 //
 // The watcher performs no I/O and holds nothing that must survive: the source
 // keeps each reveal until the destination acknowledges it, and the destination
@@ -23,8 +25,6 @@ const PollInterval = time.Second
 const (
 	pollsPerStagger = 30
 	minPollInterval = 100 * time.Millisecond
-	// minQueryTimeout lets a paused replica of the source delay the watcher only briefly.
-	minQueryTimeout = 2 * time.Second
 )
 
 // GetPollInterval returns the period at which each source is read. A stagger
@@ -39,26 +39,11 @@ type Watcher struct {
 	// sentUntilMS is indexed by source. It lets a poll skip the ranges that are
 	// still waiting for the ledger's commit delay.
 	sentUntilMS []int64
-	// queryDurations has that of the last query of each source, answered or not.
-	queryDurations []time.Duration
 }
 
 // New returns the watcher of ledger, one of ledgerCount.
 func New(ledger uint32, ledgerCount int) *Watcher {
-	return &Watcher{
-		ledger: ledger, sentUntilMS: make([]int64, ledgerCount+1), queryDurations: make([]time.Duration, ledgerCount+1),
-	}
-}
-
-// GetQueryTimeout returns the timeout of the next query of source. It doubles with each
-// query that reaches it, so an answer of any size arrives over a link of any speed.
-func (w *Watcher) GetQueryTimeout(source uint32) time.Duration {
-	return max(minQueryTimeout, 2*w.queryDurations[source])
-}
-
-// ObserveQueryDuration takes the time until a query of source was answered or failed.
-func (w *Watcher) ObserveQueryDuration(source uint32, duration time.Duration) {
-	w.queryDurations[source] = duration
+	return &Watcher{ledger: ledger, sentUntilMS: make([]int64, ledgerCount+1)}
 }
 
 // BuildQuery returns the next query for source, which any replica of source

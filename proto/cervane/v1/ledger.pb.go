@@ -168,6 +168,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_Lock
 	//	*LedgerCommand_Claim
 	//	*LedgerCommand_Relay
+	//	*LedgerCommand_ReleaseHeld
 	//	*LedgerCommand_Retain
 	Kind isLedgerCommand_Kind `protobuf_oneof:"kind"`
 	// Set by a gateway that the member registry or an earlier read has told to refuse a command with a request_id. The
@@ -387,6 +388,15 @@ func (x *LedgerCommand) GetRelay() *RelayCommand {
 	return nil
 }
 
+func (x *LedgerCommand) GetReleaseHeld() *ReleaseHeldCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_ReleaseHeld); ok {
+			return x.ReleaseHeld
+		}
+	}
+	return nil
+}
+
 func (x *LedgerCommand) GetRetain() *RetainCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerCommand_Retain); ok {
@@ -496,6 +506,10 @@ type LedgerCommand_Relay struct {
 	Relay *RelayCommand `protobuf:"bytes,13,opt,name=relay,proto3,oneof"`
 }
 
+type LedgerCommand_ReleaseHeld struct {
+	ReleaseHeld *ReleaseHeldCommand `protobuf:"bytes,130,opt,name=release_held,json=releaseHeld,proto3,oneof"`
+}
+
 type LedgerCommand_Retain struct {
 	// From a coordinator.
 	Retain *RetainCommand `protobuf:"bytes,40,opt,name=retain,proto3,oneof"`
@@ -538,6 +552,8 @@ func (*LedgerCommand_Lock) isLedgerCommand_Kind() {}
 func (*LedgerCommand_Claim) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Relay) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_ReleaseHeld) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Retain) isLedgerCommand_Kind() {}
 
@@ -2182,6 +2198,62 @@ func (x *RelayCommand) GetAcknowledgedMs() int64 {
 	return 0
 }
 
+// ReleaseHeldCommand ends guarded escrows that are past their first timeout, by the answers to a HeldSwapsQuery.
+// Version 4 rejects it.
+type ReleaseHeldCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each has claimed a leg on another ledger.
+	Secrets [][]byte `protobuf:"bytes,1,rep,name=secrets,proto3" json:"secrets,omitempty"`
+	// No ledger has claimed a leg of these swaps, and none can.
+	UnclaimableHashlocks [][]byte `protobuf:"bytes,2,rep,name=unclaimable_hashlocks,json=unclaimableHashlocks,proto3" json:"unclaimable_hashlocks,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *ReleaseHeldCommand) Reset() {
+	*x = ReleaseHeldCommand{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseHeldCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseHeldCommand) ProtoMessage() {}
+
+func (x *ReleaseHeldCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseHeldCommand.ProtoReflect.Descriptor instead.
+func (*ReleaseHeldCommand) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ReleaseHeldCommand) GetSecrets() [][]byte {
+	if x != nil {
+		return x.Secrets
+	}
+	return nil
+}
+
+func (x *ReleaseHeldCommand) GetUnclaimableHashlocks() [][]byte {
+	if x != nil {
+		return x.UnclaimableHashlocks
+	}
+	return nil
+}
+
 type LedgerQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -2207,6 +2279,8 @@ type LedgerQuery struct {
 	//	*LedgerQuery_UnloggedRefusals
 	//	*LedgerQuery_Configuration
 	//	*LedgerQuery_MemberNotes
+	//	*LedgerQuery_HeldSwaps
+	//	*LedgerQuery_Forwarded
 	Kind          isLedgerQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2214,7 +2288,7 @@ type LedgerQuery struct {
 
 func (x *LedgerQuery) Reset() {
 	*x = LedgerQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2300,7 @@ func (x *LedgerQuery) String() string {
 func (*LedgerQuery) ProtoMessage() {}
 
 func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2313,7 @@ func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQuery.ProtoReflect.Descriptor instead.
 func (*LedgerQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LedgerQuery) GetKind() isLedgerQuery_Kind {
@@ -2438,6 +2512,24 @@ func (x *LedgerQuery) GetMemberNotes() *MemberNotes {
 	return nil
 }
 
+func (x *LedgerQuery) GetHeldSwaps() *HeldSwapsQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_HeldSwaps); ok {
+			return x.HeldSwaps
+		}
+	}
+	return nil
+}
+
+func (x *LedgerQuery) GetForwarded() *ForwardedQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_Forwarded); ok {
+			return x.Forwarded
+		}
+	}
+	return nil
+}
+
 type isLedgerQuery_Kind interface {
 	isLedgerQuery_Kind()
 }
@@ -2546,6 +2638,16 @@ type LedgerQuery_MemberNotes struct {
 	MemberNotes *MemberNotes `protobuf:"bytes,73,opt,name=member_notes,json=memberNotes,proto3,oneof"`
 }
 
+type LedgerQuery_HeldSwaps struct {
+	// Answered with held_swaps.
+	HeldSwaps *HeldSwapsQuery `protobuf:"bytes,130,opt,name=held_swaps,json=heldSwaps,proto3,oneof"`
+}
+
+type LedgerQuery_Forwarded struct {
+	// From another ledger's watcher. The node answers with the result of the query that it forwards.
+	Forwarded *ForwardedQuery `protobuf:"bytes,131,opt,name=forwarded,proto3,oneof"`
+}
+
 func (*LedgerQuery_Status) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Accounts) isLedgerQuery_Kind() {}
@@ -2588,6 +2690,312 @@ func (*LedgerQuery_Configuration) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_MemberNotes) isLedgerQuery_Kind() {}
 
+func (*LedgerQuery_HeldSwaps) isLedgerQuery_Kind() {}
+
+func (*LedgerQuery_Forwarded) isLedgerQuery_Kind() {}
+
+// HeldSwapsQuery asks a ledger what it can prove about swaps that the refund guard holds on some ledger.
+type HeldSwapsQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Swaps []*HeldSwap            `protobuf:"bytes,1,rep,name=swaps,proto3" json:"swaps,omitempty"`
+	// The asking ledger's longest interval from a swap's first command to its first timeout.
+	MaxLeadMs     int64 `protobuf:"varint,2,opt,name=max_lead_ms,json=maxLeadMs,proto3" json:"max_lead_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldSwapsQuery) Reset() {
+	*x = HeldSwapsQuery{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldSwapsQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldSwapsQuery) ProtoMessage() {}
+
+func (x *HeldSwapsQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldSwapsQuery.ProtoReflect.Descriptor instead.
+func (*HeldSwapsQuery) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *HeldSwapsQuery) GetSwaps() []*HeldSwap {
+	if x != nil {
+		return x.Swaps
+	}
+	return nil
+}
+
+func (x *HeldSwapsQuery) GetMaxLeadMs() int64 {
+	if x != nil {
+		return x.MaxLeadMs
+	}
+	return 0
+}
+
+type HeldSwap struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Hashlock       []byte                 `protobuf:"bytes,1,opt,name=hashlock,proto3" json:"hashlock,omitempty"`
+	SubmissionId   string                 `protobuf:"bytes,2,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
+	FirstTimeoutMs int64                  `protobuf:"varint,3,opt,name=first_timeout_ms,json=firstTimeoutMs,proto3" json:"first_timeout_ms,omitempty"`
+	// The cycle's ledgers, as a wire.LedgerSet.
+	Ledgers       uint64 `protobuf:"varint,4,opt,name=ledgers,proto3" json:"ledgers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldSwap) Reset() {
+	*x = HeldSwap{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldSwap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldSwap) ProtoMessage() {}
+
+func (x *HeldSwap) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldSwap.ProtoReflect.Descriptor instead.
+func (*HeldSwap) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *HeldSwap) GetHashlock() []byte {
+	if x != nil {
+		return x.Hashlock
+	}
+	return nil
+}
+
+func (x *HeldSwap) GetSubmissionId() string {
+	if x != nil {
+		return x.SubmissionId
+	}
+	return ""
+}
+
+func (x *HeldSwap) GetFirstTimeoutMs() int64 {
+	if x != nil {
+		return x.FirstTimeoutMs
+	}
+	return 0
+}
+
+func (x *HeldSwap) GetLedgers() uint64 {
+	if x != nil {
+		return x.Ledgers
+	}
+	return 0
+}
+
+type HeldSwapsAnswer struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// One for each swap of the query.
+	Evidence      []*SwapEvidence `protobuf:"bytes,2,rep,name=evidence,proto3" json:"evidence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldSwapsAnswer) Reset() {
+	*x = HeldSwapsAnswer{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldSwapsAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldSwapsAnswer) ProtoMessage() {}
+
+func (x *HeldSwapsAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldSwapsAnswer.ProtoReflect.Descriptor instead.
+func (*HeldSwapsAnswer) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *HeldSwapsAnswer) GetLedger() uint32 {
+	if x != nil {
+		return x.Ledger
+	}
+	return 0
+}
+
+func (x *HeldSwapsAnswer) GetEvidence() []*SwapEvidence {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
+// SwapEvidence is empty if the ledger can prove nothing. It never becomes false.
+type SwapEvidence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if the ledger has claimed a leg.
+	Secret []byte `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
+	// The wire.LedgerSet of those that have not made the swap's first claim, and no longer can.
+	ExcludedLedgers uint64 `protobuf:"varint,2,opt,name=excluded_ledgers,json=excludedLedgers,proto3" json:"excluded_ledgers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SwapEvidence) Reset() {
+	*x = SwapEvidence{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SwapEvidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SwapEvidence) ProtoMessage() {}
+
+func (x *SwapEvidence) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SwapEvidence.ProtoReflect.Descriptor instead.
+func (*SwapEvidence) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *SwapEvidence) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
+func (x *SwapEvidence) GetExcludedLedgers() uint64 {
+	if x != nil {
+		return x.ExcludedLedgers
+	}
+	return 0
+}
+
+// ForwardedQuery reaches a ledger through others, while the direct link fails.
+type ForwardedQuery struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// An encoded LedgerQuery, which any replica may answer.
+	Query []byte `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
+	// The wire.LedgerSet of those that the query has passed, its origin included.
+	VisitedLedgers uint64 `protobuf:"varint,3,opt,name=visited_ledgers,json=visitedLedgers,proto3" json:"visited_ledgers,omitempty"`
+	TimeoutMs      int64  `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ForwardedQuery) Reset() {
+	*x = ForwardedQuery{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardedQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardedQuery) ProtoMessage() {}
+
+func (x *ForwardedQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardedQuery.ProtoReflect.Descriptor instead.
+func (*ForwardedQuery) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ForwardedQuery) GetLedger() uint32 {
+	if x != nil {
+		return x.Ledger
+	}
+	return 0
+}
+
+func (x *ForwardedQuery) GetQuery() []byte {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *ForwardedQuery) GetVisitedLedgers() uint64 {
+	if x != nil {
+		return x.VisitedLedgers
+	}
+	return 0
+}
+
+func (x *ForwardedQuery) GetTimeoutMs() int64 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
 // LegProgressQuery asks for the LOCKED and CLAIMED legs of recent swaps. It reads no history, so it may omit some.
 type LegProgressQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2599,7 +3007,7 @@ type LegProgressQuery struct {
 
 func (x *LegProgressQuery) Reset() {
 	*x = LegProgressQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +3019,7 @@ func (x *LegProgressQuery) String() string {
 func (*LegProgressQuery) ProtoMessage() {}
 
 func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +3032,7 @@ func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegProgressQuery.ProtoReflect.Descriptor instead.
 func (*LegProgressQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LegProgressQuery) GetHashlocks() []byte {
@@ -2645,7 +3053,7 @@ type LedgerStatusQuery struct {
 
 func (x *LedgerStatusQuery) Reset() {
 	*x = LedgerStatusQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +3065,7 @@ func (x *LedgerStatusQuery) String() string {
 func (*LedgerStatusQuery) ProtoMessage() {}
 
 func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +3078,7 @@ func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatusQuery.ProtoReflect.Descriptor instead.
 func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LedgerStatusQuery) GetAfterRevocationSequence() uint64 {
@@ -2690,7 +3098,7 @@ type PostsQuery struct {
 
 func (x *PostsQuery) Reset() {
 	*x = PostsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2702,7 +3110,7 @@ func (x *PostsQuery) String() string {
 func (*PostsQuery) ProtoMessage() {}
 
 func (x *PostsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +3123,7 @@ func (x *PostsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostsQuery.ProtoReflect.Descriptor instead.
 func (*PostsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PostsQuery) GetPosts() []*PostCommand {
@@ -2735,7 +3143,7 @@ type DepositsQuery struct {
 
 func (x *DepositsQuery) Reset() {
 	*x = DepositsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +3155,7 @@ func (x *DepositsQuery) String() string {
 func (*DepositsQuery) ProtoMessage() {}
 
 func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +3168,7 @@ func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositsQuery.ProtoReflect.Descriptor instead.
 func (*DepositsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DepositsQuery) GetDeposits() []*TransferCommand {
@@ -2780,7 +3188,7 @@ type OpenStateQuery struct {
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +3200,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +3213,7 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *OpenStateQuery) GetAsDebtGraph() bool {
@@ -2827,7 +3235,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +3247,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +3260,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -2901,7 +3309,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +3321,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +3334,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -3016,7 +3424,7 @@ type ObligationKey struct {
 
 func (x *ObligationKey) Reset() {
 	*x = ObligationKey{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +3436,7 @@ func (x *ObligationKey) String() string {
 func (*ObligationKey) ProtoMessage() {}
 
 func (x *ObligationKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +3449,7 @@ func (x *ObligationKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKey.ProtoReflect.Descriptor instead.
 func (*ObligationKey) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ObligationKey) GetDebtor() string {
@@ -3067,7 +3475,7 @@ type ObligationKeysQuery struct {
 
 func (x *ObligationKeysQuery) Reset() {
 	*x = ObligationKeysQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3487,7 @@ func (x *ObligationKeysQuery) String() string {
 func (*ObligationKeysQuery) ProtoMessage() {}
 
 func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3500,7 @@ func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKeysQuery.ProtoReflect.Descriptor instead.
 func (*ObligationKeysQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ObligationKeysQuery) GetKeys() []*ObligationKey {
@@ -3117,7 +3525,7 @@ type SubmissionsQuery struct {
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3537,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3550,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -3186,7 +3594,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3198,7 +3606,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3211,7 +3619,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -3254,7 +3662,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3266,7 +3674,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3279,7 +3687,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -3317,7 +3725,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3329,7 +3737,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3342,7 +3750,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -3383,7 +3791,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3803,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3408,7 +3816,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -3456,7 +3864,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3468,7 +3876,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3481,7 +3889,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -3505,7 +3913,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3517,7 +3925,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3530,7 +3938,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -3575,7 +3983,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3587,7 +3995,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3600,7 +4008,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -3668,13 +4076,14 @@ type LedgerQueryResult struct {
 	UnloggedRefusals []*DerivedRefusal `protobuf:"bytes,62,rep,name=unlogged_refusals,json=unloggedRefusals,proto3" json:"unlogged_refusals,omitempty"`
 	// The position after unlogged_refusals. It is absent if there is nothing to confirm.
 	RefusalPosition *RefusalPosition `protobuf:"bytes,63,opt,name=refusal_position,json=refusalPosition,proto3" json:"refusal_position,omitempty"`
+	HeldSwaps       *HeldSwapsAnswer `protobuf:"bytes,130,opt,name=held_swaps,json=heldSwaps,proto3" json:"held_swaps,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +4095,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +4108,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -3884,6 +4293,13 @@ func (x *LedgerQueryResult) GetRefusalPosition() *RefusalPosition {
 	return nil
 }
 
+func (x *LedgerQueryResult) GetHeldSwaps() *HeldSwapsAnswer {
+	if x != nil {
+		return x.HeldSwaps
+	}
+	return nil
+}
+
 type LedgerStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -3923,7 +4339,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3935,7 +4351,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3948,7 +4364,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -4131,7 +4547,7 @@ type SubmissionRecord struct {
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4143,7 +4559,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4156,7 +4572,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -4216,7 +4632,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4644,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4657,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -4295,7 +4711,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4307,7 +4723,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4320,7 +4736,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -4379,8 +4795,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xeb\n" +
-	"\n" +
+	"writeCount\"\xb1\v\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -4402,7 +4817,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x04lock\x18\n" +
 	" \x01(\v2\x17.cervane.v1.LockCommandH\x00R\x04lock\x120\n" +
 	"\x05claim\x18\v \x01(\v2\x18.cervane.v1.ClaimCommandH\x00R\x05claim\x120\n" +
-	"\x05relay\x18\r \x01(\v2\x18.cervane.v1.RelayCommandH\x00R\x05relay\x123\n" +
+	"\x05relay\x18\r \x01(\v2\x18.cervane.v1.RelayCommandH\x00R\x05relay\x12D\n" +
+	"\frelease_held\x18\x82\x01 \x01(\v2\x1e.cervane.v1.ReleaseHeldCommandH\x00R\vreleaseHeld\x123\n" +
 	"\x06retain\x18( \x01(\v2\x19.cervane.v1.RetainCommandH\x00R\x06retain\x12/\n" +
 	"\trejection\x18F \x01(\v2\x11.cervane.v1.ErrorR\trejection\x12?\n" +
 	"\rreapplication\x18P \x01(\v2\x19.cervane.v1.ReapplicationR\rreapplicationB\x06\n" +
@@ -4556,8 +4972,10 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\areveals\x18\x02 \x01(\fR\areveals\x12\x17\n" +
 	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x04 \x01(\x03R\x04toMs\x12'\n" +
-	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"\xb2\n" +
-	"\n" +
+	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"c\n" +
+	"\x12ReleaseHeldCommand\x12\x18\n" +
+	"\asecrets\x18\x01 \x03(\fR\asecrets\x123\n" +
+	"\x15unclaimable_hashlocks\x18\x02 \x03(\fR\x14unclaimableHashlocks\"\xad\v\n" +
 	"\vLedgerQuery\x127\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.cervane.v1.LedgerStatusQueryH\x00R\x06status\x127\n" +
 	"\baccounts\x18\x02 \x01(\v2\x19.cervane.v1.AccountsQueryH\x00R\baccounts\x12@\n" +
@@ -4581,8 +4999,31 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\fleg_progress\x18P \x01(\v2\x1c.cervane.v1.LegProgressQueryH\x00R\vlegProgress\x12-\n" +
 	"\x11unlogged_refusals\x18= \x01(\rH\x00R\x10unloggedRefusals\x12K\n" +
 	"\rconfiguration\x18H \x01(\v2#.cervane.v1.ConfigureAccountCommandH\x00R\rconfiguration\x12<\n" +
-	"\fmember_notes\x18I \x01(\v2\x17.cervane.v1.MemberNotesH\x00R\vmemberNotesB\x06\n" +
-	"\x04kind\"0\n" +
+	"\fmember_notes\x18I \x01(\v2\x17.cervane.v1.MemberNotesH\x00R\vmemberNotes\x12<\n" +
+	"\n" +
+	"held_swaps\x18\x82\x01 \x01(\v2\x1a.cervane.v1.HeldSwapsQueryH\x00R\theldSwaps\x12;\n" +
+	"\tforwarded\x18\x83\x01 \x01(\v2\x1a.cervane.v1.ForwardedQueryH\x00R\tforwardedB\x06\n" +
+	"\x04kind\"\\\n" +
+	"\x0eHeldSwapsQuery\x12*\n" +
+	"\x05swaps\x18\x01 \x03(\v2\x14.cervane.v1.HeldSwapR\x05swaps\x12\x1e\n" +
+	"\vmax_lead_ms\x18\x02 \x01(\x03R\tmaxLeadMs\"\x8f\x01\n" +
+	"\bHeldSwap\x12\x1a\n" +
+	"\bhashlock\x18\x01 \x01(\fR\bhashlock\x12#\n" +
+	"\rsubmission_id\x18\x02 \x01(\tR\fsubmissionId\x12(\n" +
+	"\x10first_timeout_ms\x18\x03 \x01(\x03R\x0efirstTimeoutMs\x12\x18\n" +
+	"\aledgers\x18\x04 \x01(\x04R\aledgers\"_\n" +
+	"\x0fHeldSwapsAnswer\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x124\n" +
+	"\bevidence\x18\x02 \x03(\v2\x18.cervane.v1.SwapEvidenceR\bevidence\"Q\n" +
+	"\fSwapEvidence\x12\x16\n" +
+	"\x06secret\x18\x01 \x01(\fR\x06secret\x12)\n" +
+	"\x10excluded_ledgers\x18\x02 \x01(\x04R\x0fexcludedLedgers\"\x86\x01\n" +
+	"\x0eForwardedQuery\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x14\n" +
+	"\x05query\x18\x02 \x01(\fR\x05query\x12'\n" +
+	"\x0fvisited_ledgers\x18\x03 \x01(\x04R\x0evisitedLedgers\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x04 \x01(\x03R\ttimeoutMs\"0\n" +
 	"\x10LegProgressQuery\x12\x1c\n" +
 	"\thashlocks\x18\x01 \x01(\fR\thashlocks\"r\n" +
 	"\x11LedgerStatusQuery\x12?\n" +
@@ -4660,7 +5101,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xbb\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xf8\n" +
 	"\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
@@ -4690,7 +5131,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x10complete_from_ms\x18( \x01(\x03R\x0ecompleteFromMs\x12-\n" +
 	"\x12submission_cursors\x18= \x03(\x04R\x11submissionCursors\x12G\n" +
 	"\x11unlogged_refusals\x18> \x03(\v2\x1a.cervane.v1.DerivedRefusalR\x10unloggedRefusals\x12F\n" +
-	"\x10refusal_position\x18? \x01(\v2\x1b.cervane.v1.RefusalPositionR\x0frefusalPosition\"\xb6\b\n" +
+	"\x10refusal_position\x18? \x01(\v2\x1b.cervane.v1.RefusalPositionR\x0frefusalPosition\x12;\n" +
+	"\n" +
+	"held_swaps\x18\x82\x01 \x01(\v2\x1b.cervane.v1.HeldSwapsAnswerR\theldSwaps\"\xb6\b\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -4757,7 +5200,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -4783,51 +5226,57 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LockCommand)(nil),             // 21: cervane.v1.LockCommand
 	(*ClaimCommand)(nil),            // 22: cervane.v1.ClaimCommand
 	(*RelayCommand)(nil),            // 23: cervane.v1.RelayCommand
-	(*LedgerQuery)(nil),             // 24: cervane.v1.LedgerQuery
-	(*LegProgressQuery)(nil),        // 25: cervane.v1.LegProgressQuery
-	(*LedgerStatusQuery)(nil),       // 26: cervane.v1.LedgerStatusQuery
-	(*PostsQuery)(nil),              // 27: cervane.v1.PostsQuery
-	(*DepositsQuery)(nil),           // 28: cervane.v1.DepositsQuery
-	(*OpenStateQuery)(nil),          // 29: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 30: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 31: cervane.v1.ObligationsQuery
-	(*ObligationKey)(nil),           // 32: cervane.v1.ObligationKey
-	(*ObligationKeysQuery)(nil),     // 33: cervane.v1.ObligationKeysQuery
-	(*SubmissionsQuery)(nil),        // 34: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 35: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 36: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 37: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 38: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 39: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 40: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),          // 41: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),       // 42: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 43: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 44: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 45: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 46: cervane.v1.LegRecord
-	nil,                             // 47: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*DayCommand)(nil),              // 48: cervane.v1.DayCommand
-	(*Error)(nil),                   // 49: cervane.v1.Error
-	(*Actor)(nil),                   // 50: cervane.v1.Actor
-	(*Obligation)(nil),              // 51: cervane.v1.Obligation
-	(*Account)(nil),                 // 52: cervane.v1.Account
-	(*LegStatus)(nil),               // 53: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 54: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 55: cervane.v1.ObligationState
-	(*DayResult)(nil),               // 56: cervane.v1.DayResult
-	(*OperatorAction)(nil),          // 57: cervane.v1.OperatorAction
-	(*CycleSubmission)(nil),         // 58: cervane.v1.CycleSubmission
-	(*OperatorActionsQuery)(nil),    // 59: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                // 60: cervane.v1.DayQuery
-	(ObligationEligibility)(0),      // 61: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),        // 62: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 63: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 64: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 65: cervane.v1.Position
-	(*DerivedRefusal)(nil),          // 66: cervane.v1.DerivedRefusal
-	(*SwapTerms)(nil),               // 67: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 68: cervane.v1.Leg
+	(*ReleaseHeldCommand)(nil),      // 24: cervane.v1.ReleaseHeldCommand
+	(*LedgerQuery)(nil),             // 25: cervane.v1.LedgerQuery
+	(*HeldSwapsQuery)(nil),          // 26: cervane.v1.HeldSwapsQuery
+	(*HeldSwap)(nil),                // 27: cervane.v1.HeldSwap
+	(*HeldSwapsAnswer)(nil),         // 28: cervane.v1.HeldSwapsAnswer
+	(*SwapEvidence)(nil),            // 29: cervane.v1.SwapEvidence
+	(*ForwardedQuery)(nil),          // 30: cervane.v1.ForwardedQuery
+	(*LegProgressQuery)(nil),        // 31: cervane.v1.LegProgressQuery
+	(*LedgerStatusQuery)(nil),       // 32: cervane.v1.LedgerStatusQuery
+	(*PostsQuery)(nil),              // 33: cervane.v1.PostsQuery
+	(*DepositsQuery)(nil),           // 34: cervane.v1.DepositsQuery
+	(*OpenStateQuery)(nil),          // 35: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),           // 36: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),        // 37: cervane.v1.ObligationsQuery
+	(*ObligationKey)(nil),           // 38: cervane.v1.ObligationKey
+	(*ObligationKeysQuery)(nil),     // 39: cervane.v1.ObligationKeysQuery
+	(*SubmissionsQuery)(nil),        // 40: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 41: cervane.v1.OpenSwapsQuery
+	(*RevealsQuery)(nil),            // 42: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 43: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 44: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 45: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 46: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),          // 47: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),       // 48: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 49: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 50: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 51: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 52: cervane.v1.LegRecord
+	nil,                             // 53: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*DayCommand)(nil),              // 54: cervane.v1.DayCommand
+	(*Error)(nil),                   // 55: cervane.v1.Error
+	(*Actor)(nil),                   // 56: cervane.v1.Actor
+	(*Obligation)(nil),              // 57: cervane.v1.Obligation
+	(*Account)(nil),                 // 58: cervane.v1.Account
+	(*LegStatus)(nil),               // 59: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 60: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 61: cervane.v1.ObligationState
+	(*DayResult)(nil),               // 62: cervane.v1.DayResult
+	(*OperatorAction)(nil),          // 63: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),         // 64: cervane.v1.CycleSubmission
+	(*OperatorActionsQuery)(nil),    // 65: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                // 66: cervane.v1.DayQuery
+	(ObligationEligibility)(0),      // 67: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),        // 68: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 69: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 70: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 71: cervane.v1.Position
+	(*DerivedRefusal)(nil),          // 72: cervane.v1.DerivedRefusal
+	(*SwapTerms)(nil),               // 73: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 74: cervane.v1.Leg
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -4844,84 +5293,90 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	9,  // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
 	12, // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
 	13, // 13: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
-	48, // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	54, // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
 	18, // 15: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
 	17, // 16: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
 	21, // 17: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
 	22, // 18: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
 	23, // 19: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	20, // 20: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	49, // 21: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
-	3,  // 22: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
-	50, // 23: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
-	2,  // 24: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
-	49, // 25: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	51, // 26: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	52, // 27: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	53, // 28: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	54, // 29: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	55, // 30: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	56, // 31: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	49, // 32: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	52, // 33: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	57, // 34: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
-	54, // 35: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	58, // 36: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
-	26, // 37: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	30, // 38: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	31, // 39: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	34, // 40: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	35, // 41: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	36, // 42: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	29, // 43: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	37, // 44: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	38, // 45: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	39, // 46: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	40, // 47: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	41, // 48: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	27, // 49: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	28, // 50: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	59, // 51: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	33, // 52: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	60, // 53: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	25, // 54: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	11, // 55: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
-	13, // 56: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
-	5,  // 57: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10, // 58: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	55, // 59: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	61, // 60: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	32, // 61: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	49, // 62: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	43, // 63: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	52, // 64: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	51, // 65: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	44, // 66: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	23, // 67: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	62, // 68: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	63, // 69: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	64, // 70: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	65, // 71: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	65, // 72: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,  // 73: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	57, // 74: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13, // 75: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	56, // 76: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	66, // 77: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	18, // 78: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	47, // 79: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	15, // 80: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	45, // 81: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	54, // 82: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	67, // 83: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	46, // 84: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	68, // 85: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	53, // 86: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	24, // 20: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
+	20, // 21: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	55, // 22: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	3,  // 23: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
+	56, // 24: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
+	2,  // 25: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
+	55, // 26: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	57, // 27: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	58, // 28: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	59, // 29: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	60, // 30: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	61, // 31: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	62, // 32: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	55, // 33: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	58, // 34: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	63, // 35: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	60, // 36: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	64, // 37: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	32, // 38: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	36, // 39: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	37, // 40: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	40, // 41: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	41, // 42: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	42, // 43: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	35, // 44: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	43, // 45: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	44, // 46: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	45, // 47: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	46, // 48: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	47, // 49: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	33, // 50: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	34, // 51: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	65, // 52: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	39, // 53: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	66, // 54: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	31, // 55: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	11, // 56: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	13, // 57: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
+	26, // 58: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
+	30, // 59: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
+	27, // 60: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
+	29, // 61: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
+	5,  // 62: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10, // 63: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	61, // 64: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	67, // 65: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	38, // 66: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	55, // 67: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	49, // 68: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	58, // 69: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	57, // 70: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	50, // 71: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	23, // 72: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	68, // 73: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	69, // 74: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	70, // 75: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	71, // 76: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	71, // 77: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,  // 78: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	63, // 79: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13, // 80: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	62, // 81: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	72, // 82: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	18, // 83: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	28, // 84: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
+	53, // 85: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	15, // 86: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	51, // 87: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	60, // 88: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	73, // 89: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	52, // 90: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	74, // 91: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	59, // 92: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	93, // [93:93] is the sub-list for method output_type
+	93, // [93:93] is the sub-list for method input_type
+	93, // [93:93] is the sub-list for extension type_name
+	93, // [93:93] is the sub-list for extension extendee
+	0,  // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -4954,11 +5409,12 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_Lock)(nil),
 		(*LedgerCommand_Claim)(nil),
 		(*LedgerCommand_Relay)(nil),
+		(*LedgerCommand_ReleaseHeld)(nil),
 		(*LedgerCommand_Retain)(nil),
 	}
 	file_cervane_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	file_cervane_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{
+	file_cervane_v1_ledger_proto_msgTypes[25].OneofWrappers = []any{
 		(*LedgerQuery_Status)(nil),
 		(*LedgerQuery_Accounts)(nil),
 		(*LedgerQuery_Obligations)(nil),
@@ -4980,15 +5436,17 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_UnloggedRefusals)(nil),
 		(*LedgerQuery_Configuration)(nil),
 		(*LedgerQuery_MemberNotes)(nil),
+		(*LedgerQuery_HeldSwaps)(nil),
+		(*LedgerQuery_Forwarded)(nil),
 	}
-	file_cervane_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   48,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

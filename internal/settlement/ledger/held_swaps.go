@@ -1,0 +1,70 @@
+package ledger
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"strings"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// heldReleaseVersion is the first version that applies a pb.ReleaseHeldCommand.
+const heldReleaseVersion = 5
+
+// ListHeldSwaps returns, in no fixed order, the swaps that the refund guard holds at least minAgeMS after their first
+// timeout. It returns none while the ledger's version could not release them.
+func (l *Ledger) ListHeldSwaps(minAgeMS int64) *pb.HeldSwapsQuery {
+	query := &pb.HeldSwapsQuery{MaxLeadMs: l.retention.maxLeadMS}
+	if l.version < heldReleaseVersion {
+		return query
+	}
+	for index := range l.heldSwaps {
+		if state := l.swaps.records.Get(index); state.refundGuard && l.timeMS >= state.firstTimeoutMS+minAgeMS {
+			query.Swaps = append(query.Swaps, &pb.HeldSwap{
+				Hashlock: bytes.Clone(state.hashlock[:]), SubmissionId: strings.Clone(l.swaps.getSubmissionID(state)),
+				FirstTimeoutMs: state.firstTimeoutMS, Ledgers: uint64(wire.NewLedgerSet(state.getLedgers()...)),
+			})
+		}
+	}
+	return query
+}
+
+// releaseHeldSwaps ignores a swap that has ended since the watcher listed it.
+func (l *Ledger) releaseHeldSwaps(command *pb.ReleaseHeldCommand) *pb.LedgerResult {
+	if l.version < heldReleaseVersion {
+		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"version=%d releases no held swaps, expected at least %d", l.version, heldReleaseVersion)
+	}
+	for _, secret := range command.Secrets {
+		hashlock := sha256.Sum256(secret)
+		if state := l.findHeldSwap(hashlock[:]); state != nil && len(secret) == swap.SecretSize {
+			// Every claim follows one that preceded the first timeout (S3).
+			l.claimLegs(state, (*wire.Hash)(secret), state.firstTimeoutMS-1, pb.ReleaseCause_RELEASE_CAUSE_RELAY)
+			l.finishBatch()
+		}
+	}
+	for _, hashlock := range command.UnclaimableHashlocks {
+		if state := l.findHeldSwap(hashlock); state != nil && state.legsByState[pb.LegClaimed] == 0 {
+			// Unlike a refund by the guard, this one does not show that every lock report has arrived.
+			for target := range l.swaps.listLegs(state) {
+				l.releaseLeg(state, target, noRefusal, pb.ReleaseCause_RELEASE_CAUSE_TIMEOUT)
+			}
+			l.indexHashlock(state)
+			l.finishBatch()
+		}
+	}
+	return accepted
+}
+
+// findHeldSwap returns nil unless hashlock is that of a guarded swap with an escrow past its first timeout.
+func (l *Ledger) findHeldSwap(hashlock []byte) *swapState {
+	if len(hashlock) != swap.SecretSize {
+		return nil
+	}
+	if state := l.swaps.findSwap((*wire.Hash)(hashlock)); state != nil && state.refundGuard && state.isHeld {
+		return state
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package ledger
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// unknownLossTimeMS follows every first timeout, and leaves room to add an interval.
+const unknownLossTimeMS = math.MaxInt64 / 2
+
+// evidenceBasis is the state on which one answer to a pb.HeldSwapsQuery rests, besides the records.
+type evidenceBasis struct {
+	ledger uint32
+	timeMS int64
+	// watermarksMS is indexed by ledger ID.
+	watermarksMS [wire.MaxLedgers + 1]int64
+	// completeFromMS is the earliest first timeout of a swap of which nothing has expired or been lost.
+	completeFromMS int64
+}
+
+// readSwapEvidence answers a pb.HeldSwapsQuery. It discloses only the secrets of claimed legs (S4).
+func (l *Ledger) readSwapEvidence(query *pb.HeldSwapsQuery, result *pb.LedgerQueryResult) (historyStep, *pb.Error) {
+	submissions, stored := &pb.SubmissionsQuery{}, &pb.LedgerQueryResult{}
+	for _, held := range query.Swaps {
+		if len(held.Hashlock) != swap.SecretSize {
+			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+				"hashlock has %d bytes, expected %d", len(held.Hashlock), swap.SecretSize)
+		}
+		submissions.SubmissionIds = append(submissions.SubmissionIds, held.SubmissionId)
+	}
+	readRecords, view := l.getSubmissions(submissions, stored), l.captureView("")
+	// A ledger that has lost its data has lost its maxLeadMS too.
+	basis := &evidenceBasis{
+		ledger: l.config.ID, timeMS: l.timeMS,
+		completeFromMS: l.lossAcceptedBeforeMS + max(l.retention.maxLeadMS, query.MaxLeadMs),
+	}
+	for ledger := range l.peers {
+		basis.watermarksMS[ledger] = l.peers[ledger].watermarkMS
+	}
+	return func(history machine.HistoryReader) error {
+		if err := readRecords(history); err != nil {
+			return err
+		}
+		basis.completeFromMS = max(basis.completeFromMS, stored.CompleteFromMs)
+		answer, claimTimesMS := &pb.HeldSwapsAnswer{Ledger: basis.ledger}, map[wire.Hash]int64{}
+		for index, held := range query.Swaps {
+			evidence, record := &pb.SwapEvidence{}, stored.Submissions[index]
+			if claimed := findLegRecords(record, held.Hashlock, pb.LegClaimed); len(claimed) > 0 {
+				claimTimesMS[wire.Hash(held.Hashlock)] = claimed[0].Status.ReleasedAtMs
+			} else {
+				evidence.ExcludedLedgers = uint64(basis.selectExcludedLedgers(held, record))
+			}
+			answer.Evidence = append(answer.Evidence, evidence)
+		}
+		view.SetHistory(history)
+		secrets, err := view.FindSecrets(claimTimesMS)
+		for index, held := range query.Swaps {
+			answer.Evidence[index].Secret = secrets[wire.Hash(held.Hashlock)]
+		}
+		result.HeldSwaps = answer
+		return err
+	}, nil
+}
+
+// selectExcludedLedgers returns the ledgers that cannot be the first to claim held, of which record has no claim.
+func (b *evidenceBasis) selectExcludedLedgers(held *pb.HeldSwap, record *pb.SubmissionRecord) wire.LedgerSet {
+	cycleLedgers, excluded := wire.LedgerSet(held.Ledgers), wire.NewLedgerSet(b.ledger)
+	if cycleLedgers&excluded == 0 || b.timeMS < held.FirstTimeoutMs || held.FirstTimeoutMs < b.completeFromMS ||
+		record.Expired {
+		return 0
+	}
+	if record.Refusal != noRefusal || !b.hasEveryLegLocked(record, held.Hashlock) {
+		// A claim anywhere needs every leg locked, and keeps each so until it is claimed. No leg is locked from now on.
+		return cycleLedgers
+	}
+	// The legs would have been claimed before the watermark of the first claim's ledger passed it (S5).
+	for _, ledger := range cycleLedgers.ListLedgers() {
+		if b.watermarksMS[ledger] >= held.FirstTimeoutMs {
+			excluded |= wire.NewLedgerSet(ledger)
+		}
+	}
+	return excluded
+}
+
+func (b *evidenceBasis) hasEveryLegLocked(record *pb.SubmissionRecord, hashlock []byte) bool {
+	lockedCount, legCount := len(findLegRecords(record, hashlock, pb.LegLocked)), 0
+	for _, ledger := range findSwapRecord(record, hashlock).GetTerms().GetLedgers() {
+		if ledger == b.ledger {
+			legCount++
+		}
+	}
+	return lockedCount > 0 && lockedCount == legCount
+}
+
+// findSwapRecord returns the attempt of record that has hashlock, or nil.
+func findSwapRecord(record *pb.SubmissionRecord, hashlock []byte) *pb.SwapRecord {
+	for _, attempt := range record.Swaps {
+		if bytes.Equal(attempt.Terms.Hashlock, hashlock) {
+			return attempt
+		}
+	}
+	return nil
+}
+
+func findLegRecords(record *pb.SubmissionRecord, hashlock []byte, state pb.LegState) (found []*pb.LegRecord) {
+	for _, candidate := range findSwapRecord(record, hashlock).GetLegs() {
+		if candidate.Status.State == state {
+			found = append(found, candidate)
+		}
+	}
+	return found
+}
