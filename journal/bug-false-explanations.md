@@ -15,7 +15,6 @@
 **Cost.** `ExplainedHop` has the new field `may_lack_funds`. It uses funds rounded to three binary digits, because an exact
 comparison with the caller's own debt would reveal a balance. A member can therefore read "may" when the funds just suffice.
 
-**Left.** The finder's stream names no obligation of a leg. If a debt is held under one of two concurrent legs of its pair and
-the other is claimed first, the answer is still `NO_CYCLE` (`TestKnownIssueExplainNamesAHoldUnderOneOfTwoConcurrentLegs`).
+**Left** at first: [bug-explain-misses-debts.md](bug-explain-misses-debts.md).
 
 **Tests.** `finder/explain_cause_test.go`, which deposits the shortfalls, and `TestExplanationStatesWhatLimitsADeposit`.

@@ -122,6 +122,11 @@ func (g *Gateway) ExplainObligation(
 	}
 	response.Explanation = getCaller(ctx).redactExplanation(explanation)
 	g.describeShortfall(response.Explanation)
+	if getCaller(ctx).seesEverything() {
+		g.completeRemainders(ctx, explanation.Cycle)
+	} else if response.Explanation.Shortfall > 0 {
+		g.completeRemainders(ctx, explanation.Cycle[:1])
+	}
 	if response.Explanation.Shortfall > 0 && explanation.Cycle[0].Remainder > explanation.Remainder {
 		response.Explanation.Message += " A cycle pays the debtor's oldest debts to this creditor first."
 	}

@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// completeRemainders raises the remainder of each of hops to its ledger's figure, because a finder knows only the
+// oldest swap.MaxAllocations debts of a pair. A hop whose ledger does not answer within probeTimeout stays as it is.
+func (g *Gateway) completeRemainders(ctx context.Context, hops []*pb.ExplainedHop) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var queries sync.WaitGroup
+	for _, hop := range hops {
+		queries.Go(func() { hop.Remainder = max(hop.Remainder, g.readPairRemainder(ctx, hop)) })
+	}
+	queries.Wait()
+}
+
+// readPairRemainder returns the due debts of hop less those that are held or reserved, or 0 without an answer.
+func (g *Gateway) readPairRemainder(ctx context.Context, hop *pb.ExplainedHop) int64 {
+	ledger, err := g.getLedger(hop.Ledger)
+	if err != nil {
+		return 0
+	}
+	query := &pb.PositionsQuery{Participant: hop.Payer, ByCounterparty: true, PageToken: []byte(hop.Payee), Limit: 1}
+	result, err := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Positions{Positions: query}})
+	if err != nil || len(result.CounterpartyPositions) == 0 || result.CounterpartyPositions[0].Counterparty != hop.Payee {
+		return 0
+	}
+	payable := result.CounterpartyPositions[0].Payable
+	return payable.GetDue() - payable.GetHeldDue() - payable.GetPending()
+}
