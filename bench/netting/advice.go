@@ -32,7 +32,7 @@ func (s *stream) measureAdvice(loaded *day, quoteCount int) error {
 		postingCounts[posted.debtor]++
 	}
 	var durations []time.Duration
-	var ratios []float64
+	var ratios, quoteShares []float64
 	var truncatedCount int
 	book := s.copyBook(true)
 	for _, firm := range firms {
@@ -48,11 +48,17 @@ func (s *stream) measureAdvice(loaded *day, quoteCount int) error {
 			truncatedCount++
 		}
 		if len(trial.result.Options) > 0 {
-			ratios = append(ratios, float64(trial.actualCleared)/float64(trial.result.Options[0].Cleared))
+			option := trial.result.Options[0]
+			ratios = append(ratios, float64(trial.actualCleared)/float64(option.Estimated))
+			quoteShares = append(quoteShares, float64(option.Cleared)/float64(trial.actualCleared))
 			book = s.copyBook(false)
 		}
 	}
 	printAdviceSummary(durations, ratios, truncatedCount)
+	if slices.Sort(quoteShares); len(quoteShares) > 0 {
+		fmt.Printf("  quote/actual: p5=%.2f p50=%.2f max=%.2f\n", quoteShares[len(quoteShares)/20],
+			quoteShares[len(quoteShares)/2], slices.Max(quoteShares))
+	}
 	slices.SortFunc(firms, func(left, right int) int { return cmp.Compare(postingCounts[right], postingCounts[left]) })
 	for _, firm := range firms[:min(busiestCount, len(firms))] {
 		trial, err := s.followAdvice(s.copyBook(false), loaded, int32(firm))
@@ -79,7 +85,7 @@ func printAdviceSummary(durations []time.Duration, ratios []float64, truncatedCo
 			return math.Abs(ratio-1) > tolerance
 		}))
 	}
-	fmt.Printf("  quotes=%d within_10%%=%d within_25%%=%d actual/quote: min=%.2f p5=%.2f p50=%.2f p95=%.2f max=%.2f\n",
+	fmt.Printf("  options=%d within_10%%=%d within_25%%=%d actual/estimate: min=%.2f p5=%.2f p50=%.2f p95=%.2f max=%.2f\n",
 		len(ratios), countWithin(0.1), countWithin(0.25), ratios[0], ratios[len(ratios)/20], ratios[len(ratios)/2],
 		ratios[len(ratios)*19/20], ratios[len(ratios)-1])
 }

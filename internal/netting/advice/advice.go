@@ -1,5 +1,5 @@
-// Package advice estimates how much of a participant's debts a deposit would clear. It repeats the finder's
-// searches on a copy of the debt graph, and undoes their payments afterwards. It performs no I/O.
+// Package advice tells how much of a participant's debts a deposit would clear. For an estimate, it repeats the
+// finder's searches on a copy of the debt graph, and undoes their payments afterwards. It performs no I/O.
 package advice
 
 import (
@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cervane/cervane/internal/netting/graph"
+	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
 const (
@@ -21,16 +22,16 @@ const (
 // Request describes the participant that asks. Its slices have one element for each ledger.
 type Request struct {
 	Participant int32
-	// Funds holds its exact free funds.
-	Funds []int64
+	// Funds holds its exact free funds, and EscrowCaps has 0 where it has no cap.
+	Funds, EscrowCaps []int64
 	// CycleLedgers holds the ledgers that may share a cycle with each ledger.
 	CycleLedgers []graph.LedgerSet
 }
 
-// Option is a deposit, and the amount of the participant's debts that it clears.
+// Option is a deposit, with the amount of the participant's debts that it clears at least, and that of a dry run.
 type Option struct {
-	Ledger           graph.Ledger
-	Deposit, Cleared int64
+	Ledger                      graph.Ledger
+	Deposit, Cleared, Estimated int64
 }
 
 // Result lists alternatives. Within each currency, the one that clears the most is first.
@@ -64,7 +65,7 @@ func (b *Book) ComputeAdvice(request *Request) (result Result) {
 	slices.SortStableFunc(result.Options, func(left, right Option) int {
 		return cmp.Or(
 			cmp.Compare(request.CycleLedgers[left.Ledger].GetFirst(), request.CycleLedgers[right.Ledger].GetFirst()),
-			cmp.Compare(right.Cleared, left.Cleared), cmp.Compare(left.Deposit, right.Deposit))
+			cmp.Compare(right.Estimated, left.Estimated), cmp.Compare(left.Deposit, right.Deposit))
 	})
 	return result
 }
@@ -72,7 +73,7 @@ func (b *Book) ComputeAdvice(request *Request) (result Result) {
 // addOptions adds the least deposit into account that clears about the most, and smaller ones with a higher yield.
 func (b *Book) addOptions(result *Result, request *Request, account graph.Account) {
 	shortfall := b.sumDebts(account) - b.getAccount(account).funds
-	if shortfall <= 0 {
+	if shortfall <= 0 || request.EscrowCaps[account.Ledger] == swap.LeastEscrowCap {
 		return
 	}
 	full := b.tryDeposit(request, account, shortfall, nil)
@@ -81,9 +82,9 @@ func (b *Book) addOptions(result *Result, request *Request, account graph.Accoun
 	if full.cleared == 0 || deposit <= 0 {
 		return
 	}
-	options, referenceCleared := []Option{{account.Ledger, deposit, full.cleared}}, full.cleared
+	options, referenceEstimate := []Option{{Ledger: account.Ledger, Deposit: deposit, Estimated: full.cleared}}, full.cleared
 	// Whether a smaller deposit returns to its account can depend on which of two equally short cycles takes it.
-	// It is therefore also tried with those in reverse order, and quoted with the lower result.
+	// It is therefore also tried with those in reverse order, and estimated with the lower result.
 	reversed := full.paidEdges
 	slices.Reverse(reversed)
 	slices.SortStableFunc(reversed, func(left, right paidEdge) int {
@@ -91,32 +92,38 @@ func (b *Book) addOptions(result *Result, request *Request, account graph.Accoun
 	})
 	for halvingCount := 0; halvingCount < maxHalvingCount && deposit > 1 && !full.isTruncated(); halvingCount++ {
 		deposit = RoundUp(deposit / 2)
-		tried := Option{account.Ledger, deposit, b.tryDeposit(request, account, deposit, nil).cleared}
+		tried := Option{Ledger: account.Ledger, Deposit: deposit}
+		tried.Estimated = b.tryDeposit(request, account, deposit, nil).cleared
 		last := len(options) - 1
-		if tried.Cleared > deposit {
-			tried.Cleared = min(tried.Cleared, b.tryDeposit(request, account, deposit, reversed).cleared)
+		if tried.Estimated > deposit {
+			tried.Estimated = min(tried.Estimated, b.tryDeposit(request, account, deposit, reversed).cleared)
 		}
-		if float64(tried.Cleared) >= minClearedShare*float64(referenceCleared) {
+		if float64(tried.Estimated) >= minClearedShare*float64(referenceEstimate) {
 			options[last] = tried
 		} else if tried.getYield() >= minYieldRatio*options[last].getYield() {
-			options, referenceCleared = append(options, tried), tried.Cleared
+			options, referenceEstimate = append(options, tried), tried.Estimated
 		} else {
 			break
 		}
 	}
+	quotes := b.newQuoter(request, account, options[0].Deposit)
 	for _, option := range options {
-		// The deposit is the participant's own figure, so rounding does not take a quote below it.
-		isDepositCleared := option.Cleared >= option.Deposit
-		option.Cleared = RoundDown(option.Cleared)
-		if isDepositCleared {
-			option.Cleared = max(option.Cleared, option.Deposit)
-		}
+		option.Cleared = option.roundAmount(quotes.getQuote(option.Deposit))
+		option.Estimated = max(option.roundAmount(option.Estimated), option.Cleared)
 		result.Options = append(result.Options, option)
 	}
 }
 
+// roundAmount rounds down, but not past the deposit, which is the participant's own figure.
+func (o Option) roundAmount(amount int64) int64 {
+	if amount >= o.Deposit {
+		return max(RoundDown(amount), o.Deposit)
+	}
+	return RoundDown(amount)
+}
+
 func (o Option) getYield() float64 {
-	return float64(o.Cleared) / float64(o.Deposit)
+	return float64(o.Estimated) / float64(o.Deposit)
 }
 
 // tryDeposit returns a finished dry run, whose changes are undone. It searches through firstEdges before any other.

@@ -29,8 +29,8 @@ func newHubBook(spokeCount int, amount int64) (*Book, *Request) {
 		problem.Edges[spokeCount+index] = graph.Edge{Capacity: amount, Debtor: spoke.Participant, Ledger: 1}
 		problem.Cash[problem.GetAccountIndex(spoke)] = amount
 	}
-	request := &Request{Funds: make([]int64, 2), CycleLedgers: []graph.LedgerSet{3, 3}}
-	return NewBook(&Snapshot{Problem: problem}), request
+	request := &Request{Funds: make([]int64, 2), EscrowCaps: make([]int64, 2), CycleLedgers: []graph.LedgerSet{3, 3}}
+	return NewBook(&Snapshot{Problem: problem, IsRounded: make([]bool, len(problem.Cash))}), request
 }
 
 func TestAdviceForAHubIsCompleteAndLeavesTheBookUnchanged(t *testing.T) {
@@ -44,7 +44,7 @@ func TestAdviceForAHubIsCompleteAndLeavesTheBookUnchanged(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		book, request := newHubBook(testCase.spokeCount, testCase.amount)
-		expected := []Option{{Deposit: testCase.expected, Cleared: testCase.expected}}
+		expected := []Option{{Deposit: testCase.expected, Cleared: testCase.expected, Estimated: testCase.expected}}
 		for range 2 {
 			if actual := book.ComputeAdvice(request); actual.IsTruncated || !slices.Equal(actual.Options, expected) {
 				t.Errorf("ComputeAdvice = %+v with %+v, expected %+v", actual, testCase, expected)
@@ -71,9 +71,9 @@ func TestQuoteForAHubBehindADealerIsComplete(t *testing.T) {
 	addDebt(dealer, broker, spokeCount*amount)
 	addDebt(broker, hub, spokeCount*amount)
 	slices.SortStableFunc(problem.Edges, func(left, right graph.Edge) int { return int(left.Debtor - right.Debtor) })
-	request := &Request{Funds: make([]int64, 1), CycleLedgers: []graph.LedgerSet{1}}
-	actual := NewBook(&Snapshot{Problem: problem}).ComputeAdvice(request)
-	if actual.IsTruncated || len(actual.Options) == 0 || actual.Options[0].Cleared != spokeCount*amount {
-		t.Errorf("ComputeAdvice = %+v, expected a complete answer with cleared=%d", actual, spokeCount*amount)
+	request := &Request{Funds: make([]int64, 1), EscrowCaps: make([]int64, 1), CycleLedgers: []graph.LedgerSet{1}}
+	actual := NewBook(&Snapshot{Problem: problem, IsRounded: make([]bool, participantCount)}).ComputeAdvice(request)
+	if actual.IsTruncated || len(actual.Options) == 0 || actual.Options[0].Estimated != spokeCount*amount {
+		t.Errorf("ComputeAdvice = %+v, expected a complete answer with estimated=%d", actual, spokeCount*amount)
 	}
 }

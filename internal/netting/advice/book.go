@@ -14,6 +14,10 @@ type Snapshot struct {
 	Problem graph.Problem
 	// Dust holds the records that are not zero.
 	Dust map[graph.Account]graph.DustRecord
+	// IsRounded tells, for each element of Problem.Cash, that it is the middle of a range of VisibleBitCount digits.
+	IsRounded []bool
+	// EscrowCaps holds those that are not zero.
+	EscrowCaps map[graph.Account]int64
 }
 
 // accountState is the free funds of an account, and what limits their use.
@@ -38,6 +42,9 @@ type Book struct {
 	searcher *graph.Searcher
 	// dustyAccounts holds the accounts that have a dust record. The funds of any other equal its cash in network.
 	dustyAccounts map[graph.Account]accountState
+	// isRounded and escrowCaps are those of the snapshot.
+	isRounded  []bool
+	escrowCaps map[graph.Account]int64
 	// hubSearch is set during the request of a hub.
 	hubSearch *hubSearch
 	// changes is the undo log.
@@ -48,7 +55,7 @@ type Book struct {
 func NewBook(snapshot *Snapshot) *Book {
 	problem := &snapshot.Problem
 	b := &Book{problem: problem, network: problem.NewNetwork(), dustyAccounts: map[graph.Account]accountState{}}
-	b.searcher = graph.NewSearcher(b.network)
+	b.searcher, b.isRounded, b.escrowCaps = graph.NewSearcher(b.network), snapshot.IsRounded, snapshot.EscrowCaps
 	for _, edge := range problem.Edges {
 		b.network.AddEdge(edge)
 	}

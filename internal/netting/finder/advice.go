@@ -7,6 +7,7 @@ import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/advice"
 	"github.com/cervane/cervane/internal/netting/graph"
+	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
 // copyStepCount is the number of participants and debts that one call of Copier.CopyPart reads.
@@ -27,7 +28,8 @@ func (f *Finder) NewCopier(participantCount, debtCount int) *Copier {
 			ParticipantCount: participantCount, LedgerCount: ledgerCount, SetOff: f.config.SetOff,
 			Edges: make([]graph.Edge, 0, debtCount+debtCount/8), Cash: make([]int64, participantCount*ledgerCount),
 		},
-		Dust: map[graph.Account]graph.DustRecord{},
+		Dust: map[graph.Account]graph.DustRecord{}, EscrowCaps: map[graph.Account]int64{},
+		IsRounded: make([]bool, participantCount*ledgerCount),
 	}}
 }
 
@@ -60,15 +62,21 @@ func (c *Copier) CopyPart() (isComplete bool) {
 // copyAccount copies the middle of the range to which exposure.go rounds funds for a participant that has
 // committed to nothing. No sequence of requests for advice can then tell more than that range.
 func (c *Copier) copyAccount(account graph.Account) {
-	record, dust := c.finder.getAccount(account), c.finder.getLimits(account).dust
-	funds := dust.LimitCash(record.getFunds(0))
+	record, limits := c.finder.getAccount(account), c.finder.getLimits(account)
+	funds, index := limits.dust.LimitCash(record.getFunds(0)), c.Snapshot.Problem.GetAccountIndex(account)
+	if limits.escrowCap == swap.LeastEscrowCap {
+		funds = 0
+	} else if limits.escrowCap > 0 {
+		c.Snapshot.EscrowCaps[account] = limits.escrowCap
+	}
 	if !record.coversDebts(funds) {
+		c.Snapshot.IsRounded[index] = true
 		rangeSize := int64(1) << max(bits.Len64(uint64(funds))-exposedBitCount, 0)
 		funds = roundFundsDown(funds, 0, exposedBitCount) + rangeSize/2
 	}
-	c.Snapshot.Problem.Cash[c.Snapshot.Problem.GetAccountIndex(account)] = funds
-	if dust != (graph.DustRecord{}) {
-		c.Snapshot.Dust[account] = dust
+	c.Snapshot.Problem.Cash[index] = funds
+	if limits.dust != (graph.DustRecord{}) {
+		c.Snapshot.Dust[account] = limits.dust
 	}
 }
 
@@ -81,6 +89,7 @@ func (f *Finder) BuildAdviceRequest(name string) *advice.Request {
 	for ledger := range graph.Ledger(len(f.ledgers)) {
 		account := graph.Account{Participant: request.Participant, Ledger: ledger}
 		request.Funds = append(request.Funds, f.getAccount(account).getFunds(0))
+		request.EscrowCaps = append(request.EscrowCaps, f.getLimits(account).escrowCap)
 		request.CycleLedgers = append(request.CycleLedgers, f.ledgers[ledger].sameCurrency)
 	}
 	return request

@@ -63,7 +63,7 @@ func newScarceBook(t *testing.T, random *rand.Rand, firmCount int) *fixture {
 	return f
 }
 
-func TestDepositClearsAboutItsQuoteOnRandomBooks(t *testing.T) {
+func TestDepositClearsAboutItsEstimateOnRandomBooks(t *testing.T) {
 	var ratios []float64
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -78,17 +78,17 @@ func TestDepositClearsAboutItsQuoteOnRandomBooks(t *testing.T) {
 			options := f.computeOptions(book, name)
 			if len(options) > 0 {
 				option := options[random.IntN(len(options))]
-				ratios = append(ratios, float64(f.followOption(name, option))/float64(option.Cleared))
+				ratios = append(ratios, float64(f.followOption(name, option))/float64(option.Estimated))
 				break
 			}
 		}
 	}
 	slices.Sort(ratios)
 	accurate := slices.DeleteFunc(slices.Clone(ratios), func(ratio float64) bool { return math.Abs(ratio-1) > 0.1 })
-	t.Logf("%d of %d quotes are within 10%%; actual/quote: min=%.2f p5=%.2f p95=%.2f max=%.2f", len(accurate),
+	t.Logf("%d of %d estimates are within 10%%; actual/estimate: min=%.2f p5=%.2f p95=%.2f max=%.2f", len(accurate),
 		len(ratios), ratios[0], ratios[len(ratios)/20], ratios[len(ratios)*19/20], ratios[len(ratios)-1])
 	if len(ratios) < 250 || 100*len(accurate) < 95*len(ratios) || ratios[len(ratios)/100] < 0.75 {
-		t.Error("expected at least 250 quotes, 95% of them within 10%, and actual/quote of at least 0.75 for 99%")
+		t.Error("expected at least 250 estimates, 95% of them within 10%, and actual/estimate of at least 0.75 for 99%")
 	}
 }
 
@@ -120,7 +120,7 @@ func TestAdviceLeavesOutWhatPresentFundsClear(t *testing.T) {
 	f.finder.SetActive(false)
 	f.depositFunds(1, "a", 333)
 	f.runStep()
-	expected := []advice.Option{{Ledger: 0, Deposit: 567, Cleared: 567}}
+	expected := []advice.Option{{Ledger: 0, Deposit: 567, Cleared: 567, Estimated: 567}}
 	if actual := f.computeOptions(f.copyBook(), "a"); !slices.Equal(actual, expected) {
 		t.Errorf("options = %+v, expected %+v", actual, expected)
 	}
@@ -136,12 +136,12 @@ func TestAdviceListsASmallerDepositWithAHigherYield(t *testing.T) {
 	f.postObligation(1, "a", "d", 1_000)
 	f.postObligation(1, "d", "e", 1_000)
 	f.postFunded(3, "e", "a", 1_000)
-	f.expectOptions("a", advice.Option{Ledger: 0, Deposit: 2_000, Cleared: 3_000},
-		advice.Option{Ledger: 0, Deposit: 1_000, Cleared: 2_000},
-		advice.Option{Ledger: 1, Deposit: 1_000, Cleared: 1_000})
+	f.expectOptions("a", advice.Option{Ledger: 0, Deposit: 2_000, Cleared: 1_700, Estimated: 3_000},
+		advice.Option{Ledger: 0, Deposit: 1_000, Cleared: 1_000, Estimated: 2_000},
+		advice.Option{Ledger: 1, Deposit: 1_000, Cleared: 1_000, Estimated: 1_000})
 }
 
-func TestQuoteDoesNotRelyOnTheOrderOfEquallyShortCycles(t *testing.T) {
+func TestEstimateDoesNotRelyOnTheOrderOfEquallyShortCycles(t *testing.T) {
 	config := newConfig()
 	config.SetOff = false
 	for _, creditors := range [][]string{{"b", "c"}, {"c", "b"}} {
@@ -152,7 +152,7 @@ func TestQuoteDoesNotRelyOnTheOrderOfEquallyShortCycles(t *testing.T) {
 		}
 		f.postFunded(1, "b", "a", 8_000)
 		f.postFunded(2, "c", "a", 4_000)
-		f.expectOptions("a", advice.Option{Ledger: 0, Deposit: 6_000, Cleared: 12_000})
+		f.expectOptions("a", advice.Option{Ledger: 0, Deposit: 6_000, Cleared: 6_000, Estimated: 12_000})
 	}
 }
 
@@ -173,7 +173,7 @@ func TestAdviceUsesOnlyCyclesThatCanSettle(t *testing.T) {
 			f.postObligation(1, "a", "b", 5_000)
 			f.postFunded(3, "b", "a", 700)
 			id := f.postFunded(2, "b", "a", 900)
-			f.expectOptions("a", advice.Option{Ledger: 0, Deposit: 900, Cleared: 900})
+			f.expectOptions("a", advice.Option{Ledger: 0, Deposit: 900, Cleared: 900, Estimated: 900})
 			blockCycle(f, id)
 			f.expectOptions("a")
 		})

@@ -3,6 +3,7 @@ package finder
 import (
 	"math/bits"
 
+	"github.com/cervane/cervane/internal/netting/advice"
 	"github.com/cervane/cervane/internal/netting/graph"
 )
 
@@ -18,7 +19,7 @@ import (
 // No choice of debts, and no sum over concurrent cycles, tells more. The rest follows as remainders.go describes.
 const (
 	mandatedBitCount = 6
-	exposedBitCount  = 3
+	exposedBitCount  = advice.VisibleBitCount
 )
 
 // roundFundsDown returns what is left of funds if their sum with inFlight is rounded down to bitCount bits.

@@ -34,11 +34,11 @@ func writeAdvice(s *session, writer io.Writer, advice *pb.FundingAdvice) {
 	if len(advice.Options) == 0 {
 		fmt.Fprintln(writer, "No deposit was found that lets a cycle clear more debts.")
 	} else {
-		writeCells(writer, "LEDGER", "CURRENCY", "DEPOSIT", "CLEARS ABOUT")
+		writeCells(writer, "LEDGER", "CURRENCY", "DEPOSIT", "CLEARS AT LEAST", "ESTIMATE")
 	}
 	for _, option := range advice.Options {
 		writeCells(writer, option.Ledger, s.getCurrency(option.Ledger), s.formatAmount(option.Ledger, option.Deposit),
-			s.formatAmount(option.Ledger, option.Cleared))
+			s.formatAmount(option.Ledger, option.Cleared), s.formatAmount(option.Ledger, option.EstimatedCleared))
 	}
 	if len(advice.Options) > 1 {
 		fmt.Fprintln(writer, "\nThe rows are alternatives. Ask again after a deposit.")

@@ -109,7 +109,7 @@ func (c *consoleTest) checkShortfallOwner(t *testing.T) {
 	c.openRoute(t, "/obligation?ledger=1&debtor=funded&id=short-0")
 	c.waitForText(t, `The shortfall is 1234\.56 \w+ on ledger 2\.`)
 	c.openRoute(t, "/")
-	c.waitForText(t, `(?i)Funding advice\s+Ledger\s+Deposit\s+Clears about\s+2\s+1,234\.56 \w+\s+1,234\.56 `)
+	c.waitForText(t, `(?i)Funding advice\s+Ledger\s+Deposit\s+Clears at least\s+Estimate\s+2(\s+1,234\.56 \w+){3}`)
 	c.saveScreenshot(t, "member-advice")
 	c.signInAsParticipant(t, "bakery")
 	c.openRoute(t, "/obligation?ledger=2&debtor=bakery&id=flour-0")

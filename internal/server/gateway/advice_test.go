@@ -41,8 +41,8 @@ func TestDepositClearsWhatFundingAdviceQuotes(t *testing.T) {
 		newPost(3, "alice", "to-carol", "carol", 7_000), newPost(1, "carol", "to-alice", "alice", 9_000),
 		newPost(2, "alice", "acyclic", "dora", 99_000))
 	// The receipt from carol on ledger 1 pays as much again to bob.
-	small := &pb.FundingOption{Ledger: 3, Deposit: 7_000, Cleared: 14_000}
-	large := &pb.FundingOption{Ledger: 1, Deposit: 50_000, Cleared: 50_000}
+	small := &pb.FundingOption{Ledger: 3, Deposit: 7_000, Cleared: 7_000, EstimatedCleared: 14_000}
+	large := &pb.FundingOption{Ledger: 1, Deposit: 50_000, Cleared: 50_000, EstimatedCleared: 50_000}
 	waitForAdvice(t, alice, "", large, small)
 	waitForAdvice(t, f.operator, "alice", large, small)
 	waitForAdvice(t, f.operator, "bob")
@@ -63,11 +63,11 @@ func TestDepositClearsWhatFundingAdviceQuotes(t *testing.T) {
 		})
 	}
 	f.applyWrites(t, newDeposit(small.Ledger, "alice", "small", small.Deposit))
-	waitForPayable(186_000 - small.Cleared)
-	rest := &pb.FundingOption{Ledger: 1, Deposit: 43_000, Cleared: 43_000}
+	waitForPayable(186_000 - small.EstimatedCleared)
+	rest := &pb.FundingOption{Ledger: 1, Deposit: 43_000, Cleared: 43_000, EstimatedCleared: 43_000}
 	waitForAdvice(t, alice, "", rest)
 	f.applyWrites(t, newDeposit(rest.Ledger, "alice", "rest", rest.Deposit))
-	waitForPayable(186_000 - small.Cleared - rest.Cleared)
+	waitForPayable(186_000 - small.EstimatedCleared - rest.Cleared)
 	waitForAdvice(t, alice, "")
 }
 

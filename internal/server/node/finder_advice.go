@@ -86,8 +86,10 @@ func (v *finderView) computeAdvice(
 	result := book.ComputeAdvice(request)
 	response = &pb.FundingAdvice{Truncated: result.IsTruncated, AgeMs: time.Since(book.startTime).Milliseconds()}
 	for _, option := range result.Options {
-		response.Options = append(response.Options,
-			&pb.FundingOption{Ledger: uint32(option.Ledger) + 1, Deposit: option.Deposit, Cleared: option.Cleared})
+		response.Options = append(response.Options, &pb.FundingOption{
+			Ledger: uint32(option.Ledger) + 1, Deposit: option.Deposit, Cleared: option.Cleared,
+			EstimatedCleared: option.Estimated,
+		})
 	}
 	return response, time.Since(startTime), nil
 }

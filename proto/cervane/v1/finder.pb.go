@@ -576,7 +576,8 @@ type ExplainedHop struct {
 	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	Payer  string                 `protobuf:"bytes,2,opt,name=payer,proto3" json:"payer,omitempty"`
 	Payee  string                 `protobuf:"bytes,3,opt,name=payee,proto3" json:"payee,omitempty"`
-	// The sum of the remainders of the payer's debts to the payee on this ledger.
+	// The sum of the remainders of the payer's debts to the payee on this ledger that are due and not held.
+	// While the ledger does not answer, it covers only the oldest 64.
 	Remainder int64 `protobuf:"varint,4,opt,name=remainder,proto3" json:"remainder,omitempty"`
 	// The cash that the payer can commit on this ledger.
 	AvailableFunds int64 `protobuf:"varint,5,opt,name=available_funds,json=availableFunds,proto3" json:"available_funds,omitempty"`
@@ -718,7 +719,7 @@ type FundingAdvice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Alternatives, whose effects do not add up. Within each currency, the one that clears the most is first.
 	Options []*FundingOption `protobuf:"bytes,1,rep,name=options,proto3" json:"options,omitempty"`
-	// True if the computation reached its work limit. A deposit may then clear more than quoted, or be missing.
+	// True if the computation reached its work limit. The quotes hold, but deposits may be missing.
 	Truncated bool `protobuf:"varint,2,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	// The age of the copy of the debts. The advice does not reflect cycles that have started since.
 	AgeMs         int64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
@@ -782,10 +783,13 @@ type FundingOption struct {
 	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	// Has two significant digits, or is all that the participant lacks for its debts on the ledger.
 	Deposit int64 `protobuf:"varint,2,opt,name=deposit,proto3" json:"deposit,omitempty"`
-	// An estimate of the participant's own debts, on all ledgers of the currency, that cycles then clear.
-	Cleared       int64 `protobuf:"varint,3,opt,name=cleared,proto3" json:"cleared,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The participant's own debts, on all ledgers of the currency, that cycles then clear at least, if the finder is
+	// idle, every party locks, and nothing else changes.
+	Cleared int64 `protobuf:"varint,3,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	// What they clear in one of the orders that the finder may choose, with the receipts that pay further debts.
+	EstimatedCleared int64 `protobuf:"varint,4,opt,name=estimated_cleared,json=estimatedCleared,proto3" json:"estimated_cleared,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FundingOption) Reset() {
@@ -835,6 +839,13 @@ func (x *FundingOption) GetDeposit() int64 {
 func (x *FundingOption) GetCleared() int64 {
 	if x != nil {
 		return x.Cleared
+	}
+	return 0
+}
+
+func (x *FundingOption) GetEstimatedCleared() int64 {
+	if x != nil {
+		return x.EstimatedCleared
 	}
 	return 0
 }
@@ -896,11 +907,12 @@ const file_cervane_v1_finder_proto_rawDesc = "" +
 	"\rFundingAdvice\x123\n" +
 	"\aoptions\x18\x01 \x03(\v2\x19.cervane.v1.FundingOptionR\aoptions\x12\x1c\n" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"[\n" +
+	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\x88\x01\n" +
 	"\rFundingOption\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x18\n" +
 	"\adeposit\x18\x02 \x01(\x03R\adeposit\x12\x18\n" +
-	"\acleared\x18\x03 \x01(\x03R\acleared*\xce\x03\n" +
+	"\acleared\x18\x03 \x01(\x03R\acleared\x12+\n" +
+	"\x11estimated_cleared\x18\x04 \x01(\x03R\x10estimatedCleared*\xce\x03\n" +
 	"\tOpenCause\x12\x1a\n" +
 	"\x16OPEN_CAUSE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14OPEN_CAUSE_IN_FLIGHT\x10\x01\x12\x18\n" +

@@ -607,6 +607,11 @@ func (m *FundingOption) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EstimatedCleared != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EstimatedCleared))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Cleared != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cleared))
 		i--
@@ -869,6 +874,9 @@ func (m *FundingOption) SizeVT() (n int) {
 	}
 	if m.Cleared != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cleared))
+	}
+	if m.EstimatedCleared != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EstimatedCleared))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2363,6 +2371,25 @@ func (m *FundingOption) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Cleared |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EstimatedCleared", wireType)
+			}
+			m.EstimatedCleared = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EstimatedCleared |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

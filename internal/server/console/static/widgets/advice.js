@@ -17,7 +17,8 @@ function createAdviceCard({options, truncated, ageMs}, coverage, timeMs) {
     createTable([
       {title: 'Ledger', getCell: ({ledger}) => ledger},
       {title: 'Deposit', isNumeric: true, getCell: ({ledger, deposit}) => formatMoney(ledger, deposit)},
-      {title: 'Clears about', isNumeric: true, getCell: ({ledger, cleared}) => formatMoney(ledger, cleared)},
+      {title: 'Clears at least', isNumeric: true, getCell: ({ledger, cleared}) => formatMoney(ledger, cleared)},
+      {title: 'Estimate', isNumeric: true, getCell: ({ledger, estimatedCleared}) => formatMoney(ledger, estimatedCleared)},
     ], options, getEmptyText(coverage, 'No deposit was found that lets a cycle clear more debts.')),
     options.length > 0 && createElement('p', {}, options.length > 1 && 'The rows are alternatives. ',
       `Estimated from the debts at ${formatClock(timeMs - ageMs)} UTC.`));

@@ -1,0 +1,181 @@
+package advice
+
+import (
+	"math/bits"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/netting/graph"
+)
+
+// A dry run is one of many orders in which the finder can take the cycles. A quote holds for all of them.
+//
+// The finder stops when the deposit is spent, or when each cycle through its account has an exhausted debt or
+// account. If only the participant's own cycles can have exhausted that, they have cleared at least the width of the
+// cycle. That is so in two cases: if no other cycle shares its debts or accounts, and before the first receipts fund
+// other cycles. See journal/bug-quote-not-cleared.md.
+const (
+	// VisibleBitCount is the number of binary digits of another account's funds that advice may depend on.
+	VisibleBitCount = 3
+	// maxAcyclicScanCount bounds the proof that no other cycle exists.
+	maxAcyclicScanCount = 10_000
+	// Each search for a wider cycle asks for 1/widthStepDivisor more.
+	widthStepDivisor = 16
+)
+
+// widthSearch measures the cycles that account pays into.
+type widthSearch struct {
+	book    *Book
+	account graph.Account
+	ledgers graph.LedgerSet
+	// isFirstRound counts only the funds that the finder uses before any cycle has ended.
+	isFirstRound bool
+}
+
+// quoter holds what the cycles of one account clear at least, with any deposit that is large enough.
+type quoter struct {
+	exclusiveWidth, firstRoundWidth int64
+	escrowCap                       int64
+}
+
+func (b *Book) newQuoter(request *Request, account graph.Account, maxDeposit int64) quoter {
+	defer b.undoChanges(len(b.changes))
+	b.setAccount(account, accountState{funds: maxDeposit})
+	exclusive := widthSearch{book: b, account: account, ledgers: request.CycleLedgers[account.Ledger]}
+	firstRound := exclusive
+	firstRound.isFirstRound = true
+	q := quoter{escrowCap: request.EscrowCaps[account.Ledger], exclusiveWidth: exclusive.sumMutualWidths()}
+	if q.exclusiveWidth < maxDeposit && b.hasOnlyCyclesThrough(account.Participant) {
+		q.exclusiveWidth = max(q.exclusiveWidth, exclusive.findMaxWidth())
+	}
+	if q.exclusiveWidth < maxDeposit {
+		// The finder takes the cycles of two hops first, and they share nothing with one another.
+		maxWidth, mutualWidth := firstRound.findMaxWidth(), firstRound.sumMutualWidths()
+		q.firstRoundWidth = maxWidth
+		if mutualWidth > 0 {
+			firstRound.removeMutualCycles()
+			q.firstRoundWidth = max(maxWidth, addCapped(mutualWidth, firstRound.findMaxWidth()))
+		}
+	}
+	return q
+}
+
+// getQuote returns the least that deposit clears.
+func (q quoter) getQuote(deposit int64) int64 {
+	return max(min(deposit, q.exclusiveWidth), min(getFirstRoundFunds(deposit, q.escrowCap), q.firstRoundWidth))
+}
+
+// roundToVisibleBits rounds funds down to VisibleBitCount binary digits.
+func roundToVisibleBits(funds int64) int64 {
+	hiddenBitCount := max(bits.Len64(uint64(funds))-VisibleBitCount, 0)
+	return funds >> hiddenBitCount << hiddenBitCount
+}
+
+// getFirstRoundFunds returns the least that the finder takes from funds at once. escrowCap is 0 if there is none.
+func getFirstRoundFunds(funds, escrowCap int64) int64 {
+	if escrowCap > 0 {
+		funds = min(funds, escrowCap)
+	}
+	return roundToVisibleBits(funds)
+}
+
+// getMinFunds returns what cycles can certainly take from the account of another participant.
+func (s *widthSearch) getMinFunds(account graph.Account) int64 {
+	b := s.book
+	switch state := b.getAccount(account); {
+	case state.dust.LimitCash(1) == 0:
+		return 0
+	case s.isFirstRound:
+		return getFirstRoundFunds(state.funds, b.escrowCaps[account])
+	case b.isRounded[b.problem.GetAccountIndex(account)]:
+		return roundToVisibleBits(state.funds)
+	default:
+		return state.funds
+	}
+}
+
+// listFirstEdges calls visit for each debt of the account that is left.
+func (s *widthSearch) listFirstEdges(visit func(index int32, edge graph.Edge)) {
+	for index, end := s.book.getEdgeRange(s.account.Participant); index < end; index++ {
+		if edge := s.book.network.GetEdge(index); edge.Ledger == s.account.Ledger && edge.Capacity > 0 {
+			visit(index, edge)
+		}
+	}
+}
+
+// sumMutualWidths adds up the cycles of two hops. Unless isFirstRound, it leaves out a creditor that owes a third party.
+func (s *widthSearch) sumMutualWidths() (sum int64) {
+	s.listFirstEdges(func(_ int32, first graph.Edge) {
+		var width int64
+		for index, end := s.book.getEdgeRange(first.Creditor); index < end; index++ {
+			switch edge := s.book.network.GetEdge(index); {
+			case !s.ledgers.Contains(edge.Ledger):
+			case edge.Creditor == first.Debtor:
+				width = addCapped(width, min(edge.Capacity, s.getMinFunds(edge.GetPayerAccount())))
+			case !s.isFirstRound:
+				return
+			}
+		}
+		sum = addCapped(sum, min(first.Capacity, width))
+	})
+	return sum
+}
+
+// removeMutualCycles removes every debt and all funds that a cycle of two hops can take.
+func (s *widthSearch) removeMutualCycles() {
+	b := s.book
+	s.listFirstEdges(func(firstIndex int32, first graph.Edge) {
+		for index, end := b.getEdgeRange(first.Creditor); index < end; index++ {
+			edge := b.network.GetEdge(index)
+			if payer := edge.GetPayerAccount(); edge.Creditor == first.Debtor && s.ledgers.Contains(edge.Ledger) &&
+				edge.Capacity > 0 && b.getAccount(payer).funds > 0 {
+				b.reduceDebt(firstIndex, b.network.GetEdge(firstIndex).Capacity)
+				b.reduceDebt(index, edge.Capacity)
+				b.setAccount(payer, accountState{})
+			}
+		}
+	})
+}
+
+// findMaxWidth returns the amount of about the widest cycle, or of the widest one found within runScanLimit.
+func (s *widthSearch) findMaxWidth() (maxWidth int64) {
+	network := s.book.network
+	query := graph.Query{Payer: s.account, Edge: compact.None, Ledgers: s.ledgers, MinAmount: 1, ScanLimit: runScanLimit}
+	for query.MinAmount <= network.GetCash(s.account) && query.ScanLimit > 0 {
+		found := s.book.searcher.FindCycle(query)
+		if found.Outcome != graph.OutcomeFound {
+			break
+		}
+		width, _ := network.GetLimits(&found.Cycle)
+		for hopIndex, index := range found.Cycle.GetEdges() {
+			if hopIndex > 0 && network.NeedsCash(&found.Cycle, hopIndex) {
+				width = min(width, s.getMinFunds(network.GetEdge(index).GetPayerAccount()))
+			}
+		}
+		maxWidth = max(maxWidth, width)
+		query.MinAmount = max(query.MinAmount, found.Amount)
+		query.MinAmount += query.MinAmount/widthStepDivisor + 1
+		query.ScanLimit -= found.ScanCount
+	}
+	return maxWidth
+}
+
+// hasOnlyCyclesThrough reports whether it has proved that participant is on every cycle that its debts lead to.
+func (b *Book) hasOnlyCyclesThrough(participant int32) bool {
+	// isFinished holds false for the participants on the current path.
+	isFinished, scanCount := map[int32]bool{}, 0
+	var isAcyclic func(debtor int32) bool
+	isAcyclic = func(debtor int32) bool {
+		isFinished[debtor] = debtor == participant
+		for index, end := b.getEdgeRange(debtor); index < end; index++ {
+			creditor := b.problem.Edges[index].Creditor
+			wasFinished, isVisited := isFinished[creditor]
+			scanCount++
+			if scanCount > maxAcyclicScanCount || !wasFinished && (isVisited || !isAcyclic(creditor)) {
+				return false
+			}
+		}
+		isFinished[debtor] = true
+		return true
+	}
+	return isAcyclic(participant)
+}
