@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
@@ -16,10 +15,6 @@ import (
 	"github.com/cervane/cervane/internal/settlement/journal"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
-
-// silenceTimeout is how long a ledger of the previous cluster may send nothing
-// before it counts as lost.
-const silenceTimeout = 3 * time.Second
 
 var errEndOfRead = errors.New("reached the last record to read")
 
@@ -50,6 +45,7 @@ type LostEvent struct {
 
 // MeasureLoss reads the journal that followed a backup from each ledger that
 // survives, and passes its claimed legs and its writes to visit, each in order.
+// A later restore of backup starts its logs above theirs.
 func (a *Access) MeasureLoss(ctx context.Context, backup *Backup, visit func(LostEvent)) (Loss, error) {
 	// A restored cluster continues the journals of its backup.
 	_, originErr := a.checkOrigin(backup.ClusterID, backup.CapturedAt)
@@ -71,7 +67,15 @@ func (a *Access) MeasureLoss(ctx context.Context, backup *Backup, visit func(Los
 			}
 			visit(event)
 		})
-		if err := a.readJournal(ctx, ledger.ID, position, collector); err != nil {
+		read := func(ctx context.Context, group *replica.Client) error {
+			status, err := getLedgerStatus(ctx, group)
+			if err != nil {
+				return err
+			}
+			backup.usedIndex = max(backup.usedIndex, estimateUsedIndex(status))
+			return readJournal(ctx, group, status, position, collector)
+		}
+		if err := a.readWhileAnswering(ctx, config.RoleLedger, ledger.ID, read); err != nil {
 			loss.UnreadLedgers[ledger.ID] = err.Error()
 		}
 		collector.finishWrites()
@@ -129,22 +133,13 @@ func (p groupPosition) checkHistory(ctx context.Context, ledger *replica.Client)
 	return err
 }
 
-// readJournal passes a ledger's batches from the backup's cursor to its current end to collector.
+// readJournal passes a ledger's batches from the backup's cursor to that of status to collector.
 // If the oldest of them have expired, it passes the others before it reports that.
-func (a *Access) readJournal(
-	ctx context.Context, ledgerID uint32, position groupPosition, collector *writeCollector,
+func readJournal(
+	ctx context.Context, ledger *replica.Client, status *pb.LedgerStatus, position groupPosition,
+	collector *writeCollector,
 ) error {
 	afterCursor := collector.backupCursor
-	ledger := a.NewGroupClient(config.RoleLedger, ledgerID)
-	defer ledger.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(silenceTimeout, cancel)
-	defer silence.Stop()
-	status, err := getLedgerStatus(ctx, ledger)
-	if err != nil {
-		return err
-	}
 	// The snapshot's index may be that of a new leader's first entry, which a ledger does not see.
 	if status.Cursor+1 < afterCursor {
 		return fmt.Errorf("the ledger is at cursor=%d, before the backup's cursor=%d: it has lost its data",
@@ -153,12 +148,11 @@ func (a *Access) readJournal(
 	if err := position.checkHistory(ctx, ledger); err != nil {
 		return err
 	}
-	names := journal.NewNameCache(ledgerID, ledger.QueryLinearizable)
+	names := journal.NewNameCache(status.Ledger, ledger.QueryLinearizable)
 	var expiryErr error
 	for {
 		err := ledger.Subscribe(ctx, machine.StreamEvents, afterCursor,
 			func(cursor uint64, _ int64, record []byte) error {
-				silence.Reset(silenceTimeout)
 				if err := names.PrepareRenderer(ctx, &collector.renderer, record); err != nil {
 					return err
 				}
@@ -176,19 +170,17 @@ func (a *Access) readJournal(
 		} else if !errors.Is(err, machine.ErrCursorExpired) || afterCursor >= status.Cursor {
 			return err
 		}
-		afterCursor = findRetainedCursor(ctx, ledger, afterCursor+1, status.Cursor,
-			func() { silence.Reset(silenceTimeout) })
+		afterCursor = findRetainedCursor(ctx, ledger, afterCursor+1, status.Cursor)
 		expiryErr = fmt.Errorf("its events up to cursor=%d are older than history_retention", afterCursor)
 	}
 }
 
 // findRetainedCursor returns the lowest cursor from low to high after which no record has expired.
-func findRetainedCursor(ctx context.Context, ledger *replica.Client, low, high uint64, onAnswer func()) uint64 {
+func findRetainedCursor(ctx context.Context, ledger *replica.Client, low, high uint64) uint64 {
 	for low < high {
 		probe := low + (high-low)/2
 		err := ledger.Subscribe(ctx, machine.StreamEvents, probe,
 			func(uint64, int64, []byte) error { return errEndOfRead })
-		onAnswer()
 		if errors.Is(err, machine.ErrCursorExpired) {
 			low = probe + 1
 		} else {

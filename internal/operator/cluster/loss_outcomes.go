@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
@@ -29,18 +28,17 @@ func (a *Access) readSettledLegs(ctx context.Context, backup *Backup, number uin
 	if err != nil {
 		return err
 	}
-	shard := a.NewGroupClient(config.RoleCoordinator, number)
-	defer shard.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(silenceTimeout, cancel)
-	defer silence.Stop()
+	read := func(ctx context.Context, shard *replica.Client) error { return readOutcomes(ctx, shard, position, visit) }
+	return a.readWhileAnswering(ctx, config.RoleCoordinator, number, read)
+}
+
+func readOutcomes(ctx context.Context, shard *replica.Client, position groupPosition, visit func(*pb.LegEvent)) error {
 	var (
 		lastCursor uint64
 		renderer   wire.Renderer
 		outcome    wire.Outcome
 	)
-	err = shard.Subscribe(ctx, machine.StreamEvents, replica.CursorTip, func(cursor uint64, _ int64, _ []byte) error {
+	err := shard.Subscribe(ctx, machine.StreamEvents, replica.CursorTip, func(cursor uint64, _ int64, _ []byte) error {
 		lastCursor = cursor
 		return errEndOfRead
 	})
@@ -49,7 +47,6 @@ func (a *Access) readSettledLegs(ctx context.Context, backup *Backup, number uin
 	}
 	err = shard.Subscribe(ctx, machine.StreamEvents, position.cursor,
 		func(cursor uint64, _ int64, record []byte) error {
-			silence.Reset(silenceTimeout)
 			reader := wire.NewOutcomeReader(record)
 			for reader.ReadOutcome(&outcome) {
 				if outcome.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED && outcome.SubmittedAtMS > position.timeMS {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/settlement/registry"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -81,14 +82,13 @@ func subtractNames(names, excluded []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return isExcluded[name] })
 }
 
-func (a *Access) listMembers(ctx context.Context) (memberList, error) {
-	shard := a.NewGroupClient(config.RoleCoordinator, registry.HostShard)
-	defer shard.Close()
-	return readMembers(func(query []byte) ([]byte, error) {
-		ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
-		defer cancel()
-		return shard.QueryLinearizable(ctx, query)
-	})
+func (a *Access) listMembers(ctx context.Context) (members memberList, err error) {
+	read := func(ctx context.Context, shard *replica.Client) (err error) {
+		members, err = readMembers(func(query []byte) ([]byte, error) { return shard.QueryLinearizable(ctx, query) })
+		return err
+	}
+	err = a.readWhileAnswering(ctx, config.RoleCoordinator, registry.HostShard, read)
+	return members, err
 }
 
 // skippedMachine stands for the coordinator in a snapshot of which only the registry is read.

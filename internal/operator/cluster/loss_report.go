@@ -50,7 +50,7 @@ func (a *Access) WriteLossReport(ctx context.Context, backup *Backup, directory 
 		if err := a.measureRegistryLoss(ctx, backup, staging, &report); err != nil {
 			return err
 		}
-		if err := a.measureUsedIndex(ctx, backup); err != nil {
+		if err := backup.ReadUsedIndex(a.layout.getDirectory()); err != nil {
 			return err
 		}
 		return errors.Join(backup.saveUsedIndex(staging), saveJSON(filepath.Join(staging, lossFileName), report))

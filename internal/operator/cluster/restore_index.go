@@ -1,16 +1,13 @@
 package cluster
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
-	"sync"
 	"time"
 
-	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const (
@@ -91,24 +88,9 @@ func (b *Backup) reserveFirstIndex(directory string, now time.Time) (uint64, err
 	return firstIndex, b.saveUsedIndex(directory)
 }
 
-// measureUsedIndex raises the backup's used index to what the cluster's directory and its surviving ledgers show.
-func (a *Access) measureUsedIndex(ctx context.Context, backup *Backup) error {
-	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
-	defer cancel()
-	var queries sync.WaitGroup
-	indexes := make([]uint64, a.Config.Settings.LedgerCount)
-	for position := range indexes {
-		queries.Go(func() {
-			group := a.NewGroupClient(config.RoleLedger, uint32(position+1))
-			defer group.Close()
-			// The report names a ledger that does not answer.
-			status, _ := getLedgerStatus(ctx, group)
-			// The ledger's time covers the longer log of a lost group, but may itself be far ahead.
-			timeIndex := convertTimeToIndex(time.UnixMilli(status.GetTimeMs()).Add(-maxClockError))
-			indexes[position] = min(max(status.GetCursor(), timeIndex), status.GetCursor()+maxLogLength)
-		})
-	}
-	queries.Wait()
-	backup.usedIndex = max(backup.usedIndex, slices.Max(indexes))
-	return backup.ReadUsedIndex(a.layout.getDirectory())
+// estimateUsedIndex returns usedIndexRecord.UsedIndex for the status of a ledger of the previous cluster.
+func estimateUsedIndex(status *pb.LedgerStatus) uint64 {
+	// The ledger's time covers the longer log of a lost group, but may itself be far ahead.
+	timeIndex := convertTimeToIndex(time.UnixMilli(status.TimeMs).Add(-maxClockError))
+	return min(max(status.Cursor, timeIndex), status.Cursor+maxLogLength)
 }
