@@ -23,9 +23,11 @@ const finderRebuildDelay = time.Second
 type finderRole struct {
 	pb.UnimplementedFinderServiceServer
 	environment *Environment
-	// holdsLease is shard 1's last answer. It stands while the shard is silent:
+	// holdsLease is shard 1's last answer. While the shard is silent it stands, or electWithoutLease sets it:
 	// two active finders cost only refusals (S9), and none would stop all netting.
 	holdsLease atomic.Bool
+	// leaseAnswerCount counts the answers of shard 1.
+	leaseAnswerCount atomic.Uint64
 	// isHandingOver keeps the finder from competing for the lease.
 	isHandingOver atomic.Bool
 	view          atomic.Pointer[finderView]
@@ -48,6 +50,7 @@ func startFinder(environment *Environment) error {
 	environment.Go("finder", role.runViews)
 	environment.Go("finder lease", role.renewLease)
 	environment.Go("finder handover", role.watchStandbys)
+	environment.Go("finder election", role.electWithoutLease)
 	return nil
 }
 
@@ -93,15 +96,20 @@ func (r *finderRole) renewLease(ctx context.Context) error {
 			if err != nil {
 				continue
 			}
+			r.leaseAnswerCount.Add(1)
 		}
-		if holdsLease && !r.holdsLease.Load() {
-			// A standby has few threads, and takes over with a backlog.
-			r.environment.threadScaler.AddAllThreads()
-		}
-		if r.holdsLease.Swap(holdsLease) != holdsLease {
-			r.environment.Logger.Info("finder changed its state", "active", holdsLease)
-			r.view.Load().wakePlanner()
-		}
+		r.setActive(holdsLease)
+	}
+}
+
+func (r *finderRole) setActive(isActive bool) {
+	if isActive && !r.holdsLease.Load() {
+		// A standby has few threads, and takes over with a backlog.
+		r.environment.threadScaler.AddAllThreads()
+	}
+	if r.holdsLease.Swap(isActive) != isActive {
+		r.environment.Logger.Info("finder changed its state", "active", isActive)
+		r.view.Load().wakePlanner()
 	}
 }
 

@@ -51,18 +51,22 @@ func (r *finderRole) hasBetterStandby(ctx context.Context) bool {
 	}
 	for index, connection := range r.environment.GetFinderConnections() {
 		isOther := uint32(index+1) != r.environment.ID.Member
-		if isOther && countHeardLedgers(ctx, pb.NewFinderServiceClient(connection)) > ownCount {
+		if isOther && countHeardLedgers(requestPeerStatus(ctx, pb.NewFinderServiceClient(connection))) > ownCount {
 			return true
 		}
 	}
 	return false
 }
 
-// countHeardLedgers returns 0 for a standby that does not answer.
-func countHeardLedgers(ctx context.Context, standby pb.FinderServiceClient) (count int) {
+// requestPeerStatus returns nil for a finder that does not answer.
+func requestPeerStatus(ctx context.Context, peer pb.FinderServiceClient) *pb.FinderStatus {
 	ctx, cancel := context.WithTimeout(ctx, handoverPollInterval)
 	defer cancel()
-	status, _ := standby.GetStatus(ctx, &pb.GetFinderStatusRequest{})
+	status, _ := peer.GetStatus(ctx, &pb.GetFinderStatusRequest{})
+	return status
+}
+
+func countHeardLedgers(status *pb.FinderStatus) (count int) {
 	for _, ledger := range status.GetLedgers() {
 		if ledger.Loaded && ledger.Reachable {
 			count++
