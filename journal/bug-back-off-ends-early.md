@@ -9,11 +9,13 @@ took the most severe ledger's count, while a running one adds up all of them.
 
 **Fix.** Only a resumption's own record clears the misses. A loading finder adds up the ledgers' counts (`swap.SumMisses`).
 
-**Cost.** None in speed or format.
+A count and the last time did not tell which earlier misses fell in one episode: ledgers {1}, {2}, {1, 2} left the same records
+as {1, 2}, {1, 2}. From version 5 on, a ledger also stores the times of the four misses before the last, and a loading finder
+repeats all of them in order.
 
-**Left.** A ledger stores a count and the last time, so the records do not tell which earlier misses fell in one episode.
-Misses on ledgers {1}, {2}, {1, 2} leave the same records as {1, 2}, {1, 2}. After a restart, such mixed histories can get a
-shorter or a longer back-off (`TestKnownIssueRestartKeepsABackOffFromPartlySharedEpisodes`). The longer one is new:
-{1, 2}, {1} gives 80 s instead of 20 s. An exact sum needs the time of every miss in the ledger's state.
+**Cost.** `LockRecord` has `earlier_miss_ages_ms`, in bytes of an account that were padding. History is unchanged.
+
+**Left.** A miss without a stored time counts only for its own ledger, which can shorten a back-off after a restart. That takes
+misses from before version 5, or more than five on one ledger with hours between them.
 
 **Tests.** `TestConfigurationAfterAMissedProbeEndsNoBackOff`, `TestRestartKeepsABackOffFromSeveralLedgers`.

@@ -57,5 +57,5 @@ A payer that has always had a mandate can retract a debt, or the mandate, within
 and see an amount that was not rounded. If it is late, it pays. Repeating it counts as a miss, which brings rounding. Closing
 the first reading would mean rounding every cycle, and so several sequential cycles for every account that runs out of funds.
 
-An honest agent whose `Approve` keeps rejecting one cycle is netted only once in 10 minutes. A call to decline a debt would
-let the finder leave out just that edge.
+An honest agent whose `Approve` keeps rejecting one cycle was netted only once in 10 minutes:
+[bug-rejected-cycle.md](bug-rejected-cycle.md).

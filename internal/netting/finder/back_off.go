@@ -16,7 +16,10 @@ const (
 	// account, which a gateway makes when the participant connects.
 	minProbeDelayMS = 2_000
 	probePeriodMS   = 60_000
-	neverMS         = math.MaxInt64
+	// While no usable ledger has the participant as unresponsive, no gateway makes that change. Probes then
+	// continue every unrecordedProbeDelayMS.
+	unrecordedProbeDelayMS = 15_000
+	neverMS                = math.MaxInt64
 
 	maxListedBackOffCount = 1000
 )
@@ -27,12 +30,17 @@ type backOff struct {
 	// misses is on the finder's clock. Its back-off leaves the participant out of every
 	// ledger, with or without a mandate, whatever else it locks.
 	misses swap.MissHistory
-	// loadedMisses holds what each ledger had counted when the finder loaded it.
-	loadedMisses []swap.MissHistory
+	// loadedMisses holds what each ledger had counted when the finder loaded it, and the later misses until all are.
+	loadedMisses []swap.LedgerMisses
 	// An unresponsive participant has not locked since its last miss. Where it
 	// has no mandate, it takes part only in probes, one at a time, from probeAtMS on.
 	isUnresponsive                 bool
 	unresponsiveSinceMS, probeAtMS int64
+	// missedAtMS is the time of the last report of a miss, and recordedLedgers have it as unresponsive.
+	missedAtMS      int64
+	recordedLedgers graph.LedgerSet
+	// Each sign of the agent's presence also allows one probe of a debt without a missed probe, from otherProbeAtMS on.
+	otherProbeAtMS int64
 	// probeNumber is that of the probe in flight, if hasProbe.
 	hasProbe    bool
 	probeNumber uint64
@@ -40,7 +48,10 @@ type backOff struct {
 
 // lockReport is the pb.LockRecord of an account that has changed or was loaded.
 type lockReport struct {
-	missCount uint32
+	// source holds the ledger of the account, and is empty for what the finder has observed itself.
+	source        graph.LedgerSet
+	missCount     uint32
+	earlierMisses swap.EarlierMisses
 	// missAgeMS is the ledger time from the last counted miss to the report.
 	missAgeMS                int64
 	isUnresponsive, isLoaded bool
@@ -68,10 +79,18 @@ func (f *Finder) getBackOffLedgers(participant int32) graph.LedgerSet {
 	case record == nil:
 	case record.misses.IsBackedOff(f.nowMS):
 		return graph.AllLedgers
-	case record.isUnresponsive && (record.hasProbe || f.nowMS < record.probeAtMS):
+	case record.isUnresponsive && (record.hasProbe || f.nowMS < min(f.getProbeAtMS(record), record.otherProbeAtMS)):
 		return f.participants.selfLocking[participant]
 	}
 	return 0
+}
+
+// getProbeAtMS returns the time from which any debt of an unresponsive participant may be probed.
+func (f *Finder) getProbeAtMS(record *backOff) int64 {
+	if record.probeAtMS == neverMS && record.recordedLedgers&f.usableLedgers == 0 {
+		return record.missedAtMS + unrecordedProbeDelayMS
+	}
+	return record.probeAtMS
 }
 
 func (f *Finder) queueLockReport(participant int32, report lockReport) {
@@ -81,23 +100,22 @@ func (f *Finder) queueLockReport(participant int32, report lockReport) {
 func (f *Finder) applyLockReport(report participantReport) {
 	record := f.backOffs.records[report.participant]
 	if record == nil {
-		record = &backOff{}
+		record = &backOff{otherProbeAtMS: neverMS}
 		f.backOffs.records[report.participant] = record
 		// From now on it sees only rounded funds, also with a mandate.
 		f.participants.selfLocking[report.participant] |= 0
 	}
 	if report.isCleared {
 		record.misses, record.loadedMisses = swap.MissHistory{}, nil
+		f.forgiveMissedDebts(report.participant)
 	} else if report.missCount > 0 {
-		// Counting across ledgers denies the participant a fresh start on each.
-		reported := swap.MissHistory{Count: report.missCount, LastAtMS: f.nowMS - report.missAgeMS}
-		if report.isLoaded {
-			record.loadedMisses = append(record.loadedMisses, reported)
-			reported = swap.SumMisses(record.loadedMisses)
-		} else if report.missAgeMS == 0 {
-			record.misses = record.misses.AddMiss(f.nowMS)
-		}
-		record.misses = record.misses.MergeWith(reported)
+		f.countMisses(record, report.lockReport)
+	}
+	record.recordedLedgers &^= report.source
+	if report.isUnresponsive {
+		record.missedAtMS, record.recordedLedgers = f.nowMS, record.recordedLedgers|report.source
+	} else if record.isUnresponsive && report.source != 0 && !report.isLoaded {
+		record.otherProbeAtMS = min(record.otherProbeAtMS, f.nowMS+minProbeDelayMS)
 	}
 	if report.isUnresponsive && !record.isUnresponsive {
 		record.isUnresponsive, record.unresponsiveSinceMS = true, f.nowMS
@@ -118,12 +136,31 @@ func (f *Finder) applyLockReport(report participantReport) {
 	f.refreshBackOff(report.participant, record)
 }
 
+// countMisses counts across ledgers, which denies the participant a fresh start on each.
+func (f *Finder) countMisses(record *backOff, report lockReport) {
+	reported := swap.MissHistory{Count: report.missCount, LastAtMS: f.nowMS - report.missAgeMS}
+	if report.isLoaded || report.missAgeMS == 0 && f.loadedLedgers.GetCount() < len(f.ledgers) {
+		loaded := swap.LedgerMisses{MissHistory: reported, Earlier: report.earlierMisses}
+		record.loadedMisses = append(record.loadedMisses, loaded)
+	}
+	if report.isLoaded {
+		reported = swap.SumMisses(record.loadedMisses)
+	} else if report.missAgeMS == 0 {
+		record.misses = record.misses.AddMiss(f.nowMS)
+	}
+	record.misses = record.misses.MergeWith(reported)
+}
+
 func (f *Finder) refreshBackOff(participant int32, record *backOff) {
 	if record.misses.IsBackedOff(f.nowMS) {
 		f.backOffs.nextChangeMS = min(f.backOffs.nextChangeMS, record.misses.GetBackOffEndMS())
-	} else if record.isUnresponsive && f.nowMS < record.probeAtMS {
-		f.backOffs.nextChangeMS = min(f.backOffs.nextChangeMS, record.probeAtMS)
 	}
+	for _, probeAtMS := range [2]int64{f.getProbeAtMS(record), record.otherProbeAtMS} {
+		if record.isUnresponsive && f.nowMS < probeAtMS {
+			f.backOffs.nextChangeMS = min(f.backOffs.nextChangeMS, probeAtMS)
+		}
+	}
+	f.rejections.markChanged(participant)
 	f.updateBlocked(participant)
 }
 
@@ -132,13 +169,13 @@ func (f *Finder) advanceBackOffs() {
 		f.applyLockReport(report)
 	}
 	f.backOffs.reports = f.backOffs.reports[:0]
-	if f.nowMS < f.backOffs.nextChangeMS {
-		return
+	if f.nowMS >= f.backOffs.nextChangeMS {
+		f.backOffs.nextChangeMS = neverMS
+		for _, participant := range slices.Sorted(maps.Keys(f.backOffs.records)) {
+			f.refreshBackOff(participant, f.backOffs.records[participant])
+		}
 	}
-	f.backOffs.nextChangeMS = neverMS
-	for _, participant := range slices.Sorted(maps.Keys(f.backOffs.records)) {
-		f.refreshBackOff(participant, f.backOffs.records[participant])
-	}
+	f.updateWithheldDebts()
 }
 
 // findProbed returns the back-off of payer if a leg from that account can only be a probe.
@@ -153,16 +190,23 @@ func (f *Finder) findProbed(payer graph.Account) *backOff {
 
 // observeLock ends the probing of a participant that has locked a leg itself.
 func (f *Finder) observeLock(payer graph.Account) {
+	if record := f.backOffs.records[payer.Participant]; record != nil {
+		// The ledger clears its flag without a record of the account.
+		record.recordedLedgers &^= payer.Ledger.AsSet()
+	}
 	if record := f.findProbed(payer); record != nil {
-		record.isUnresponsive, record.hasProbe = false, false
-		f.updateBlocked(payer.Participant)
+		record.isUnresponsive, record.hasProbe, record.otherProbeAtMS = false, false, neverMS
+		f.refreshBackOff(payer.Participant, record)
 	}
 }
 
-func (f *Finder) startProbe(payer graph.Account, number uint64) {
-	if record := f.findProbed(payer); record != nil {
+func (f *Finder) startProbe(paid debt, number uint64) {
+	if record := f.findProbed(paid.getPayer()); record != nil {
 		record.hasProbe, record.probeNumber = true, number
-		f.updateBlocked(payer.Participant)
+		if !f.rejections.isProbeMissed(paid) {
+			record.otherProbeAtMS = neverMS
+		}
+		f.updateBlocked(paid.Debtor)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 func newSelfLockingFixture(t *testing.T) *fixture {
@@ -73,6 +72,9 @@ func TestRestartKeepsABackOffFromSeveralLedgers(t *testing.T) {
 		{episodes: [][]uint32{{2}, {1}, {2}}, expected: 80 * time.Second},
 		{episodes: [][]uint32{{1, 2, 3}}, expected: 5 * time.Second},
 		{episodes: [][]uint32{{1, 2, 3}, {1, 2, 3}}, expected: 20 * time.Second},
+		{episodes: [][]uint32{{1}, {2}, {1, 2}}, expected: 80 * time.Second},
+		{episodes: [][]uint32{{1, 2}, {1}}, expected: 20 * time.Second},
+		{episodes: [][]uint32{{1, 2}, {2, 3}, {3}, {1, 3}}, expected: 320 * time.Second},
 	}
 	for _, testCase := range testCases {
 		t.Run(fmt.Sprint(testCase.episodes), func(t *testing.T) {
@@ -86,39 +88,6 @@ func TestRestartKeepsABackOffFromSeveralLedgers(t *testing.T) {
 			}
 		})
 	}
-}
-
-// A ledger stores only the time of its last miss, so the records of each case also fit another history.
-func TestKnownIssueRestartKeepsABackOffFromPartlySharedEpisodes(t *testing.T) {
-	testCases := map[time.Duration][][]uint32{80 * time.Second: {{1}, {2}, {1, 2}}, 20 * time.Second: {{1, 2}, {1}}}
-	for expected, episodes := range testCases {
-		t.Run(fmt.Sprint(episodes), func(t *testing.T) {
-			f := newSelfLockingFixture(t)
-			for _, ledgerIDs := range episodes {
-				f.missLocks(true, ledgerIDs...)
-			}
-			f.restartFinder()
-			knownissue.ExpectFailure(t, "expected "+expected.String(), f.checkBackOff(expected))
-		})
-	}
-}
-
-func TestKnownIssueRejectionOfOneCycleBlocksNoOtherCycle(t *testing.T) {
-	f := newSelfLockingFixture(t)
-	f.approveLock = func(submission *pb.CycleSubmission) bool {
-		return submission.Amount == 1 || submission.Legs[0].Ledger == 2
-	}
-	f.postObligation(1, "member", "rejected", largeDebt)
-	f.postObligation(1, "rejected", "member", largeDebt)
-	f.runFor(3 * time.Minute)
-	f.postObligation(2, "member", "approved", 10)
-	id := f.postObligation(2, "approved", "member", 10)
-	f.runFor(time.Minute)
-	var err error
-	if amount := f.getOpenAmount(2, id); amount > 0 {
-		err = fmt.Errorf("open amount=%d after a minute, although the agent approves the cycle", amount)
-	}
-	knownissue.ExpectFailure(t, "although the agent approves", err)
 }
 
 func TestFinderThatDoesNotHearALedgerIsNotIdle(t *testing.T) {

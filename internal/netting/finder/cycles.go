@@ -102,7 +102,7 @@ func (f *Finder) startCycle(route *Route, amount, debtLimit int64) int64 {
 	for hopIndex := range int(route.HopCount) {
 		f.openLeg(&record, hopIndex, debtLimit)
 		if isProbe {
-			f.startProbe(route.getDebt(hopIndex).getPayer(), number)
+			f.startProbe(route.getDebt(hopIndex), number)
 		}
 	}
 	f.awaitLocks(&record, number)

@@ -7,7 +7,8 @@ import (
 )
 
 // debt identifies everything that one participant owes another on one ledger. Its amount
-// is what new cycles may take. It is negative if a cycle in flight has become stale.
+// is what new cycles may take. It is negative if a cycle in flight has become stale, or while
+// it is withheld as rejections.go describes.
 //
 // A debt with a positive amount is in the graph, unless it waits for the netting window.
 type debt struct {

@@ -115,6 +115,7 @@ func (f *Finder) applyAccount(account graph.Account, figures *journal.Account, i
 	if figures.HasLockRecord {
 		report := lockReport{
 			missCount: figures.MissCount, isUnresponsive: figures.Unresponsive, isLoaded: input.isOpenState,
+			earlierMisses: figures.EarlierMisses, source: account.Ledger.AsSet(),
 		}
 		if figures.MissedAtMS != 0 {
 			report.missAgeMS = input.header.TimeMS - figures.MissedAtMS
@@ -156,6 +157,7 @@ func (f *Finder) applyLeg(paid debt, e *event) {
 		}
 	case kindLegLocked:
 		f.observeLock(paid.getPayer())
+		f.forgiveMissedDebt(paid, e.amount)
 	case kindLegReturned:
 		// The leg is granted again if the coordinator makes another attempt.
 		change.addGrant(-cash)

@@ -28,6 +28,7 @@ func (f *Finder) Explain(request *pb.FinderExplainRequest) *pb.ObligationExplana
 		result.Message = "Cycles in flight cover the whole unsettled amount."
 		return result
 	}
+	defer f.showWithheldDebts()()
 	if f.getDebtAmount(owed) == 0 {
 		if !f.isInFlight(owed) {
 			return nil
@@ -207,6 +208,11 @@ func (f *Finder) findBlocker(hop debt) *blocker {
 			description := fmt.Sprintf("%s is suspended on ledger %d", name, ledgerID)
 			return &blocker{pb.OpenCause_OPEN_CAUSE_PARTICIPANT_SUSPENDED, name, description}
 		}
+	}
+	if name := f.getName(hop.Debtor); f.rejections.isWithheld(hop) {
+		description := fmt.Sprintf("%s did not lock the earlier cycles that paid its debt to %s on ledger %d",
+			name, f.getName(hop.Creditor), ledgerID)
+		return &blocker{pb.OpenCause_OPEN_CAUSE_PARTICIPANT_NOT_RESPONDING, name, description}
 	}
 	return f.findBackOff(hop.getPayer())
 }

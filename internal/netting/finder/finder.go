@@ -105,6 +105,7 @@ type Finder struct {
 	// minWorkerScanCount is the work that pays for waking one more goroutine.
 	minWorkerScanCount int
 
+	rejections rejectionTable
 	ineligible ineligibleTable
 	fullView   fullView
 
@@ -125,6 +126,7 @@ func New(config Config) *Finder {
 		participants:       newParticipantTable(),
 		backOffs:           backOffTable{records: map[int32]*backOff{}},
 		lockWindows:        newLockWindowTable(),
+		rejections:         newRejectionTable(),
 		ineligible:         ineligibleTable{reserved: map[reservedKey]eligibility{}},
 		dustPass:           dustPassState{accounts: map[graph.Account]struct{}{}},
 		sweeps:             sweepState{costRatio: firstCostRatio, hubDegree: pairgraph.HubDegree},
@@ -194,6 +196,8 @@ func (f *Finder) updateUsable(ledger graph.Ledger) {
 		return
 	}
 	f.usableLedgers ^= ledger.AsSet()
+	// The time of a probe depends on the usable ledgers.
+	f.backOffs.nextChangeMS = f.nowMS
 	if isUsable {
 		f.repeatIncompleteSearches()
 		f.dustPass.isStale = true

@@ -11,7 +11,7 @@ import (
 // delay of the locks and shrinks before one occurs. See journal/lock-window.md.
 const (
 	// A window starts with firstLockRate cycles for each second of Config.LockTimeout.
-	firstLockRate = 512
+	firstLockRate = 16
 	// minLockWindow also follows a miss.
 	minLockWindow = 8
 	// The target for a lock's time in the agent's queue is this share of the time that is available for it.

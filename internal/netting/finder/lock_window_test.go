@@ -93,8 +93,9 @@ func TestAgentDrainsABacklogWithoutAMiss(t *testing.T) {
 		maxDuration time.Duration
 	}{
 		{name: "limited by throughput", lockCountPerStep: 50, backlogCount: 4000, maxDuration: 6 * time.Second},
+		{name: "slow", lockCountPerStep: 2, backlogCount: 400, maxDuration: 15 * time.Second},
 		{name: "limited by delay", lockCountPerStep: 4000, backlogCount: 8000, delayMS: 700,
-			maxDuration: 6 * time.Second},
+			maxDuration: 11 * time.Second},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -144,7 +145,7 @@ func TestExplainFindsTheFundableCycleBehindAFullLockWindow(t *testing.T) {
 		t.Errorf("Explain = %v, expected SCHEDULED with 3 hops", actual)
 	}
 	run.advanceStep()
-	if status := run.finder.GetStatus(); status.InFlightCycleCount != 512 || status.BackedOffParticipantCount > 0 {
-		t.Errorf("status={%v}, expected the first window of 512 cycles in flight and no back-off", status)
+	if status := run.finder.GetStatus(); status.InFlightCycleCount != 16 || status.BackedOffParticipantCount > 0 {
+		t.Errorf("status={%v}, expected the first window of 16 cycles in flight and no back-off", status)
 	}
 }

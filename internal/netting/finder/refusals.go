@@ -85,10 +85,12 @@ func (f *Finder) applyRefusal(refusal Refusal) {
 	f.cycles.refusedCount++
 	hold := refusalHold{number: refusal.Number, releaseAtMS: f.nowMS + refusalHoldMS}
 	blocking := graph.Account{Participant: compact.None}
+	var blockingDebt debt
 	blockingPayer := f.findParticipant(refusal.BlockingPayer)
 	for hopIndex, payer := range refused.GetPayers() {
 		if payer == blockingPayer {
-			blocking = refused.getDebt(hopIndex).getPayer()
+			blockingDebt = refused.getDebt(hopIndex)
+			blocking = blockingDebt.getPayer()
 		}
 	}
 	isStale := refusal.Reason == pb.RefusalReason_REFUSAL_REASON_STALE_BALANCE ||
@@ -103,6 +105,7 @@ func (f *Finder) applyRefusal(refusal Refusal) {
 	case refusal.Reason == pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT:
 		// The lock record from a slow ledger can arrive after the refusal's hold has ended.
 		f.queueLockReport(blocking.Participant, lockReport{isUnresponsive: true})
+		f.countMissedDebt(refused, blockingDebt)
 	case refusal.Reason == pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE:
 		f.ledgers[blocking.Ledger].refusedUntilMS = f.nowMS + ledgerRetryMS
 		f.updateUsable(blocking.Ledger)

@@ -210,7 +210,8 @@ func TestOnlyAnOperatorEndsABackOff(t *testing.T) {
 	f := newVictimFixture(t, largeDebt)
 	f.postFunded(2, "member", "victim", largeDebt)
 	f.approveLock = func(submission *pb.CycleSubmission) bool { return submission.Amount == 1 }
-	f.runFor(2 * time.Minute)
+	// The third miss starts a back-off of 80 s.
+	f.runFor(30 * time.Second)
 	f.approveLock = func(*pb.CycleSubmission) bool { return true }
 	settledCount := len(f.settled)
 	f.setSelfLocking("member", false)

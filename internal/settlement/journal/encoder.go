@@ -111,6 +111,9 @@ func (e *Encoder) AddAccount(account *Account) {
 	buffer = appendUint(appendUint(buffer, account.Escrowed), account.EscrowCap)
 	if account.HasLockRecord {
 		buffer = appendUint(appendUint(buffer, account.MissCount), account.MissedAtMS)
+		for _, ageMS := range account.EarlierMisses.ListAges() {
+			buffer = appendUint(buffer, ageMS)
+		}
 	}
 	e.buffer = finishSized(buffer, start)
 }

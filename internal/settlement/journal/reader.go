@@ -128,6 +128,9 @@ func (r *Reader) DecodeAccount(account *Account) {
 	}
 	if account.HasLockRecord {
 		account.MissCount, account.MissedAtMS = uint32(d.ReadUint()), d.ReadInt()
+		for index := 0; index < len(account.EarlierMisses) && d.HasMore(); index++ {
+			account.EarlierMisses[index] = uint32(d.ReadUint())
+		}
 	}
 }
 

@@ -9,6 +9,7 @@
 package journal
 
 import (
+	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -146,6 +147,8 @@ type Account struct {
 	HasLockRecord, Unresponsive            bool
 	MissCount                              uint32
 	MissedAtMS                             int64
+	// EarlierMisses occurs only in an open state.
+	EarlierMisses swap.EarlierMisses
 	// IsResumed marks the record of an operator's resumption, which also ends the back-offs that only finders know.
 	IsResumed bool
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -11,7 +12,7 @@ import (
 type account struct {
 	balance, reserved, escrowed int64
 	escrowCap                   int64
-	// missedAtMS, missCount and isUnresponsive are the fields of pb.LockRecord.
+	// missedAtMS, missCount, isUnresponsive and earlierMisses are the fields of pb.LockRecord.
 	missedAtMS int64
 	missCount  uint8
 
@@ -21,7 +22,7 @@ type account struct {
 	hasQueue bool
 	// allLedgerControls has the restrictions that were set for all ledgers.
 	allLedgerControls controlSet
-	_                 [16]byte
+	earlierMisses     swap.EarlierMisses
 }
 
 // accountNames numbers the names of all accounts.
@@ -56,6 +57,9 @@ func (a *account) fillMessage(message *pb.Account, ledger uint32, name string) *
 	if a.hasLockRecord {
 		message.LockRecord = &pb.LockRecord{
 			MissCount: uint32(a.missCount), MissedAtMs: a.missedAtMS, Unresponsive: a.isUnresponsive,
+		}
+		if a.earlierMisses[0] != 0 {
+			message.LockRecord.EarlierMissAgesMs = a.earlierMisses.ListAges()
 		}
 	}
 	return message

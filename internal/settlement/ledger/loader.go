@@ -83,6 +83,7 @@ func (d *Loader) LoadAccount(source *pb.Account) error {
 	target.loadControls(source)
 	target.hasLockRecord, target.isUnresponsive = record != nil, record.GetUnresponsive()
 	target.missCount, target.missedAtMS = uint8(record.GetMissCount()), record.GetMissedAtMs()
+	copy(target.earlierMisses[:], record.GetEarlierMissAgesMs())
 	return nil
 }
 

@@ -2,6 +2,9 @@ package ledger
 
 import "github.com/cervane/cervane/internal/settlement/swap"
 
+// earlierMissesVersion is the first version that stores the times of an account's earlier misses.
+const earlierMissesVersion = 5
+
 // recordMissedLock notes that the payer of a released leg let lock_timeout pass.
 // The ledger keeps this for the finders, which lose their state in a restart.
 // Only found cycles count, because an operator chooses to submit the others.
@@ -14,6 +17,10 @@ func (l *Ledger) recordMissedLock(state *swapState, missed *leg) {
 	if state.amount > swap.ProbeAmount {
 		history = history.AddMiss(l.timeMS)
 	}
+	if gapMS := history.LastAtMS - payer.missedAtMS; gapMS > 0 && payer.missCount > 0 &&
+		l.version >= earlierMissesVersion {
+		payer.earlierMisses = payer.earlierMisses.AddMiss(gapMS)
+	}
 	payer.missCount, payer.missedAtMS = uint8(history.Count), history.LastAtMS
 	payer.hasLockRecord, payer.isUnresponsive = true, true
 	l.emitAccount(missed.payer, false)
@@ -23,6 +30,6 @@ func (l *Ledger) recordMissedLock(state *swapState, missed *leg) {
 // was not the participant's fault. The time tells the finders of the reset.
 func (l *Ledger) clearMissedLocks(target *account) {
 	if target.hasLockRecord {
-		target.missCount, target.missedAtMS = 0, l.timeMS
+		target.missCount, target.missedAtMS, target.earlierMisses = 0, l.timeMS, swap.EarlierMisses{}
 	}
 }

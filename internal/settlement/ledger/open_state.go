@@ -105,6 +105,7 @@ func (l *Ledger) readDebtGraph(result *pb.LedgerQueryResult) historyStep {
 		encoder.BeginBatch(header)
 		for number, source := range accounts.records.ListElements() {
 			described := source.buildJournalAccount(number)
+			described.EarlierMisses = source.earlierMisses
 			encoder.AddAccountOpened(uint32(number), accounts.getName(number))
 			encoder.AddAccount(&described)
 		}

@@ -2,6 +2,7 @@ package swap
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -17,9 +18,9 @@ const (
 	minBackOffMS = missEpisodeMS
 	maxBackOffMS = 600_000
 	maxMissCount = 5
-	// missDecayMS without a miss lowers the count by one. Nothing else does: a
+	// MissDecayMS without a miss lowers the count by one. Nothing else does: a
 	// participant can always arrange cycles that cost it nothing to lock.
-	missDecayMS = 3_600_000
+	MissDecayMS = 3_600_000
 )
 
 // MissHistory summarizes the found cycles that a participant did not lock.
@@ -46,21 +47,45 @@ func (h MissHistory) MergeWith(other MissHistory) MissHistory {
 	return h
 }
 
-// SumMisses returns the history of a participant from those of several ledgers, on one clock. A history has only the
-// time of its last miss, so those that end in one episode count as the same misses, and the others as different ones.
-func SumMisses(histories []MissHistory) MissHistory {
-	var earlier, episode MissHistory
-	addEpisode := func() MissHistory {
-		return MissHistory{min(earlier.getCountAt(episode.LastAtMS)+episode.Count, maxMissCount), episode.LastAtMS}
-	}
-	compareTimes := func(left, right MissHistory) int { return cmp.Compare(left.LastAtMS, right.LastAtMS) }
-	for _, next := range slices.SortedFunc(slices.Values(histories), compareTimes) {
-		if episode.Count > 0 && next.LastAtMS >= episode.LastAtMS+missEpisodeMS {
-			earlier, episode = addEpisode(), MissHistory{}
+// EarlierMisses holds the ages, at the last miss, of the counted misses before it. The latest is first, and 0 is none.
+type EarlierMisses [maxMissCount - 1]uint32
+
+// AddMiss returns the ages after another miss, gapMS after the last one.
+func (e EarlierMisses) AddMiss(gapMS int64) (added EarlierMisses) {
+	for index, ageMS := range append([]uint32{0}, e.ListAges()...) {
+		if sum := int64(ageMS) + gapMS; index < len(added) && sum <= math.MaxUint32 {
+			added[index] = uint32(sum)
 		}
-		episode = episode.MergeWith(next)
 	}
-	return addEpisode()
+	return added
+}
+
+// ListAges returns the ages that are not 0.
+func (e EarlierMisses) ListAges() []uint32 {
+	return slices.DeleteFunc(e[:], func(ageMS uint32) bool { return ageMS == 0 })
+}
+
+// LedgerMisses is what one ledger stores of a participant's misses.
+type LedgerMisses struct {
+	MissHistory
+	Earlier EarlierMisses
+}
+
+// SumMisses repeats the misses of several ledgers, which are on one clock, in order of time.
+func SumMisses(ledgers []LedgerMisses) (sum MissHistory) {
+	var misses []MissHistory
+	for _, ledger := range ledgers {
+		// Its count also covers the misses whose times it does not have.
+		misses = append(misses, ledger.MissHistory)
+		for _, ageMS := range ledger.Earlier.ListAges() {
+			misses = append(misses, MissHistory{Count: 1, LastAtMS: ledger.LastAtMS - int64(ageMS)})
+		}
+	}
+	slices.SortFunc(misses, func(left, right MissHistory) int { return cmp.Compare(left.LastAtMS, right.LastAtMS) })
+	for _, miss := range misses {
+		sum = sum.AddMiss(miss.LastAtMS).MergeWith(miss)
+	}
+	return sum
 }
 
 // IsBackedOff reports whether the participant is left out of found cycles at nowMS.
@@ -74,5 +99,5 @@ func (h MissHistory) GetBackOffEndMS() int64 {
 }
 
 func (h MissHistory) getCountAt(timeMS int64) uint32 {
-	return uint32(max(int64(h.Count)-max(timeMS-h.LastAtMS, 0)/missDecayMS, 0))
+	return uint32(max(int64(h.Count)-max(timeMS-h.LastAtMS, 0)/MissDecayMS, 0))
 }
