@@ -44,23 +44,30 @@ func (w *world) startInquiryOutage(source, isolated uint32) {
 		endIsolation()
 		w.hasLongShardOutage = true
 		ends, deadLedger := []func(){w.killMembers(w.listCoordinators(), false)}, uint32(0)
-		cutPeer := source
+		cutPeer, outage := source, audit.Outage{
+			Ledger: source, StartMS: w.getWallTime().Milliseconds(),
+			EndMS: (w.getWallTime() + inquiryOutageEnd - w.now).Milliseconds(),
+		}
 		if len(w.ledgers) == 2 || w.drawPercent(75) {
 			deadLedger, cutPeer = source, w.workload.drawLedger()
 			ends = append(ends, w.killMembers(w.ledgers[source-1].members, false))
-			w.auditor.ObserveOutage(audit.Outage{
-				Ledger: source, StartMS: w.getWallTime().Milliseconds(),
-				EndMS: (w.getWallTime() + inquiryOutageEnd - w.now).Milliseconds(),
-			})
+			w.auditor.ObserveOutage(outage)
 		}
 		// A third running ledger connects the two.
-		if cutPeer != isolated && (deadLedger == 0 || len(w.ledgers) > 3) {
+		isCut := cutPeer != isolated && (deadLedger == 0 || len(w.ledgers) > 3)
+		if isCut {
 			ends = append(ends, w.addLinkFault(&linkFault{
 				sources: inside, destinations: listProcesses(w.ledgers[cutPeer-1].members), lossPercent: 100,
 			}))
 		}
 		w.scheduleEvent(inquiryOutageEnd-w.now, func() {
-			w.checkHeldEscrows(deadLedger)
+			if w.statistics["fault: long outage"] == 0 {
+				w.checkHeldEscrows(deadLedger)
+			} else if isCut {
+				// That outage may be of the connecting ledger.
+				outage.Ledger = isolated
+				w.auditor.ObserveOutage(outage)
+			}
 			for _, end := range ends {
 				end()
 			}
@@ -70,9 +77,6 @@ func (w *world) startInquiryOutage(source, isolated uint32) {
 
 // checkHeldEscrows requires that each escrow outside deadLedger is one that no protocol could release.
 func (w *world) checkHeldEscrows(deadLedger uint32) {
-	if w.statistics["fault: long outage"] > 0 {
-		return
-	}
 	for _, a := range w.rules.attempts {
 		terms := a.record.GetTerms()
 		var reachableStates []pb.LegState
