@@ -7,12 +7,9 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// minShardSilenceMS exceeds the interval between the heartbeats of a healthy stream.
-const minShardSilenceMS = 2000
-
 // shardProgress is the position in one shard's stream, with its silences.
 type shardProgress struct {
-	// outages has the silences that reached the release bound, and silences all from minShardSilenceMS on.
+	// outages has the silences that reached the release bound, and silences all from minSilenceMS on.
 	outages, silences outageDetector
 	// clockOffsetMS is the greatest observed lead of the shard's clock over the client's.
 	clockOffsetMS int64
@@ -21,16 +18,8 @@ type shardProgress struct {
 
 func (s *shardProgress) addMessage(receipt time.Duration, groupMS int64) {
 	s.outages.addMessage(receipt, groupMS, releaseBoundMS)
-	s.silences.addMessage(receipt, groupMS, minShardSilenceMS)
+	s.silences.addMessage(receipt, groupMS, minSilenceMS)
 	s.clockOffsetMS = max(s.clockOffsetMS, groupMS-receipt.Milliseconds())
-}
-
-// sumSilencesMS returns how long the stream was silent between two times on the shard's clock.
-func (s *shardProgress) sumSilencesMS(startMS, endMS int64) (totalMS int64) {
-	for _, silence := range s.silences.groupOutages {
-		totalMS += max(min(silence.endMS, endMS)-max(silence.startMS, startMS), 0)
-	}
-	return totalMS
 }
 
 func (v *verifier) checkFinderCycle(shard *shardProgress, cycle *pb.Cycle) {
@@ -49,7 +38,7 @@ func (v *verifier) checkFinderCycle(shard *shardProgress, cycle *pb.Cycle) {
 	// A shard that is down logs the outcome when it returns. It must have been silent for as long as it is late,
 	// and until shortly before the outcome: an earlier silence does not explain why a healthy shard waited.
 	case polledAt != 0 && polledAt.Milliseconds()+shard.clockOffsetMS <= deadlineMS &&
-		delayMS <= shard.sumSilencesMS(cycle.SubmittedAtMs, cycle.FinishedAtMs) &&
+		delayMS <= sumOverlapsMS(shard.silences.groupOutages, interval{cycle.SubmittedAtMs, cycle.FinishedAtMs}) &&
 		isExplainedByOutage(shard.silences.groupOutages, deadlineMS, cycle.FinishedAtMs):
 		v.Coverage["cycles: finder outcome streamed late, but given by GetCycle in time"]++
 	case isExplainedByOutage(shard.outages.groupOutages, deadlineMS, cycle.FinishedAtMs):

@@ -47,6 +47,9 @@ type batchDigest struct{ cursor, hash uint64 }
 // ledgerModel is one ledger's state, recomputed from the amounts in its events.
 type ledgerModel struct {
 	outageDetector
+	// silences has those of the stream from minSilenceMS on, and stops the periods without commits.
+	silences    outageDetector
+	stops       stopDetector
 	number      uint32
 	accounts    map[string]*account
 	obligations map[requestKey]*obligation
@@ -105,6 +108,9 @@ func (v *verifier) applyBatch(entry *record.Entry, batch *pb.LedgerEventBatch) {
 	ledger := v.getLedger(batch.Ledger)
 	ledger.timeline.observations = append(ledger.timeline.observations, cursorSample{entry.End, batch.Cursor})
 	ledger.addMessage(entry.End, batch.TimeMs, v.network.MinStaggerMs+outageToleranceMS)
+	ledger.silences.addMessage(entry.End, batch.TimeMs, minSilenceMS)
+	ledger.stops.addBatch(batch)
+	v.commonSilences.addMessage(entry.End, batch.TimeMs, minSilenceMS)
 	if len(batch.Events) == 0 {
 		ledger.cursor = max(ledger.cursor, batch.Cursor)
 		return

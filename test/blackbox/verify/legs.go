@@ -19,7 +19,7 @@ type leg struct {
 	timeMS       int64
 	credited     int64
 
-	isSetOff, wasLocked, isOverdue, isLockRequested bool
+	isSetOff, wasLocked, isOverdue, isLockRequested, isRelayed bool
 }
 
 func (l *leg) isClaimed() bool { return l.state == pb.LegState_LEG_STATE_CLAIMED }
@@ -97,6 +97,7 @@ func (v *verifier) applyLegEvent(ledger *ledgerModel, event *pb.LegEvent) {
 		payer: event.Leg.Payer, payee: event.Leg.Payee, state: state, cursor: ledger.cursor, timeMS: ledger.timeMS,
 		credited: event.Credited, isSetOff: event.Leg.SetOff, wasLocked: current.wasLocked || isLocked,
 		isOverdue: current.isOverdue || (current.wasLocked && isLocked),
+		isRelayed: event.Cause == pb.ReleaseCause_RELEASE_CAUSE_RELAY,
 	}
 }
 
@@ -202,10 +203,10 @@ func (v *verifier) checkAttempts() {
 			attempt.terms.SubmissionId, claimedCount, len(attempt.legs), attempt.legs)
 		if claimedCount > 0 {
 			timelyCount := attempt.countLegs(func(l *leg) bool {
-				return l.isClaimed() && l.timeMS < attempt.terms.FirstTimeoutMs
+				return l.isClaimed() && !l.isRelayed && l.timeMS < attempt.terms.FirstTimeoutMs
 			})
 			v.expectCondition(HashTimeLock, timelyCount > 0,
-				"submission=%s has no claim before first_timeout_ms=%d: %+v",
+				"submission=%s has no direct claim before first_timeout_ms=%d: %+v",
 				attempt.terms.SubmissionId, attempt.terms.FirstTimeoutMs, attempt.legs)
 		}
 		for index := range attempt.legs {
@@ -225,10 +226,11 @@ func (v *verifier) checkRelease(attempt *attempt, index int) {
 		return
 	}
 	hadOutage := func(number uint32) bool {
-		return isExplainedByOutage(v.getLedger(number).groupOutages, deadlineMS, current.timeMS)
+		return isExplainedByOutage(v.listOwnOutages(number), deadlineMS, current.timeMS)
 	}
 	isExcepted := current.timeMS > deadlineMS
-	if isExcepted && current.isOverdue && slices.ContainsFunc(attempt.terms.Ledgers, hadOutage) {
+	if isExcepted && current.isOverdue && slices.ContainsFunc(attempt.terms.Ledgers, hadOutage) &&
+		!v.isFateKnown(attempt, index) {
 		v.Coverage["exception: escrows OVERDUE during a whole-ledger outage"]++
 	} else if isExcepted && !current.wasLocked && hadOutage(attempt.terms.Ledgers[index]) {
 		// Only an escrow has the OVERDUE flag. A reservation awaits no other ledger.
@@ -239,6 +241,27 @@ func (v *verifier) checkRelease(attempt *attempt, index int) {
 	}
 	v.expectCondition(ReleaseBound, current.timeMS <= deadlineMS || isExcepted,
 		"submission=%s released a leg %d ms after the bound: %+v", id, current.timeMS-deadlineMS, *current)
+}
+
+// isFateKnown reports whether the ledger of a late escrow could have learned its fate earlier from another leg. One that
+// is not in escrow after the first timeout is claimed, or proves that none is.
+func (v *verifier) isFateKnown(attempt *attempt, index int) bool {
+	releasedAtMS := attempt.legs[index].timeMS
+	wasSilent := func(legIndex int) bool {
+		return isExplainedByOutage(v.getLedger(attempt.terms.Ledgers[legIndex]).silences.groupOutages,
+			releasedAtMS, releasedAtMS)
+	}
+	for otherIndex, other := range attempt.legs {
+		knownFromMS := attempt.terms.FirstTimeoutMs
+		if other.wasLocked {
+			knownFromMS = max(knownFromMS, other.timeMS)
+		}
+		if !isOpenState(other.state) && releasedAtMS > knownFromMS+outageRecoveryMS &&
+			!wasSilent(index) && !wasSilent(otherIndex) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkPayer compares what the payer of one leg gave with what it received from the preceding leg.

@@ -31,6 +31,8 @@ type verifier struct {
 	subscriberCursors map[accountKey]uint64
 	shards            map[uint32]*shardProgress
 	reads             []*record.Entry
+	// commonSilences has those of all ledgers' streams together.
+	commonSilences outageDetector
 }
 
 func newVerifier() *verifier {
