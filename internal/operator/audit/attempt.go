@@ -28,6 +28,8 @@ type legUpdate struct {
 	firstTimeoutMS, finalTimeoutMS int64
 	index                          int
 	state                          pb.LegState
+	// isTimelyClaim is true for a claim before the first timeout that is no relay.
+	isTimelyClaim bool
 }
 
 func (u *legUpdate) describeLeg() string {
@@ -38,6 +40,7 @@ func (u *legUpdate) describeLeg() string {
 type attempt struct {
 	attemptTerms
 	openCount, claimedCount uint8
+	hasTimelyClaim          bool
 	// states, payers, payees and the cursors of the claims are by leg index. A leg that was not seen is UNSPECIFIED.
 	states         [maxHopCount]uint8
 	payers, payees [maxHopCount]fingerprint
@@ -129,7 +132,18 @@ func (a *attempt) observeLeg(update *legUpdate, cursor uint64, findings *finding
 		a.claimedCount++
 		a.claimCursors[index] = cursor
 	}
-	a.states[index] = uint8(update.state)
+	a.states[index], a.hasTimelyClaim = uint8(update.state), a.hasTimelyClaim || update.isTimelyClaim
+	if a.isFullyClaimed() {
+		a.checkFirstClaim(findings)
+	}
+}
+
+// checkFirstClaim runs once every claim that can have caused one of the attempt's has been read.
+func (a *attempt) checkFirstClaim(findings *findings) {
+	if !a.hasTimelyClaim {
+		findings.addFinding(checkTimeout,
+			"cycle_id=%x has claims, but each is a relay or follows the first timeout", a.hashlock)
+	}
 }
 
 // isLegLost reports whether the leg at index can no longer be claimed.

@@ -41,7 +41,7 @@ func TestAuditPassesCorrectHistory(t *testing.T) {
 			h.moveAllLegs(cycle, locked)
 			h.moveLegs(cycle, claimed, 1)
 			h.nowMS = getFinalTimeoutMS(cycle.terms) + 1
-			h.moveLegs(cycle, claimed, 0)
+			h.moveLegs(cycle, claimed, 0)[0].Cause = pb.ReleaseCause_RELEASE_CAUSE_RELAY
 			h.addOutcome(cycle, statusSettled)
 		},
 		"claim after the final state, whose other lock was not read": func(h *testHistory) {

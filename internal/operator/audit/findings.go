@@ -165,11 +165,15 @@ func (f *findings) explainMissedBounds(cases []MissedBound, bound check, end *hi
 		return cmp.Or(cmp.Compare(a.BoundMS, b.BoundMS), cmp.Compare(a.SubmissionID, b.SubmissionID),
 			cmp.Compare(a.CycleID, b.CycleID), cmp.Compare(a.LegIndex, b.LegIndex))
 	})
+	fates := newFateIndex(f.Overdue, end)
 	for index := range cases {
 		missed := &cases[index]
 		missed.Explanation = end.outages.explainDelay(*missed, bound == checkOutcomeBound)
 		if missed.Explanation == "" {
 			f.addFinding(bound, "%s, and no injected outage explains it", missed.Describe())
+		} else if ledger := fates.findInformedLedger(*missed); ledger != 0 {
+			missed.Explanation = ""
+			f.addFinding(bound, "%s, although ledger=%d could tell its fate", missed.Describe(), ledger)
 		}
 	}
 	return cases

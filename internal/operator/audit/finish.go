@@ -30,6 +30,7 @@ type PartResult struct {
 // historyEnd is what the final checks know about the end of the history.
 type historyEnd struct {
 	nowMS      int64
+	sinceMS    int64
 	outages    outageSchedule
 	deviations map[string]bool
 	// ledgers is zero from ledgerCount on.
@@ -45,7 +46,7 @@ type ledgerEnd struct {
 
 func (a *Auditor) describeEnd(nowMS int64, ledgers []LedgerResult) *historyEnd {
 	end := &historyEnd{nowMS: nowMS, outages: newOutageSchedule(a.outages), deviations: a.deviations}
-	end.ledgerCount = len(a.listLedgers())
+	end.sinceMS, end.ledgerCount = a.config.SinceMS, len(a.listLedgers())
 	for _, result := range ledgers {
 		getNames := sync.OnceValue(func() map[fingerprint]string { return indexNames(result.Names) })
 		end.ledgers[result.Ledger-1] = ledgerEnd{LedgerResult: result, getNames: getNames}

@@ -30,6 +30,8 @@ func (l *ledgerAudit) queueLegUpdate(event *legEvent) {
 		submissionID: terms.SubmissionId, submissionKey: event.submissionKey,
 		payer: event.payer, payee: event.payee, index: int(event.Status.LegIndex), state: event.Status.State,
 		firstTimeoutMS: terms.FirstTimeoutMs, finalTimeoutMS: getFinalTimeoutMS(terms),
+		isTimelyClaim: event.Status.State == pb.LegState_LEG_STATE_CLAIMED && !isRelayed(event) &&
+			l.timeMS < terms.FirstTimeoutMs,
 	}
 	for index, ledger := range terms.Ledgers {
 		update.terms.ledgers[index] = uint8(ledger)

@@ -34,6 +34,24 @@ func getLegTimeoutMS(terms *pb.SwapTerms, legIndex uint32) int64 {
 	return terms.FirstTimeoutMs + int64(len(terms.Ledgers)-1-int(legIndex))*terms.StaggerMs
 }
 
+// getClaimTimeoutMS returns the time from which only a relay claims the leg. The guard holds a set-off leg until the
+// timeout of the leg that funds it. A cycle on one ledger has no such leg, and ends at its first timeout.
+func getClaimTimeoutMS(event *legEvent) int64 {
+	terms, legIndex := event.Terms, event.Status.LegIndex
+	if !event.Leg.SetOff || !terms.RefundGuard {
+		return getLegTimeoutMS(terms, legIndex)
+	}
+	if slices.Min(terms.Ledgers) == slices.Max(terms.Ledgers) {
+		return terms.FirstTimeoutMs
+	}
+	for legIndex > 0 && terms.Ledgers[legIndex-1] == event.Leg.Ledger {
+		legIndex--
+	}
+	return getLegTimeoutMS(terms, legIndex)
+}
+
+func isRelayed(event *legEvent) bool { return event.Cause == pb.ReleaseCause_RELEASE_CAUSE_RELAY }
+
 func getFinalTimeoutMS(terms *pb.SwapTerms) int64 {
 	return getLegTimeoutMS(terms, 0)
 }
@@ -141,7 +159,7 @@ func (l *ledgerAudit) observeLeg(event *legEvent, timeMS int64) {
 
 // checkLegTime checks the deadlines on which the staggered schedule rests.
 func (l *ledgerAudit) checkLegTime(event *legEvent, timeMS int64) {
-	state, timeoutMS := event.Status.State, getLegTimeoutMS(event.Terms, event.Status.LegIndex)
+	state, timeoutMS := event.Status.State, getClaimTimeoutMS(event)
 	refundFromMS := timeoutMS
 	if event.Terms.RefundGuard {
 		// The guard has then proven that no leg is claimed, which the check of atomicity verifies.
@@ -155,9 +173,8 @@ func (l *ledgerAudit) checkLegTime(event *legEvent, timeMS int64) {
 		timeMS < refundFromMS:
 		l.addViolation(checkTimeout, "%s is refunded at time_ms=%d, before timeout_ms=%d", describeLeg(event), timeMS,
 			refundFromMS)
-	case state == pb.LegState_LEG_STATE_CLAIMED && timeMS >= timeoutMS && !event.Terms.RefundGuard && !event.Leg.SetOff:
-		// With the guard, a timed-out escrow stays claimable by a secret that was
-		// revealed in time. A set-off leg shares the fate of the leg that funds it.
+	case state == pb.LegState_LEG_STATE_CLAIMED && timeMS >= timeoutMS && (!event.Terms.RefundGuard || !isRelayed(event)):
+		// With the guard, a relay claims a timed-out escrow. The join checks that a timely claim is its source.
 		l.addViolation(checkTimeout, "%s is claimed at time_ms=%d, not before timeout_ms=%d", describeLeg(event),
 			timeMS, timeoutMS)
 	}
@@ -262,7 +279,8 @@ func (l *ledgerAudit) reportEscrow(event *legEvent, heldUntilMS int64) {
 	row := LegRow{
 		Hashlock: terms.Hashlock, LegIndex: status.LegIndex, Ledger: l.ledger,
 		Payer: event.Leg.Payer, Payee: event.Leg.Payee, State: status.State,
-		TimeoutMS: getLegTimeoutMS(terms, status.LegIndex), FinalTimeoutMS: getFinalTimeoutMS(terms),
+		TimeoutMS: getClaimTimeoutMS(event), FirstTimeoutMS: terms.FirstTimeoutMs,
+		FinalTimeoutMS: getFinalTimeoutMS(terms),
 	}
 	if isReleased {
 		row.ReleasedAtMS = heldUntilMS

@@ -110,6 +110,9 @@ func (c *cycleAudit) finishAudit(end *historyEnd, result *PartResult) {
 func (c *cycleAudit) checkAllOrNothing(record *submission, end *historyEnd, result *PartResult) (hasSplit bool) {
 	for index := range record.attempts {
 		current := &record.attempts[index]
+		if !current.isFullyClaimed() && current.isClaimedBeforeEnd(end) && end.areLedgersComplete(record.listLedgers()) {
+			current.checkFirstClaim(c.findings)
+		}
 		losers, isSplit := current.findLosers(end)
 		if !isSplit {
 			continue

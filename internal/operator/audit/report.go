@@ -141,6 +141,7 @@ type LegRow struct {
 	// State is CLAIMED, REFUNDED or LOCKED.
 	State          pb.LegState
 	TimeoutMS      int64
+	FirstTimeoutMS int64
 	FinalTimeoutMS int64
 	// ReleasedAtMS is 0 if State is LOCKED.
 	ReleasedAtMS int64

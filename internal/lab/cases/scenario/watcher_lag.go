@@ -103,9 +103,9 @@ func (l *claimLog) summarizeClaims() claimSummary {
 		})
 		for _, row := range rows {
 			if row.Ledger != reveal.Ledger {
-				summary.minMarginMS = min(summary.minMarginMS, reveal.TimeoutMS-reveal.ReleasedAtMS)
+				summary.minMarginMS = min(summary.minMarginMS, reveal.FirstTimeoutMS-reveal.ReleasedAtMS)
 				summary.minStaggerMS = min(summary.minStaggerMS,
-					(reveal.FinalTimeoutMS-reveal.TimeoutMS)/int64(reveal.LegIndex))
+					(reveal.FinalTimeoutMS-reveal.FirstTimeoutMS)/int64(reveal.LegIndex))
 				summary.maxDelayMS = max(summary.maxDelayMS, row.ReleasedAtMS-reveal.ReleasedAtMS)
 			}
 		}
