@@ -10,7 +10,11 @@
 begin like such a file, `owner` is written again. A checksum inside `owner` was rejected, because release 0.3.0 compares the whole
 file, and must still start until its group has taken up the new rules.
 
-**What is left.** Wider damage that spares the first bytes, or that also destroys both copies, is still refused like another
-cluster's directory. The operator then empties the data directory.
+**Wider damage.** Two truncated files were still refused, although absent ones are written again. An `owner` that is not a
+complete text of a known version is now written again if a copy matches, or if neither file names another owner or another cluster's ID.
 
-**Tests.** `TestWrongBitInEveryOwnerFileIsRepaired` and `TestOwnerOfAnotherConfigurationIsStillRefused`.
+**What cannot be repaired.** Damage that leaves the complete text of another owner, in more than one byte or in every copy, gives
+the very files of that owner's directory, which must be refused.
+
+**Tests.** `TestWrongBitInEveryOwnerFileIsRepaired`, `TestOwnerOfAnotherConfigurationIsStillRefused`,
+`TestTruncatedOwnerFilesAreRepaired` and `TestDamagedOwnerFileIsRepairedUnlessAFileNamesAnotherOwner`.

@@ -1,13 +1,13 @@
 package node
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/server/config"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 func newClaimedEnvironment(t *testing.T, clusterID string) (environment *Environment, ownerPath string) {
@@ -54,12 +54,40 @@ func TestOwnerOfAnotherConfigurationIsStillRefused(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTruncatedOwnerFilesAreRepaired(t *testing.T) {
+func TestTruncatedOwnerFilesAreRepaired(t *testing.T) {
 	environment, path := newClaimedEnvironment(t, "first")
-	paths, err := filepath.Glob(path + "*")
+	expected, err := os.ReadFile(path)
 	require.NoError(t, err)
-	for _, damagedPath := range paths {
-		require.NoError(t, os.Truncate(damagedPath, 20))
+	for size := range int64(len(expected)) {
+		require.NoError(t, errors.Join(os.Truncate(path, size), os.Truncate(path+ownerCopySuffix, size)))
+		require.NoError(t, environment.claimDataDirectory())
+		if actual, _ := os.ReadFile(path); string(actual) != string(expected) {
+			t.Fatalf("owner = %q after a truncation to size=%d, expected %q", actual, size, expected)
+		}
 	}
-	knownissue.ExpectFailure(t, "was written with", environment.claimDataDirectory())
+}
+
+func TestDamagedOwnerFileIsRepairedUnlessAFileNamesAnotherOwner(t *testing.T) {
+	const overwritten = "version=2 cluster_id=fi\x00\x00\x00\x00group=ledger-1"
+	for name, testCase := range map[string]struct {
+		clusterID, owner string
+		keepsCopy        bool
+		expectsRepair    bool
+	}{
+		"several bytes":               {"first", overwritten, true, true},
+		"several bytes, no copy":      {"first", overwritten, false, true},
+		"copy of another cluster":     {"other", "version=2 cl", true, false},
+		"truncated, another cluster":  {"other", "version=2 cluster_id=fir", false, false},
+		"later format with this copy": {"first", "version=3 owner", true, false},
+	} {
+		environment, path := newClaimedEnvironment(t, "first")
+		require.NoError(t, os.WriteFile(path, []byte(testCase.owner), 0o600))
+		if !testCase.keepsCopy {
+			require.NoError(t, os.Remove(path+ownerCopySuffix))
+		}
+		environment.Cluster.ID = testCase.clusterID
+		if err := environment.claimDataDirectory(); (err == nil) != testCase.expectsRepair {
+			t.Errorf("%s: claimDataDirectory = %v, expected is_repaired=%t", name, err, testCase.expectsRepair)
+		}
+	}
 }
