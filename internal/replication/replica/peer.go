@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -33,6 +34,8 @@ type peerLink struct {
 	buffer []byte
 	// cancelTransfer is guarded by the node's coreMutex.
 	cancelTransfer context.CancelFunc
+	// transferBackoff is the time.Duration of the pause after the last transfer, or 0 if that has succeeded.
+	transferBackoff atomic.Int64
 }
 
 func newPeerLink(node *Node, id uint64, connection grpc.ClientConnInterface) *peerLink {

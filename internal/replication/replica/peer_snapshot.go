@@ -9,13 +9,20 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// transferStallTimeout ends a snapshot transfer that makes no progress.
-const transferStallTimeout = 30 * time.Second
+const (
+	// transferStallTimeout ends a snapshot transfer that makes no progress.
+	transferStallTimeout = 30 * time.Second
+	// The pause after a failed transfer doubles from minTransferBackoff to maxTransferBackoff. The receiver frees the
+	// partial copy meanwhile.
+	minTransferBackoff = 200 * time.Millisecond
+	maxTransferBackoff = 30 * time.Second
+)
 
 // startTransfer replaces the transfer of an earlier term. The caller holds coreMutex.
 func (l *peerLink) startTransfer(transfer core.SnapshotTransfer) {
@@ -25,18 +32,25 @@ func (l *peerLink) startTransfer(transfer core.SnapshotTransfer) {
 	l.cancelTransfer = cancel
 	n.workers.Go(func() {
 		defer cancel()
-		err := l.sendSnapshot(ctx, cancel, transfer.Term)
+		err := l.sendSnapshot(ctx, transfer.Term)
 		if err == nil {
+			l.transferBackoff.Store(0)
 			n.metrics.countSnapshot("sent")
 		} else {
 			n.config.Logger.Warn("snapshot transfer failed", "member_id", l.id, "error", err)
 			n.stopIfCorrupt(err)
+			// Raft starts no other transfer of this term until it has the result.
+			backoff := min(max(2*time.Duration(l.transferBackoff.Load()), minTransferBackoff), maxTransferBackoff)
+			l.transferBackoff.Store(int64(backoff))
+			wait.SleepUnlessDone(ctx, backoff)
 		}
 		n.driveCore(func(now core.Instant) { n.core.FinishSnapshotTransfer(now, transfer, err == nil) })
 	})
 }
 
-func (l *peerLink) sendSnapshot(ctx context.Context, cancel context.CancelFunc, term uint64) error {
+func (l *peerLink) sendSnapshot(ctx context.Context, term uint64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	watchdog := time.AfterFunc(transferStallTimeout, cancel)
 	defer watchdog.Stop()
 	stream, err := l.client.InstallSnapshot(ctx)
