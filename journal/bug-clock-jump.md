@@ -29,6 +29,11 @@ minority of stale clocks, after
 which timeouts must fire and the time must be the present. So that jump is adopted: timeouts fire, debts fall due, and a date can
 close. The group's time then stays ahead, and only a restore takes it back.
 
+Memory that outlasts the processes does not help. With the machines' monotonic clocks, a cluster could tell a restart during a jump
+from an outage. It could not tell it from a restart by which the operator adopts a true correction of clocks that were behind: the
+same clocks step by the same amount in both. Refusing both would leave a corrected cluster wrong for ten times the correction, or until
+every machine reboots. `TestKnownIssueStartWithEveryClockAheadKeepsTheTime` shows the limit.
+
 ## Cost
 
 A true step of over 30 s takes ten times its size to follow, unless every node is stopped and started. That includes the time for

@@ -10,7 +10,13 @@ from the former directories, skipped the third, and served without a deposit tha
 **Fix.** The name depends only on the cluster, the node and its generation. The directory is inside the file, and a member removes
 a mark of another directory when it starts.
 
-**What is left.** A mark also goes out of date if its member runs for a while with another `/dev/shm`, or as release 0.3.0. A loss
-then takes that and a rollback on two members, and no witness.
+**The rest.** A mark also went out of date if its member ran for a while with another `/dev/shm`, or as release 0.3.0. The
+[voting record](bug-two-members-stop.md) replaced it. A record counts only if a peer confirms that its member has run with no other,
+and only in a group of version 5, which no build without records can serve.
 
-**Test.** `TestFormerDataDirectoriesDoNotSkipAReadmittedMember`.
+That leaves two members that both return to a former machine, which has not rebooted and still has their former data directories,
+or to a snapshot of a machine's memory, while the third is silent. Each is then in every bit as it once was, and in that earlier
+state the two must serve. Only [witnesses](bug-rollback-witnesses.md) can tell.
+
+**Tests.** `TestFormerDataDirectoriesDoNotSkipAReadmittedMember`, `TestOutdatedRecordSkipsNobody` and
+`TestRecordsOfAnEarlierVersionSkipNobody`.

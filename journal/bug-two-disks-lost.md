@@ -9,7 +9,7 @@
 
 | Cause | Fix |
 |---|---|
-| A survey believed an exclusion that two fenced logs had. Both can be rollbacks, while the skipped member holds the commit | A fenced log counts only if it matches a mark in `/dev/shm`, which its member removes before it writes the end of an exclusion. `spec/fence.pml` loses a commit with the old rule, and passes 1.1 and 2.5 million states with the new one |
+| A survey believed an exclusion that two fenced logs had. Both can be rollbacks, while the skipped member holds the commit | A fenced log's exclusion does not count. Two members that restart together rely on their [voting records](bug-two-members-stop.md). `spec/fence.pml` loses a commit with the old rule |
 | Two empty members elected the third log, however old | A majority without logs stays fenced. A member that a marked log excludes does not count, as it had no commit of its own |
 | A member forgot that a peer had applied more, once that peer restarted without it | Members keep and pass on the latest time that they know to be committed. Some log must reach it |
 | A group that is rolled back as a whole equals its own past | When a majority is fenced, it asks nodes outside the group for such a time |
@@ -30,17 +30,16 @@ Let E1 be a run in which a write is confirmed, and every disk and process that h
 is then rolled back, restarted or cut off. Let E2 be the run in which the write was never sent, with the same restarts and cuts.
 Every reachable node has the same state in both, and the group must serve in E2, so it serves in E1. Only the client knows more.
 
-The fix stops short of that bound in three ways. It waits only 2 s for a silent witness, because otherwise one dead gateway would stop
-every restart. It asks two other ledgers, not all. And a shard's only witnesses are the processes that it has replied to.
+A first fix stopped short of that bound in three ways, which [a second one](bug-rollback-witnesses.md) closed.
 
 ## Cost
 
 - Two members whose machines reboot together while the third is down wait until it returns or is replaced. Before, they went on
-  if it was excluded. A mark is left in `/dev/shm` if a cluster ends for good during an exclusion.
+  if it was excluded.
 - Two wiped or quarantined members need an operator, even if the third has everything. So does one, while another has
   not received its first entry yet. The simulation found that in 2 of 1,000 seeds, and now accepts the loss in that state only.
   Believing that member's permit would also believe two machines that were set up again from old files.
-- A start of a majority takes one more round trip with about twelve handshakes for each member, and 2 s if a witness is silent.
+- A start of a majority takes one more round trip with a handshake with every other node, and 2 s if a witness is silent.
 - New fields in replies and surveys, and one new service. Members of release 0.3.0 ignore them, and their logs are not checked.
 
 **Tests.** `TestTwoRolledBackLogsDoNotSkipTheMemberWithACommit`, `TestEmptyMajorityStaysFencedUntilTheLossIsAccepted`,

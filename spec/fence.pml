@@ -1,5 +1,5 @@
 /* One replicated group whose members restart with old disks, after
- * internal/replication/replica/core/fence.go, exclusion.go and absence.go.
+ * internal/replication/replica/core/fence.go, voting_record.go, exclusion.go and absence.go.
  *
  * The logs share one tree of entries, and a log is the index of its last entry.
  * A message takes effect in one step, but a candidate keeps the votes and a
@@ -50,6 +50,17 @@
 #ifndef LOSES_ANY_DISKS
 #define LOSES_ANY_DISKS 0
 #endif
+/* With HAS_RECORDS, members keep voting records. MAX_REBOOT_COUNT of the restarts lose the record. */
+#ifndef HAS_RECORDS
+#define HAS_RECORDS 0
+#endif
+#ifndef MAX_REBOOT_COUNT
+#define MAX_REBOOT_COUNT 0
+#endif
+/* With HAS_STALE_RECORD, a later restart can find the first record that was lost, as on a former machine. */
+#ifndef HAS_STALE_RECORD
+#define HAS_STALE_RECORD 0
+#endif
 #ifndef FLAW
 #define FLAW 0
 #endif
@@ -63,6 +74,9 @@
 #define TRUST_ANY_LOG 8
 #define SUSPEND_WITHOUT_MAJORITY 9
 #define TRUST_TWO_LOGS 10
+#define TRUST_UNCONFIRMED_RECORD 11
+#define RECORD_OMITS_COMMIT 12
+#define RECORD_OMITS_TERM 13
 
 #define INCLUDED 0
 #define SUSPENDED 1
@@ -86,7 +100,20 @@ typedef Entry {
 Entry entries[ENTRY_COUNT + CHECKS_LIVENESS];
 byte entry_count = 2;
 
+typedef Record {
+  /* id is 0 without a record. */
+  byte id;
+  /* term is 0 while the member's own term stands for it. */
+  byte term;
+  byte acknowledged;
+  byte peer_ids[MEMBER_COUNT + 1]
+}
+Record stale_record;
+byte stale_member;
+byte reboot_count;
+
 typedef Member {
+  Record record;
   byte term;
   byte last;
   bool has_voted;
@@ -97,14 +124,16 @@ typedef Member {
   bool is_fenced;
   /* required_term is 0 until the survey is complete. */
   byte required_term;
+  byte required_log;
+  bool is_survey_complete;
   /* These fields summarize the survey's answers. */
   byte answered;
+  byte confirmers;
   byte highest_term;
-  byte required_log;
+  byte best_log;
+  byte unconfirmed_log;
   bool has_unfenced_answer;
-  /* has_lost_standing is true from a rollback past a change of standing until the fence lifts. It has no mark then. */
-  bool has_lost_standing;
-  /* excluding_log_count counts the answers that exclude a member, and have a mark. */
+  /* excluding_log_count counts the answers that exclude a member. Only negative controls use it. */
   byte excluding_log_count;
   /* skipped_with_fenced_count is the number of fenced members when the survey skipped one. */
   byte skipped_with_fenced_count
@@ -133,8 +162,17 @@ hidden byte is_commit_kept, is_leader_unique, is_fence_allowed, is_live;
 #define IS_BLOCKED(log, id) (STANDING(log, id) != INCLUDED)
 #define ACCEPTS_TERM(member, t) (!member.is_fenced || member.required_term != 0 && t >= member.required_term)
 #define COUNT(b) ((b >> 1 & 1) + (b >> 2 & 1) + (b >> 3 & 1) + (b >> 4 & 1) + (b >> 5 & 1))
-#define HAS_MARK(member) (entries[member.last].standing == EXCLUDED && \
-  (!member.has_lost_standing || FLAW == TRUST_TWO_LOGS || FLAW == TRUST_ANY_LOG))
+#define IS_EXCLUSION_TRUSTED(member) (entries[member.last].standing == EXCLUDED && \
+  (FLAW == TRUST_TWO_LOGS || FLAW == TRUST_ANY_LOG))
+#define LATER_LOG(a, b) (COVERS(a, b) -> a : b)
+#define MAX(a, b) (a > b -> a : b)
+#define IS_RECORD_CURRENT(member) (!member.is_fenced || member.required_term != 0)
+#define OBSERVE_RECORD_ID(receiver, sender) members[receiver].record.peer_ids[sender] = \
+  (IS_RECORD_CURRENT(members[sender]) || members[receiver].record.peer_ids[sender] == members[sender].record.id -> \
+    members[sender].record.id : 0)
+#define IS_RECORD_CONFIRMED (HAS_RECORDS && \
+  (2 * (1 + COUNT(M.confirmers)) > MEMBER_COUNT || FLAW == TRUST_UNCONFIRMED_RECORD && M.answered != 0))
+#define HAS_JUST_RESTARTED (M.is_fenced && M.required_term == 0 && M.answered == 0)
 #define HAS_QUORUM (2 * COUNT(M.supporters) > MEMBER_COUNT)
 #define IS_LAST_COMMITTED (entries[M.last].term == M.term && HAS_QUORUM)
 #define CAN_APPEND (M.role == LEADER && entry_count < ENTRY_COUNT)
@@ -156,7 +194,8 @@ hidden byte is_commit_kept, is_leader_unique, is_fence_allowed, is_live;
   fi
 
 inline clear_answers(id) {
-  members[id].answered = 0; members[id].highest_term = 0;
+  members[id].answered = 0; members[id].highest_term = 0; members[id].confirmers = 0;
+  members[id].best_log = 0; members[id].unconfirmed_log = 0;
   members[id].has_unfenced_answer = false; members[id].excluding_log_count = 0
 }
 
@@ -176,7 +215,7 @@ inline lift_fence(id) {
   is_fence_allowed = members[id].skipped_with_fenced_count != FORBIDDEN_FENCED_COUNT;
   assert(is_fence_allowed);
   members[id].is_fenced = false; members[id].required_term = 0; members[id].required_log = 0;
-  members[id].skipped_with_fenced_count = 0; members[id].has_lost_standing = false;
+  members[id].skipped_with_fenced_count = 0; members[id].is_survey_complete = false; clear_answers(id);
   damaged = (damaged == id -> 0 : damaged)
 }
 
@@ -184,8 +223,11 @@ inline receive_append() {
   RAISE_TERM(P, M.term);
   P.role = FOLLOWER; P.supporters = 0; P.last = M.last;
   M.supporters = M.supporters | BIT(p);
+  P.record.acknowledged = (HAS_RECORDS -> LATER_LOG(P.last, P.record.acknowledged) : 0);
+  OBSERVE_RECORD_ID(m, p); OBSERVE_RECORD_ID(p, m);
   if
   :: IS_LAST_COMMITTED ->
+     M.record.acknowledged = (HAS_RECORDS && FLAW != RECORD_OMITS_COMMIT -> M.last : M.record.acknowledged);
      is_commit_kept = CONTAINS(M.last, committed) || CONTAINS(committed, M.last);
      assert(is_commit_kept);
      committed = (CONTAINS(M.last, committed) -> M.last : committed);
@@ -213,15 +255,21 @@ inline receive_vote_request() {
 inline record_answer() {
   M.answered = M.answered | BIT(p);
   M.highest_term = (P.term > M.highest_term -> P.term : M.highest_term);
-  M.required_log = (COVERS(P.last, M.required_log) -> P.last : M.required_log);
+  M.best_log = LATER_LOG(P.last, M.best_log);
+  OBSERVE_RECORD_ID(p, m); OBSERVE_RECORD_ID(m, p);
+  if
+  :: !HAS_RECORDS
+  :: HAS_RECORDS && P.record.peer_ids[m] == M.record.id -> M.confirmers = M.confirmers | BIT(p)
+  :: else -> M.unconfirmed_log = LATER_LOG(P.last, M.unconfirmed_log)
+  fi;
   M.has_unfenced_answer = M.has_unfenced_answer || !P.is_fenced;
-  M.excluding_log_count = M.excluding_log_count + HAS_MARK(P)
+  M.excluding_log_count = M.excluding_log_count + IS_EXCLUSION_TRUSTED(P)
 }
 
 /* select_skipped sets skipped to the members whose answers the survey does not need. */
 inline select_skipped() {
-  best = (COVERS(M.last, M.required_log) -> M.last : M.required_log);
-  count = M.excluding_log_count + HAS_MARK(M);
+  best = LATER_LOG(M.last, M.best_log);
+  count = M.excluding_log_count + IS_EXCLUSION_TRUSTED(M);
   if
   :: FLAW == SKIP_ANY_MEMBER || FLAW == TRUST_ANY_LOG && count > 0 -> skipped = BIT(MEMBER_COUNT)
   :: FLAW == SKIP_SUSPENDED && entries[best].standing == SUSPENDED -> skipped = BIT(entries[best].subject)
@@ -231,19 +279,42 @@ inline select_skipped() {
   fi
 }
 
-inline complete_survey() {
-  select_skipped();
+/* start_participation sets the required term, unless the member has one. */
+inline start_participation() {
   if
-  :: (M.answered | skipped | BIT(m)) == ALL_MEMBERS ->
+  :: M.required_term == 0 ->
      RAISE_TERM(M, M.highest_term);
-     M.required_term = M.term + 1;
+     RAISE_TERM(M, M.record.term);
+     M.required_term = M.term + 1; M.record.term = 0;
      if
      :: FORBIDDEN_FENCED_COUNT <= MEMBER_COUNT && (M.answered | BIT(m)) != ALL_MEMBERS ->
         for (member_id : 1 .. MEMBER_COUNT) {
           M.skipped_with_fenced_count = M.skipped_with_fenced_count + members[member_id].is_fenced
         }
      :: else
-     fi;
+     fi
+  :: else
+  fi
+}
+
+/* resume_from_record needs no further answer. The survey goes on, and may lower the required log. */
+inline resume_from_record() {
+  M.required_log = LATER_LOG(M.record.acknowledged, M.unconfirmed_log);
+  M.record.acknowledged = M.required_log;
+  start_participation()
+}
+
+inline complete_survey() {
+  select_skipped();
+  if
+  :: (M.answered | skipped | BIT(m)) == ALL_MEMBERS ->
+     best = LATER_LOG(M.record.acknowledged, M.unconfirmed_log);
+     M.required_log = (IS_RECORD_CONFIRMED && COVERS(M.best_log, best) -> best : M.best_log);
+     /* An acknowledgement of this run has a term that the fence accepts. */
+     best = (M.required_term != 0 && entries[M.record.acknowledged].term >= M.required_term -> M.record.acknowledged : 0);
+     M.record.acknowledged = (HAS_RECORDS -> LATER_LOG(best, M.required_log) : 0);
+     start_participation();
+     M.is_survey_complete = true;
      clear_answers(m)
   :: else
   fi
@@ -251,7 +322,8 @@ inline complete_survey() {
 
 inline restart_member() {
   restart_count++;
-  M.role = FOLLOWER; M.supporters = 0;
+  M.role = FOLLOWER; M.supporters = 0; M.is_survey_complete = false;
+  M.record.term = (HAS_RECORDS && FLAW != RECORD_OMITS_TERM -> MAX(M.term, M.record.term) : 0);
   M.is_fenced = (FLAW != NO_FENCE); M.required_term = 0; M.required_log = 0; M.skipped_with_fenced_count = 0;
   clear_answers(m)
 }
@@ -267,11 +339,23 @@ inline forget_lost_commits() {
   committed = (LOSES_ANY_DISKS -> best : committed)
 }
 
-/* compare_standings notes whether the entries that a rollback to entry removes have changed a standing. */
-inline compare_standings(entry) {
-  for (count : entry + 1 .. entry_count - 1) {
-    M.has_lost_standing = M.has_lost_standing || CONTAINS(M.last, count) && entries[count].standing != entries[entry].standing
+inline copy_record(destination, source) {
+  destination.id = source.id; destination.term = source.term; destination.acknowledged = source.acknowledged;
+  for (member_id : 1 .. MEMBER_COUNT) {
+    destination.peer_ids[member_id] = source.peer_ids[member_id]
   }
+}
+
+inline lose_record() {
+  if
+  :: HAS_STALE_RECORD && reboot_count == 0 -> copy_record(stale_record, M.record); stale_member = m
+  :: else
+  fi;
+  reboot_count++;
+  for (member_id : 1 .. MEMBER_COUNT) {
+    M.record.peer_ids[member_id] = 0
+  }
+  M.record.id = 1 + reboot_count; M.record.term = 0; M.record.acknowledged = 0
 }
 
 /* A majority without logs stays fenced by a rule that is not modelled, so a second disk is rolled back but not wiped. */
@@ -281,13 +365,16 @@ inline compare_standings(entry) {
 #define ROLL_BACK(entry) d_step { \
   CAN_RESTART && CAN_LOSE_DATA(entry) && entry < entry_count && \
     (entry == 0 || CONTAINS(M.last, entry)) -> \
-  restart_member(); compare_standings(entry); damaged = m; M.last = entry; M.term = entries[entry].term; \
+  restart_member(); damaged = m; M.last = entry; M.term = entries[entry].term; \
   M.has_voted = false; forget_lost_commits() }
 
 proctype run_member(byte m) provided (!has_checked_liveness) {
 end:
   do
   :: d_step { CAN_RESTART -> restart_member() }
+  :: d_step { HAS_JUST_RESTARTED && reboot_count < MAX_REBOOT_COUNT -> lose_record() }
+  :: d_step { HAS_JUST_RESTARTED && stale_member == m -> copy_record(M.record, stale_record); stale_member = 0 }
+  :: d_step { M.is_fenced && M.required_term == 0 && IS_RECORD_CONFIRMED -> resume_from_record() }
   :: ROLL_BACK(0) :: ROLL_BACK(1) :: ROLL_BACK(2) :: ROLL_BACK(3) :: ROLL_BACK(4) :: ROLL_BACK(5) :: ROLL_BACK(6)
   :: d_step {
        M.term < MAX_TERM && STANDING(M.last, m) != EXCLUDED &&
@@ -324,16 +411,16 @@ end:
   :: d_step { CAN_SEND_APPEND -> receive_append() }
   :: d_step { CAN_GAIN_VOTE -> receive_vote_request() }
   :: d_step {
-       M.is_fenced && M.required_term == 0 && (M.answered & BIT(p)) == 0 -> record_answer(); complete_survey()
+       M.is_fenced && !M.is_survey_complete && (M.answered & BIT(p)) == 0 -> record_answer(); complete_survey()
      }
   od
 }
 
-/* select_eligible sets eligible to the unfenced members that no log blocks. */
+/* select_eligible sets eligible to the members that no log blocks, and that are unfenced or have a record and their data. */
 inline select_eligible() {
   eligible = ALL_MEMBERS;
   for (member_id : 1 .. MEMBER_COUNT) {
-    eligible = eligible & ~(members[member_id].is_fenced -> BIT(member_id) : 0);
+    eligible = eligible & ~(members[member_id].is_fenced && (!HAS_RECORDS || damaged == member_id) -> BIT(member_id) : 0);
     eligible = eligible & ~(CONNECTS_BLOCKED -> 0 : BIT(entries[members[member_id].last].subject))
   }
 }
@@ -341,6 +428,22 @@ inline select_eligible() {
 /* commit_in_next_term lets the connected member with the most complete log campaign, append and replicate, with the
  * usual rules and without any other member. */
 inline commit_in_next_term() {
+  for (m : 1 .. MEMBER_COUNT) {
+    if
+    :: IS_CONNECTED(m) && M.is_fenced && M.required_term == 0 ->
+       for (p : 1 .. MEMBER_COUNT) {
+         if
+         :: p != m && IS_CONNECTED(p) -> record_answer()
+         :: else
+         fi
+       }
+       is_live = IS_RECORD_CONFIRMED;
+       assert(is_live);
+       resume_from_record()
+    :: else
+    fi
+  }
+  m = 0;
   for (p : 1 .. MEMBER_COUNT) {
     m = (IS_CONNECTED(p) && (m == 0 || COVERS(P.last, M.last)) -> p : m)
   }
@@ -378,9 +481,9 @@ init {
     entries[1].term = 1; entries[1].prefix = BIT(1);
     entries[1].standing = INITIAL_STANDING; entries[1].subject = (INITIAL_STANDING == INCLUDED -> 0 : MEMBER_COUNT);
     for (m : 1 .. MEMBER_COUNT) {
-      M.term = 1; M.has_voted = true;
+      M.term = 1; M.has_voted = true; M.record.id = HAS_RECORDS;
       if
-      :: !IS_BLOCKED(1, m) -> M.last = 1; members[1].supporters = members[1].supporters | BIT(m)
+      :: !IS_BLOCKED(1, m) -> M.last = 1; M.record.acknowledged = HAS_RECORDS; members[1].supporters = members[1].supporters | BIT(m)
       :: else
       fi;
       if
@@ -389,7 +492,7 @@ init {
       fi;
       for (p : 1 .. MEMBER_COUNT) {
         if
-        :: p != m -> run run_link(m, p)
+        :: p != m -> M.record.peer_ids[p] = HAS_RECORDS; run run_link(m, p)
         :: else
         fi
       }

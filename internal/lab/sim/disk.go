@@ -47,6 +47,10 @@ func (m *member) damageDisk() {
 		m.flipBit()
 	case kind == "rollback" && m.oldDisk != nil:
 		m.disk = cloneDisk(m.oldDisk, 100)
+		if m.votingRecord.ID != 0 && m.formerRecord.ID != 0 {
+			m.votingRecord, m.formerRecord, m.hasServedWithRecord = m.formerRecord, m.votingRecord, false
+			w.recordFault("former voting record", m.name)
+		}
 	default:
 		kind, m.disk = "wipe", vfs.NewCrashableMem()
 	}

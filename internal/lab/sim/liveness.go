@@ -76,10 +76,10 @@ func (q *majority) checkLiveness() {
 	}
 }
 
-// isConnected reports whether the members are unfenced, and no fault affects one or a link between two.
+// isConnected reports whether the members are unfenced or can resume, and no fault affects one or a link between two.
 func (q *majority) isConnected() bool {
 	for _, m := range q.members {
-		if m.incarnationState == nil || !m.isCaughtUp || m.pauseCount > 0 || m.extraWriteLatency > 0 {
+		if m.incarnationState == nil || !m.isCaughtUp && !q.canResume(m) || m.pauseCount > 0 || m.extraWriteLatency > 0 {
 			return false
 		}
 	}
@@ -89,6 +89,14 @@ func (q *majority) isConnected() bool {
 	return !slices.ContainsFunc(q.group.world.network.faults, func(fault *linkFault) bool {
 		return slices.ContainsFunc(fault.sources, isMember) && slices.ContainsFunc(fault.destinations, isMember)
 	})
+}
+
+// canResume reports whether the fenced member m has its disk, a right clock, and a record that the others know.
+func (q *majority) canResume(m *member) bool {
+	return m.hasServedWithRecord && q.group.damaged != m && q.group.corrupted != m &&
+		!slices.ContainsFunc(q.members, func(peer *member) bool {
+			return peer.wallClockError != 0 || peer != m && peer.votingRecord.PeerRecordIDs[m.id-1] != m.votingRecord.ID
+		})
 }
 
 // findBlockedMember returns a member of the majority that the log of another one blocks, or nil.

@@ -43,8 +43,11 @@ type member struct {
 	killCount int
 	// hasServed is true once an incarnation has caught up.
 	hasServed bool
-	// exclusionMark survives everything but a power loss.
-	exclusionMark core.ExclusionMark
+	// votingRecord survives everything but a power loss. formerRecord is the last one that was lost, which a rollback
+	// brings back as if the member had returned to a former machine.
+	votingRecord, formerRecord core.VotingRecord
+	// hasServedWithRecord is true if an incarnation has caught up with votingRecord.
+	hasServedWithRecord bool
 
 	// incarnationState is nil while the member is down.
 	*incarnationState
@@ -104,7 +107,7 @@ func (m *member) startIncarnation() {
 	}
 	config := m.group.config
 	config.MemberID, config.Entropy, config.Logger = m.id, w.entropy, w.logger.With("process", m.name)
-	config.MaxVersion, config.ExclusionMark = machine.NewestVersion, m.exclusionMark
+	config.MaxVersion, config.VotingRecord = machine.NewestVersion, new(m.votingRecord)
 	m.core, err = core.New(config, m.store, m.applier.GetPosition(), m.readClocks())
 	if !m.checkStorage(err) {
 		m.wakeCore()
@@ -120,7 +123,8 @@ func (m *member) onApplied(entry *machine.Entry) {
 func (m *member) stopIncarnation(isPowerLoss bool) {
 	keptPercent := 100
 	if isPowerLoss {
-		keptPercent, m.exclusionMark = 0, core.ExclusionMark{}
+		keptPercent, m.hasServedWithRecord = 0, false
+		m.formerRecord, m.votingRecord = m.votingRecord, core.VotingRecord{}
 	}
 	m.disk = cloneDisk(m.disk, keptPercent)
 	m.crashIncarnation()
@@ -174,7 +178,7 @@ func (m *member) driveCore(input func(now core.Instant)) {
 	if m.checkStorage(err) {
 		return
 	}
-	m.exclusionMark = m.core.GetExclusionMark()
+	m.votingRecord = m.core.GetVotingRecord()
 	m.group.reference.checkMember(m)
 	for _, message := range output.Messages {
 		receiver := m.group.members[message.To-1]

@@ -143,7 +143,7 @@ func (r *reference) observeAcknowledgement(m *member, arrivedAt time.Duration) {
 func (r *reference) checkMember(m *member) {
 	w := r.group.world
 	if !m.isCaughtUp && !m.core.IsFenced() {
-		m.isCaughtUp, m.hasServed = true, true
+		m.isCaughtUp, m.hasServed, m.hasServedWithRecord = true, true, true
 		if index := m.applier.GetPosition().Index; index < m.startIndex {
 			w.failRun("S8", "%s serves at index=%d, although index=%d was applied before it started",
 				m.name, index, m.startIndex)
@@ -153,6 +153,9 @@ func (r *reference) checkMember(m *member) {
 			if r.group.damaged == m {
 				w.statistics["disks repaired without an excluded member"]++
 			}
+		}
+		if slices.ContainsFunc(r.group.members, func(peer *member) bool { return !peer.isUp && !m.core.IsBlocked(peer.id) }) {
+			w.statistics["fences lifted while an included member is down"]++
 		}
 		if r.group.damaged == m {
 			r.group.damaged = nil

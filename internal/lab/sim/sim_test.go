@@ -30,7 +30,8 @@ var requiredStatistics = []string{
 	"LEG_STATE_REFUNDED by RELEASE_CAUSE_TIMEOUT", "snapshots installed", "fault: wipe", "fault: rollback",
 	"gateway markers", "outcomes past the horizon", "fault: coordinators down past the retention",
 	"shards added", "fences lifted without an excluded member", "disks repaired without an excluded member",
-	"fault: stream reset", "fault: cut link",
+	"fault: stream reset", "fault: cut link", "fault: former voting record",
+	"fences lifted while an included member is down",
 }
 
 func TestSeeds(t *testing.T) {

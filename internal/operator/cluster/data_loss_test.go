@@ -67,6 +67,7 @@ func TestWipedGroupStartsAgainOnlyWhenTheLossIsAccepted(t *testing.T) {
 	for _, id := range firstLedgerIDs {
 		require.NoError(t, os.RemoveAll(filepath.Dir(started.GetDataDirectory(id))))
 	}
+	removeVotingRecords(t, started, firstLedgerIDs)
 	release()
 	waitForDataLoss(t, started.Access, "3 of 3 members have no log")
 
@@ -109,8 +110,9 @@ func waitForWatermark(t *testing.T, started *clustertest.Cluster, api *client.Cl
 }
 
 func TestRollbackOfEveryMemberIsNoticed(t *testing.T) {
+	const noWitness = config.RoleAdmin
 	for name, witnessRole := range map[string]config.Role{
-		"by a gateway": config.RoleGateway, "by another ledger": config.RoleLedger,
+		"by a gateway": config.RoleGateway, "by another ledger": config.RoleLedger, "by its records": noWitness,
 	} {
 		t.Run(name, func(t *testing.T) {
 			started := clustertest.Start(t, "ledger_count=2", "finder_count=0")
@@ -133,6 +135,9 @@ func TestRollbackOfEveryMemberIsNoticed(t *testing.T) {
 				require.NoError(t, os.RemoveAll(directory))
 				require.NoError(t, os.Rename(filepath.Join(copies, id.String()), directory))
 			}
+			if witnessRole != noWitness {
+				removeVotingRecords(t, started, firstLedgerIDs)
+			}
 			release()
 			waitForDataLoss(t, started.Access, "but the group has committed")
 
@@ -140,7 +145,11 @@ func TestRollbackOfEveryMemberIsNoticed(t *testing.T) {
 			killNodes(started, slices.DeleteFunc(started.Config.Settings.ListNodeIDs(), func(id config.NodeID) bool {
 				return slices.Contains(firstLedgerIDs, id)
 			}))
-			killNodes(started, firstLedgerIDs)()
+			release = killNodes(started, firstLedgerIDs)
+			if witnessRole != noWitness {
+				removeVotingRecords(t, started, firstLedgerIDs)
+			}
+			release()
 			waitForDataLoss(t, started.Access, "but the group has committed")
 		})
 	}

@@ -36,6 +36,7 @@ func TestRollbackIsNoticedByAWitnessThatStartsSlowly(t *testing.T) {
 				require.NoError(t, os.RemoveAll(started.GetDataDirectory(id)))
 				require.NoError(t, os.Rename(filepath.Join(copies, id.String()), started.GetDataDirectory(id)))
 			}
+			removeVotingRecords(t, started, firstLedgerIDs)
 			for _, node := range started.Config.ListNodes(config.RoleLedger, 2) {
 				if isLoadSlow {
 					delayRead(t, filepath.Join(filepath.Dir(started.GetDataDirectory(node.ID)), "owner"), slowDuration)

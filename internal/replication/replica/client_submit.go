@@ -100,9 +100,12 @@ func (c *Client) writeCommands(ctx context.Context, stream pb.GroupService_Submi
 			}
 			continue
 		}
+		batch := &pb.GroupCommandBatch{Commands: commands, Version: machine.NewestVersion}
+		if c.config.GetSenderTimeMS != nil {
+			batch.SenderTimeMs = c.config.GetSenderTimeMS()
+		}
 		for range copyCount {
-			err := stream.Send(&pb.GroupCommandBatch{Commands: commands, Version: machine.NewestVersion})
-			if err != nil {
+			if err := stream.Send(batch); err != nil {
 				return err
 			}
 		}

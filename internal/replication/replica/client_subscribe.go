@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/replica/core"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -33,7 +34,7 @@ func (c *Client) SubscribeReduced(ctx context.Context, afterCursor uint64, handl
 }
 
 func (c *Client) runSubscriber(ctx context.Context, s *subscriber) error {
-	s.silenceTimeout = minSilenceTimeout
+	s.silenceTimeout, s.onCommitted = minSilenceTimeout, c.config.OnCommitted
 	err := c.retryCall(ctx, false, s.followMember)
 	return cmp.Or(s.handlerErr, ctx.Err(), err)
 }
@@ -45,6 +46,7 @@ type subscriber struct {
 	cursor         uint64
 	handle         RecordHandler
 	handlerErr     error
+	onCommitted    func(committed core.CommitBound)
 	silenceTimeout time.Duration
 	// parts holds the start of the next record, as received on the current stream.
 	parts []byte
@@ -81,6 +83,9 @@ func (s *subscriber) followMember(ctx context.Context, member pb.GroupServiceCli
 }
 
 func (s *subscriber) deliverRecords(records []*pb.GroupRecord) (isHandled bool) {
+	if count := len(records); count > 0 && s.onCommitted != nil {
+		s.onCommitted(core.CommitBound{TimeMS: records[count-1].GetTimeMs()})
+	}
 	for _, record := range records {
 		data := record.GetData()
 		if remainingBytes := int(record.GetRemainingBytes()); remainingBytes > 0 {

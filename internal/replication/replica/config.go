@@ -46,6 +46,9 @@ type Caller struct {
 	Generation uint32
 }
 
+// Witness asks one node outside the group. Its duration is bounded.
+type Witness func(ctx context.Context, query *pb.WitnessQuery) (*pb.WitnessReport, error)
+
 // Permit states how the operator has created a group that has not served yet.
 type Permit uint8
 
@@ -127,13 +130,17 @@ type Config struct {
 	Permit Permit
 	// FirstIndex, with PermitGenesis, is the index at which the log starts, or 0. It is equal on every member.
 	FirstIndex uint64
-	// MarkPath, unless empty, is where the member keeps its core.ExclusionMark. It must be in memory, so that it cannot
+	// RecordPath, unless empty, is where the member keeps its core.VotingRecord. It must be in memory, so that it cannot
 	// be rolled back with a disk.
-	MarkPath string
+	RecordPath string
 	// Successors may be nil if no member is ever replaced.
 	Successors Successors
 	// QueryWitnesses, which may be nil, returns what nodes outside the group know of it. Its duration is bounded.
-	QueryWitnesses func(ctx context.Context) *pb.WitnessReport
+	// The member keeps asking the silent ones.
+	QueryWitnesses func(ctx context.Context) (report *pb.WitnessReport, silent []Witness)
+	// OnSenderTime, which may be nil, precedes the commands of another group. It receives a time that that group has
+	// committed.
+	OnSenderTime func(group string, timeMS int64)
 
 	// CommitDelay is the minimum time from a command's arrival to its effect.
 	CommitDelay time.Duration
@@ -201,8 +208,10 @@ type ClientConfig struct {
 	// SubmitTimeout bounds the wait for a command's reply, over any number of
 	// failovers. It must exceed the commit delay. The default is 3 s.
 	SubmitTimeout time.Duration
-	// OnCommitted, which may be nil, precedes replies. It receives what the group has committed with them.
+	// OnCommitted, which may be nil, precedes replies and records. It receives what the group has committed with them.
 	OnCommitted func(committed core.CommitBound)
+	// GetSenderTimeMS, which may be nil, returns the time of the last entry that the process has applied.
+	GetSenderTimeMS func() int64
 	// Faults.GetCopyCount applies to batches of submitted commands.
 	Faults Faults
 }

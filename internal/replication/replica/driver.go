@@ -32,9 +32,12 @@ func (n *Node) driveCore(input func(now core.Instant)) bool {
 	if err != nil {
 		n.cancel(err)
 	}
-	n.tasks.push(output.Tasks...)
-	if err := n.storeExclusionMark(); err != nil {
+	if err = n.storeVotingRecord(); err != nil {
 		n.cancel(err)
+	}
+	// A member that has stopped fails its tasks.
+	n.tasks.push(output.Tasks...)
+	if err != nil {
 		return true
 	}
 	n.writes.push(output.Writes...)
@@ -45,7 +48,7 @@ func (n *Node) driveCore(input func(now core.Instant)) bool {
 		n.peers[transfer.To].startTransfer(transfer)
 	}
 	if output.NeedsWitnessReport {
-		n.workers.Go(n.queryWitnesses)
+		n.startWitnessQuery()
 	}
 
 	// A timer that fires too early is harmless, and cheaper than a reset for each message.

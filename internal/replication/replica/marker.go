@@ -44,7 +44,7 @@ func (n *Node) writeMarker() {
 }
 
 // replaceMarker only logs a failure: the next start tries again, and the peers' markers serve meanwhile. The caller
-// holds markerMutex.
+// holds markerMutex, unless every worker has ended.
 func (n *Node) replaceMarker(committed core.CommitBound) {
 	directory, name := n.locateMarker()
 	err := directory.WriteMessage(name, markerFormat, committed.BuildReport())

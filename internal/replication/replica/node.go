@@ -55,8 +55,10 @@ type Node struct {
 
 	// generationSum is that of the successors at the last message. coreMutex guards it.
 	generationSum uint32
-	// storedMark is the content of Config.MarkPath. coreMutex guards it.
-	storedMark core.ExclusionMark
+	// records is nil if the member keeps no voting record. coreMutex guards it.
+	records *recordFile
+	// cancelWitnessQuery ends the questions to the silent witnesses of the last query. coreMutex guards it.
+	cancelWitnessQuery context.CancelFunc
 
 	// markerMutex serializes the writes of the marker.
 	markerMutex   sync.Mutex
@@ -86,12 +88,19 @@ func Start(config Config) (*Node, error) {
 		writes:            newQueue[core.Write](),
 		tasks:             newQueue[core.Task](),
 		snapshotDue:       make(chan struct{}, 1),
+
+		cancelWitnessQuery: func() {},
 	}
+	if n.hasMarker() {
+		n.config.Permit = PermitNone
+	}
+	n.records = n.config.openRecordFile()
 	err := n.openStorage()
 	if n.quarantineIfCorrupt(err) {
 		err = n.openStorage()
 	}
 	if err != nil {
+		err = errors.Join(err, n.records.closeFile())
 		return nil, fmt.Errorf("start member %d of %s in %s: %w", config.MemberID, config.Group, config.Directory, err)
 	}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
@@ -109,16 +118,15 @@ func Start(config Config) (*Node, error) {
 	n.workers.Go(n.runWrites)
 	n.workers.Go(n.runTasks)
 	n.workers.Go(n.runSnapshots)
+	if n.records != nil {
+		n.workers.Go(n.removeAbandonedRecords)
+	}
 	context.AfterFunc(n.ctx, n.shutDown)
 	return n, nil
 }
 
 func (n *Node) openStorage() (err error) {
 	config := &n.config
-	n.storedMark, err = config.loadExclusionMark()
-	if err != nil {
-		return err
-	}
 	n.store, err = storage.Open(config.getStorageOptions())
 	if err != nil {
 		return err
@@ -133,16 +141,15 @@ func (n *Node) openStorage() (err error) {
 		// The members of a group then take their snapshots at different times.
 		SnapshotBytes: config.SnapshotBytes + config.SnapshotBytes/8*int64(config.MemberID-1),
 	}, n.store)
-	if n.hasMarker() {
-		config.Permit = PermitNone
-	}
 	if err == nil && config.Permit == PermitGenesis {
 		err = n.applier.SkipIndexes(config.FirstIndex)
 	}
 	if err == nil {
 		coreConfig := config.buildCoreConfig()
 		coreConfig.HasServedBefore, coreConfig.Committed = config.Permit != PermitGenesis, n.readMarker()
-		coreConfig.ExclusionMark = n.storedMark
+		if n.records != nil {
+			coreConfig.VotingRecord = new(n.records.stored)
+		}
 		n.core, err = core.New(coreConfig, n.store, n.applier.GetPosition(), n.readClocks())
 	}
 	if err != nil {
@@ -160,6 +167,7 @@ func (c *Config) buildCoreConfig() core.Config {
 		CommitDelay:     c.CommitDelay,
 		BatchWindow:     c.BatchWindow,
 		ElectionTimeout: c.ElectionTimeout,
+		ExclusionDelay:  exclusionTimeouts * c.ElectionTimeout,
 		Retention:       c.Retention,
 		MinRetention:    c.MinRetention,
 		IDRetention:     c.IDRetention,
@@ -238,7 +246,10 @@ func (n *Node) shutDown() {
 	}
 	n.metrics.unregisterCollectors()
 	cause := context.Cause(n.ctx)
-	n.err = n.store.Close()
+	if errors.Is(cause, core.ErrLostCommit) {
+		n.replaceMarker(core.LostCommitBound)
+	}
+	n.err = errors.Join(n.store.Close(), n.records.closeFile())
 	if !errors.Is(cause, errStopped) {
 		n.err = fmt.Errorf("member %d of %s failed: %w", n.config.MemberID, n.config.Group, cause)
 		n.quarantineIfCorrupt(cause)

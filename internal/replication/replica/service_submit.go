@@ -25,7 +25,7 @@ func (s *service) Submit(stream pb.GroupService_SubmitServer) error {
 		session := &submitSession{
 			node:    s.node,
 			stream:  stream,
-			caller:  caller.Role,
+			caller:  caller,
 			replies: newQueue[*pb.GroupReply](),
 			drained: make(chan struct{}, 1),
 		}
@@ -38,7 +38,7 @@ func (s *service) Submit(stream pb.GroupService_SubmitServer) error {
 type submitSession struct {
 	node    *Node
 	stream  pb.GroupService_SubmitServer
-	caller  machine.Role
+	caller  Caller
 	replies *queue[*pb.GroupReply]
 	drained chan struct{}
 }
@@ -62,6 +62,9 @@ func (s *submitSession) receiveCommands(ctx context.Context) error {
 				"commands have version=%d, but the group runs version=%d until every member supports more",
 				version, logged)
 		}
+		if observe := s.node.config.OnSenderTime; observe != nil && batch.GetSenderTimeMs() != 0 {
+			observe(s.caller.Group, batch.GetSenderTimeMs())
+		}
 		commands := make([]core.Command, len(batch.GetCommands()))
 		for index, command := range batch.GetCommands() {
 			if err := checkPayloadSize(command.GetPayload()); err != nil {
@@ -69,7 +72,7 @@ func (s *submitSession) receiveCommands(ctx context.Context) error {
 			}
 			id := command.GetId()
 			commands[index] = core.Command{
-				Request:      machine.Request{Caller: s.caller, Payload: command.GetPayload()},
+				Request:      machine.Request{Caller: s.caller.Role, Payload: command.GetPayload()},
 				HighPriority: command.GetHighPriority(),
 				Done:         func(response []byte, err error) { s.replies.push(newReply(id, response, err)) },
 			}

@@ -38,9 +38,11 @@ func (e *Environment) StartReplica(
 	// A follower has few threads, and a new leader starts with a backlog.
 	hooks.OnElected = e.threadScaler.AddAllThreads
 	hooks.OnSettings = e.settings.observeStored
+	e.witness.watermarks, _ = stateMachine.(watermarkReader)
 	onApplied := hooks.OnApplied
 	hooks.OnApplied = func(entry *machine.Entry) {
 		e.permit.observeEntry()
+		e.witness.observeEntry(entry.TimeMS)
 		if onApplied != nil {
 			onApplied(entry)
 		}
@@ -56,7 +58,6 @@ func (e *Environment) StartReplica(
 		return nil, err
 	}
 	e.replica = member
-	e.witness.watermarks, _ = stateMachine.(watermarkReader)
 	if e.ID.Role == config.RoleCoordinator {
 		// A new leader of a shard would otherwise begin with a TLS handshake with every replica of every ledger.
 		for _, ledger := range e.GetLedgerClients() {
@@ -121,12 +122,15 @@ func (e *Environment) newClient(group config.NodeID) *replica.Client {
 		commitDelay = max(e.GetSettings().GetLedger(group.Group).CommitDelay,
 			e.Cluster.Settings.GetLedger(group.Group).CommitDelay)
 	}
+	name := group.GetGroupName()
 	return replica.NewClient(replica.ClientConfig{
-		Group:         group.GetGroupName(),
+		Group:         name,
 		Members:       e.network.GetGroupConnections(group.Role, group.Group),
 		SubmitTimeout: submitTimeout + commitDelay,
-		OnCommitted:   func(committed core.CommitBound) { e.witness.observeCommit(group, committed) },
+		OnCommitted:   func(committed core.CommitBound) { e.witness.observeCommit(name, committed) },
 		Faults:        e.getReplicaFaults(),
+
+		GetSenderTimeMS: e.witness.appliedTimeMS.Load,
 	})
 }
 
@@ -159,8 +163,11 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 
 		Permit:         e.permit.readKind(),
 		Successors:     e.successors,
-		MarkPath:       e.getMarkPath(),
+		RecordPath:     GetRecordPath(e.Cluster.ID, e.ID, e.node.Generation),
 		QueryWitnesses: e.queryWitnesses,
+		OnSenderTime: func(group string, timeMS int64) {
+			e.witness.observeCommit(group, core.CommitBound{TimeMS: timeMS})
+		},
 	}
 	e.setGroupSettings(&replicaConfig, e.Cluster.Settings)
 	if e.options.EnableFaults {
@@ -169,11 +176,10 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 	return replicaConfig
 }
 
-// getMarkPath returns a file in memory. It does not depend on the data directory, so that a member that has moved
-// removes its earlier mark. On a system without /dev/shm it is never written.
-func (e *Environment) getMarkPath() string {
-	digest := sha256.Sum256(fmt.Append(nil, e.Cluster.ID, e.ID, e.node.Generation))
-	return fmt.Sprintf("/dev/shm/cervane-%x", digest[:16])
+// GetRecordPath returns the file in memory that holds a replica's voting record.
+func GetRecordPath(clusterID string, id config.NodeID, generation uint32) string {
+	digest := sha256.Sum256(fmt.Append(nil, clusterID, id, generation))
+	return fmt.Sprintf("/dev/shm/%s%x", replica.RecordPrefix, digest[:16])
 }
 
 func identifyCaller(ctx context.Context) (replica.Caller, error) {

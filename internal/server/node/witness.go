@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -23,17 +24,25 @@ type watermarkReader interface {
 type witnessServer struct {
 	pb.UnimplementedWitnessServiceServer
 	environment *Environment
-	// watermarks is nil unless the node is a ledger's replica. It is set before the node serves.
+	// watermarks is nil unless the node is a ledger's replica. It is set before the replica starts.
 	watermarks watermarkReader
+	// watermarkHistories is indexed by ledger. The replica's state lock guards it.
+	watermarkHistories [config.MaxLedgerCount + 1]witnessHistory
+	appliedTimeMS      atomic.Int64
 
 	mutex sync.Mutex
 	clock core.SteadyClock
-	// commits holds, by group, the bound that has come with the replies to this process.
-	commits map[config.NodeID]core.CommitBound
+	// commits holds, by group, what has come with its replies, records and commands to this process.
+	commits map[string]witnessedCommits
+}
+
+type witnessedCommits struct {
+	latest  core.CommitBound
+	history witnessHistory
 }
 
 func newWitnessServer(environment *Environment) *witnessServer {
-	server := &witnessServer{environment: environment, commits: map[config.NodeID]core.CommitBound{}}
+	server := &witnessServer{environment: environment, commits: map[string]witnessedCommits{}}
 	server.clock = core.NewSteadyClock(server.readClocks())
 	return server
 }
@@ -53,28 +62,47 @@ func (s *witnessServer) readSteadyTime() time.Duration {
 	return s.clock.Update(s.readClocks())
 }
 
-func (s *witnessServer) observeCommit(group config.NodeID, committed core.CommitBound) {
+func (s *witnessServer) observeCommit(group string, committed core.CommitBound) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.commits[group] = s.commits[group].Merge(committed)
+	commits := s.commits[group]
+	commits.latest = commits.latest.Merge(committed)
+	commits.history.addTime(witnessedTime{timeMS: committed.TimeMS})
+	s.commits[group] = commits
+}
+
+// observeEntry runs under the replica's state lock, before the role acts on the entry of timeMS.
+func (s *witnessServer) observeEntry(timeMS int64) {
+	s.appliedTimeMS.Store(timeMS)
+	for ledger := uint32(1); s.watermarks != nil && ledger <= config.MaxLedgerCount; ledger++ {
+		s.watermarkHistories[ledger].addTime(witnessedTime{s.watermarks.GetWatermarkMS(ledger), timeMS})
+	}
 }
 
 // GetWitnessReport implements the witness service.
-func (s *witnessServer) GetWitnessReport(ctx context.Context, _ *pb.GroupEmpty) (*pb.WitnessReport, error) {
+func (s *witnessServer) GetWitnessReport(ctx context.Context, query *pb.WitnessQuery) (*pb.WitnessReport, error) {
 	caller, err := auth.GetPeerIdentity(ctx)
 	if err != nil {
 		return nil, status.Error(codes.Unauthenticated, err.Error())
 	}
 	var watermark core.CommitBound
+	var earlierTimeMS int64
 	member, isReplaying := s.environment.replica, false
 	if s.watermarks != nil && caller.Role == config.RoleLedger && caller.Group <= config.MaxLedgerCount {
 		// The fence does not matter: what the replica applies was committed.
 		progress := member.GetStatus()
 		isReplaying = progress.Fenced && progress.AppliedIndex < progress.CommitIndex
-		member.WithState(func() { watermark.TimeMS = s.watermarks.GetWatermarkMS(caller.Group) })
+		// A watermark that the caller has given since its restart need not be the time of an entry.
+		restartedAtMS := member.GetTimeMS() - query.GetRestartAgeMs()
+		member.WithState(func() {
+			watermark.TimeMS = s.watermarks.GetWatermarkMS(caller.Group)
+			earlierTimeMS = s.watermarkHistories[caller.Group].findEarlierTimeMS(query.GetRestartTimeMs(), restartedAtMS)
+		})
 	}
 	s.mutex.Lock()
-	report := watermark.Merge(s.commits[config.NodeID{Role: caller.Role, Group: caller.Group}]).BuildReport()
+	commits := s.commits[caller.GetGroupName()]
+	report := watermark.Merge(commits.latest).BuildReport()
+	report.EarlierTimeMs = max(earlierTimeMS, commits.history.findEarlierTimeMS(query.GetRestartTimeMs(), 0))
 	s.mutex.Unlock()
 	report.SteadyTimeNs, report.IsReplaying = int64(s.readSteadyTime()), isReplaying
 	if member != nil {

@@ -7,11 +7,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -23,9 +25,7 @@ const (
 	witnessTimeout     = 2 * time.Second
 	witnessLoadTimeout = time.Minute
 	// readinessTimeout bounds the question to a silent witness whether it is starting.
-	readinessTimeout = 250 * time.Millisecond
-	// witnessLedgerCount bounds the handshakes of a cluster's start. Every ledger has a watermark of every other.
-	witnessLedgerCount  = 2
+	readinessTimeout    = 250 * time.Millisecond
 	witnessPollInterval = 20 * time.Millisecond
 )
 
@@ -37,6 +37,13 @@ type witnessReports struct {
 	committed core.CommitBound
 	// The offsets are the witnesses' clocks less the time since startTime.
 	nodeOffsets, groupOffsets []time.Duration
+	silent                    []replica.Witness
+}
+
+func (r *witnessReports) addSilentWitness(witness replica.Witness) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.silent = append(r.silent, witness)
 }
 
 func (r *witnessReports) addReport(report *pb.WitnessReport) {
@@ -64,21 +71,18 @@ func (r *witnessReports) mergeReports() *pb.WitnessReport {
 	return merged
 }
 
-// listWitnesses returns, by group, the replicas of the next ledgers and every other node outside the group of own.
+// listWitnesses returns, by group, every node outside the group of own.
 func listWitnesses(settings config.Settings, own config.NodeID) map[string][]config.NodeID {
 	witnesses := map[string][]config.NodeID{}
 	for _, id := range settings.ListNodeIDs() {
-		distance := (int(id.Group) - int(own.Group)%settings.LedgerCount + settings.LedgerCount) % settings.LedgerCount
-		if id.Role != config.RoleLedger || distance <= witnessLedgerCount {
-			witnesses[id.GetGroupName()] = append(witnesses[id.GetGroupName()], id)
-		}
+		witnesses[id.GetGroupName()] = append(witnesses[id.GetGroupName()], id)
 	}
 	delete(witnesses, own.GetGroupName())
 	return witnesses
 }
 
 // queryWitnesses implements replica.Config.QueryWitnesses.
-func (e *Environment) queryWitnesses(ctx context.Context) *pb.WitnessReport {
+func (e *Environment) queryWitnesses(ctx context.Context) (*pb.WitnessReport, []replica.Witness) {
 	ctx, cancel := context.WithTimeout(ctx, witnessLoadTimeout)
 	defer cancel()
 	reports := &witnessReports{startTime: time.Now()}
@@ -87,27 +91,43 @@ func (e *Environment) queryWitnesses(ctx context.Context) *pb.WitnessReport {
 		queries.Go(func() { e.queryWitnessGroup(ctx, ids, reports) })
 	}
 	queries.Wait()
-	return reports.mergeReports()
+	return reports.mergeReports(), reports.silent
 }
 
-// queryWitnessGroup needs only a majority of a ledger's replicas, which share their watermarks. Each other process
-// knows only the replies that it has received itself.
+func (e *Environment) isWatermarkHolder(id config.NodeID) bool {
+	return id.Role == config.RoleLedger && e.ID.Role == config.RoleLedger
+}
+
+// queryWitnessGroup needs only a majority of the replicas that share a watermark. Each other process knows only what
+// it has received itself.
 func (e *Environment) queryWitnessGroup(ctx context.Context, ids []config.NodeID, reports *witnessReports) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan *pb.WitnessReport, len(ids))
+	var reportCount atomic.Int32
+	var calls sync.WaitGroup
 	for _, id := range ids {
-		go func() { results <- e.fetchWitnessReport(ctx, id) }()
-	}
-	reportCount := 0
-	for range ids {
-		if report := <-results; report != nil {
+		calls.Go(func() {
+			report := e.fetchWitnessReport(ctx, id)
+			if report == nil {
+				reports.addSilentWitness(e.newLateWitness(id))
+				return
+			}
 			reports.addReport(report)
-			reportCount++
-		}
-		if ids[0].Role == config.RoleLedger && 2*reportCount > len(ids) {
-			cancel()
-		}
+			if e.isWatermarkHolder(id) && 2*int(reportCount.Add(1)) > len(ids) {
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func (e *Environment) newLateWitness(id config.NodeID) replica.Witness {
+	return func(ctx context.Context, query *pb.WitnessQuery) (*pb.WitnessReport, error) {
+		connection := e.network.NewConnection(id)
+		defer connection.Close()
+		ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+		defer cancel()
+		return pb.NewWitnessServiceClient(connection).GetWitnessReport(ctx, query)
 	}
 }
 
@@ -116,10 +136,10 @@ func (e *Environment) fetchWitnessReport(ctx context.Context, id config.NodeID) 
 	connection := e.network.NewConnection(id)
 	defer connection.Close()
 	// Only a ledger's watermarks outlast a restart, so no other witness is awaited.
-	isAwaited := id.Role == config.RoleLedger && e.ID.Role == config.RoleLedger
+	isAwaited := e.isWatermarkHolder(id)
 	for wasStarting := false; ; {
 		callCtx, cancel := context.WithTimeout(ctx, witnessTimeout)
-		report, err := pb.NewWitnessServiceClient(connection).GetWitnessReport(callCtx, &pb.GroupEmpty{},
+		report, err := pb.NewWitnessServiceClient(connection).GetWitnessReport(callCtx, &pb.WitnessQuery{},
 			grpc.WaitForReady(isAwaited))
 		cancel()
 		if err == nil && !report.IsReplaying {

@@ -132,6 +132,60 @@ func (MemberRole) EnumDescriptor() ([]byte, []int) {
 	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{1}
 }
 
+// WitnessQuery is empty, unless the group has gone on without an answer from the witness.
+type WitnessQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time of the group's first entry after its start, and a bound on the time that has passed since that start.
+	RestartTimeMs int64 `protobuf:"varint,1,opt,name=restart_time_ms,json=restartTimeMs,proto3" json:"restart_time_ms,omitempty"`
+	RestartAgeMs  int64 `protobuf:"varint,2,opt,name=restart_age_ms,json=restartAgeMs,proto3" json:"restart_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessQuery) Reset() {
+	*x = WitnessQuery{}
+	mi := &file_cervane_v1_replica_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessQuery) ProtoMessage() {}
+
+func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_replica_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
+func (*WitnessQuery) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *WitnessQuery) GetRestartTimeMs() int64 {
+	if x != nil {
+		return x.RestartTimeMs
+	}
+	return 0
+}
+
+func (x *WitnessQuery) GetRestartAgeMs() int64 {
+	if x != nil {
+		return x.RestartAgeMs
+	}
+	return 0
+}
+
 type WitnessReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The group is known to have committed an entry with this time or a later one. 0 if nothing is known.
@@ -143,14 +197,16 @@ type WitnessReport struct {
 	// steady_time_ns is the median of the node's group, which has outlasted the restarts of its members.
 	IsGroupTime bool `protobuf:"varint,4,opt,name=is_group_time,json=isGroupTime,proto3" json:"is_group_time,omitempty"`
 	// The node is a ledger's replica that has yet to replay its log, and so will know more.
-	IsReplaying   bool `protobuf:"varint,5,opt,name=is_replaying,json=isReplaying,proto3" json:"is_replaying,omitempty"`
+	IsReplaying bool `protobuf:"varint,5,opt,name=is_replaying,json=isReplaying,proto3" json:"is_replaying,omitempty"`
+	// The latest time before the query's restart_time_ms that the node knows the group to have committed, or 0.
+	EarlierTimeMs int64 `protobuf:"varint,6,opt,name=earlier_time_ms,json=earlierTimeMs,proto3" json:"earlier_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessReport) Reset() {
 	*x = WitnessReport{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[0]
+	mi := &file_cervane_v1_replica_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -162,7 +218,7 @@ func (x *WitnessReport) String() string {
 func (*WitnessReport) ProtoMessage() {}
 
 func (x *WitnessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[0]
+	mi := &file_cervane_v1_replica_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -175,7 +231,7 @@ func (x *WitnessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessReport.ProtoReflect.Descriptor instead.
 func (*WitnessReport) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{0}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *WitnessReport) GetCommittedTimeMs() int64 {
@@ -213,6 +269,13 @@ func (x *WitnessReport) GetIsReplaying() bool {
 	return false
 }
 
+func (x *WitnessReport) GetEarlierTimeMs() int64 {
+	if x != nil {
+		return x.EarlierTimeMs
+	}
+	return 0
+}
+
 type GroupEmpty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -221,7 +284,7 @@ type GroupEmpty struct {
 
 func (x *GroupEmpty) Reset() {
 	*x = GroupEmpty{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[1]
+	mi := &file_cervane_v1_replica_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +296,7 @@ func (x *GroupEmpty) String() string {
 func (*GroupEmpty) ProtoMessage() {}
 
 func (x *GroupEmpty) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[1]
+	mi := &file_cervane_v1_replica_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +309,7 @@ func (x *GroupEmpty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEmpty.ProtoReflect.Descriptor instead.
 func (*GroupEmpty) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{1}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{2}
 }
 
 type GroupChunk struct {
@@ -258,7 +321,7 @@ type GroupChunk struct {
 
 func (x *GroupChunk) Reset() {
 	*x = GroupChunk{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[2]
+	mi := &file_cervane_v1_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +333,7 @@ func (x *GroupChunk) String() string {
 func (*GroupChunk) ProtoMessage() {}
 
 func (x *GroupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[2]
+	mi := &file_cervane_v1_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +346,7 @@ func (x *GroupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChunk.ProtoReflect.Descriptor instead.
 func (*GroupChunk) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{2}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupChunk) GetData() []byte {
@@ -305,7 +368,7 @@ type GroupCommand struct {
 
 func (x *GroupCommand) Reset() {
 	*x = GroupCommand{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[3]
+	mi := &file_cervane_v1_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +380,7 @@ func (x *GroupCommand) String() string {
 func (*GroupCommand) ProtoMessage() {}
 
 func (x *GroupCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[3]
+	mi := &file_cervane_v1_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +393,7 @@ func (x *GroupCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCommand.ProtoReflect.Descriptor instead.
 func (*GroupCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupCommand) GetId() uint64 {
@@ -358,14 +421,16 @@ type GroupCommandBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Commands []*GroupCommand        `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
 	// The state-machine version of the payloads. A leader that logs an earlier version ends the stream.
-	Version       uint32 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The time of the last entry that the sender has applied in its own group, or 0.
+	SenderTimeMs  int64 `protobuf:"varint,3,opt,name=sender_time_ms,json=senderTimeMs,proto3" json:"sender_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupCommandBatch) Reset() {
 	*x = GroupCommandBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[4]
+	mi := &file_cervane_v1_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +442,7 @@ func (x *GroupCommandBatch) String() string {
 func (*GroupCommandBatch) ProtoMessage() {}
 
 func (x *GroupCommandBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[4]
+	mi := &file_cervane_v1_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +455,7 @@ func (x *GroupCommandBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCommandBatch.ProtoReflect.Descriptor instead.
 func (*GroupCommandBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupCommandBatch) GetCommands() []*GroupCommand {
@@ -407,6 +472,13 @@ func (x *GroupCommandBatch) GetVersion() uint32 {
 	return 0
 }
 
+func (x *GroupCommandBatch) GetSenderTimeMs() int64 {
+	if x != nil {
+		return x.SenderTimeMs
+	}
+	return 0
+}
+
 type GroupReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -418,7 +490,7 @@ type GroupReply struct {
 
 func (x *GroupReply) Reset() {
 	*x = GroupReply{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[5]
+	mi := &file_cervane_v1_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +502,7 @@ func (x *GroupReply) String() string {
 func (*GroupReply) ProtoMessage() {}
 
 func (x *GroupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[5]
+	mi := &file_cervane_v1_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +515,7 @@ func (x *GroupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReply.ProtoReflect.Descriptor instead.
 func (*GroupReply) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupReply) GetId() uint64 {
@@ -479,7 +551,7 @@ type GroupReplyBatch struct {
 
 func (x *GroupReplyBatch) Reset() {
 	*x = GroupReplyBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[6]
+	mi := &file_cervane_v1_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +563,7 @@ func (x *GroupReplyBatch) String() string {
 func (*GroupReplyBatch) ProtoMessage() {}
 
 func (x *GroupReplyBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[6]
+	mi := &file_cervane_v1_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +576,7 @@ func (x *GroupReplyBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReplyBatch.ProtoReflect.Descriptor instead.
 func (*GroupReplyBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupReplyBatch) GetReplies() []*GroupReply {
@@ -538,7 +610,7 @@ type GroupQuery struct {
 
 func (x *GroupQuery) Reset() {
 	*x = GroupQuery{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[7]
+	mi := &file_cervane_v1_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +622,7 @@ func (x *GroupQuery) String() string {
 func (*GroupQuery) ProtoMessage() {}
 
 func (x *GroupQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[7]
+	mi := &file_cervane_v1_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +635,7 @@ func (x *GroupQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupQuery.ProtoReflect.Descriptor instead.
 func (*GroupQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupQuery) GetPayload() []byte {
@@ -596,7 +668,7 @@ type GroupSubscription struct {
 
 func (x *GroupSubscription) Reset() {
 	*x = GroupSubscription{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[8]
+	mi := &file_cervane_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +680,7 @@ func (x *GroupSubscription) String() string {
 func (*GroupSubscription) ProtoMessage() {}
 
 func (x *GroupSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[8]
+	mi := &file_cervane_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +693,7 @@ func (x *GroupSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSubscription.ProtoReflect.Descriptor instead.
 func (*GroupSubscription) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupSubscription) GetStream() uint32 {
@@ -666,7 +738,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[9]
+	mi := &file_cervane_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +750,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[9]
+	mi := &file_cervane_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +763,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GroupRecord) GetCursor() uint64 {
@@ -731,7 +803,7 @@ type GroupRecordBatch struct {
 
 func (x *GroupRecordBatch) Reset() {
 	*x = GroupRecordBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[10]
+	mi := &file_cervane_v1_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +815,7 @@ func (x *GroupRecordBatch) String() string {
 func (*GroupRecordBatch) ProtoMessage() {}
 
 func (x *GroupRecordBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[10]
+	mi := &file_cervane_v1_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +828,7 @@ func (x *GroupRecordBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecordBatch.ProtoReflect.Descriptor instead.
 func (*GroupRecordBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupRecordBatch) GetRecords() []*GroupRecord {
@@ -777,7 +849,7 @@ type GroupLeadership struct {
 
 func (x *GroupLeadership) Reset() {
 	*x = GroupLeadership{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[11]
+	mi := &file_cervane_v1_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +861,7 @@ func (x *GroupLeadership) String() string {
 func (*GroupLeadership) ProtoMessage() {}
 
 func (x *GroupLeadership) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[11]
+	mi := &file_cervane_v1_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +874,7 @@ func (x *GroupLeadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLeadership.ProtoReflect.Descriptor instead.
 func (*GroupLeadership) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupLeadership) GetTerm() uint64 {
@@ -862,7 +934,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[12]
+	mi := &file_cervane_v1_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +946,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[12]
+	mi := &file_cervane_v1_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +959,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MemberStatus) GetMemberId() uint64 {
@@ -1072,13 +1144,22 @@ type MemberReport struct {
 	CommittedTerm uint64 `protobuf:"varint,43,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
 	// Set in an answer: the sender knows that its log has not been rolled back past the start of excluded_members.
 	HasCurrentExclusion bool `protobuf:"varint,44,opt,name=has_current_exclusion,json=hasCurrentExclusion,proto3" json:"has_current_exclusion,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The ID of the sender's voting record, or 0 if it keeps none.
+	RecordId uint64 `protobuf:"fixed64,45,opt,name=record_id,json=recordId,proto3" json:"record_id,omitempty"`
+	// The sender has checked that record against its peers since it started.
+	IsRecordCurrent bool `protobuf:"varint,46,opt,name=is_record_current,json=isRecordCurrent,proto3" json:"is_record_current,omitempty"`
+	// Set in an answer: the asker has had no other voting record, as far as the sender has heard, since that of the question.
+	ConfirmsRecord bool `protobuf:"varint,47,opt,name=confirms_record,json=confirmsRecord,proto3" json:"confirms_record,omitempty"`
+	// Set in an answer: the sender's log, less the entries that it has not written and that no leader can count.
+	RetainedTerm  *uint64 `protobuf:"varint,48,opt,name=retained_term,json=retainedTerm,proto3,oneof" json:"retained_term,omitempty"`
+	RetainedIndex uint64  `protobuf:"varint,49,opt,name=retained_index,json=retainedIndex,proto3" json:"retained_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[13]
+	mi := &file_cervane_v1_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1171,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[13]
+	mi := &file_cervane_v1_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1184,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MemberReport) GetIsAnswer() bool {
@@ -1274,6 +1355,41 @@ func (x *MemberReport) GetHasCurrentExclusion() bool {
 	return false
 }
 
+func (x *MemberReport) GetRecordId() uint64 {
+	if x != nil {
+		return x.RecordId
+	}
+	return 0
+}
+
+func (x *MemberReport) GetIsRecordCurrent() bool {
+	if x != nil {
+		return x.IsRecordCurrent
+	}
+	return false
+}
+
+func (x *MemberReport) GetConfirmsRecord() bool {
+	if x != nil {
+		return x.ConfirmsRecord
+	}
+	return false
+}
+
+func (x *MemberReport) GetRetainedTerm() uint64 {
+	if x != nil && x.RetainedTerm != nil {
+		return *x.RetainedTerm
+	}
+	return 0
+}
+
+func (x *MemberReport) GetRetainedIndex() uint64 {
+	if x != nil {
+		return x.RetainedIndex
+	}
+	return 0
+}
+
 type PeerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -1287,7 +1403,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[14]
+	mi := &file_cervane_v1_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1415,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[14]
+	mi := &file_cervane_v1_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1428,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PeerMessage) GetBody() isPeerMessage_Body {
@@ -1370,7 +1486,7 @@ type PeerMessageBatch struct {
 
 func (x *PeerMessageBatch) Reset() {
 	*x = PeerMessageBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[15]
+	mi := &file_cervane_v1_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1498,7 @@ func (x *PeerMessageBatch) String() string {
 func (*PeerMessageBatch) ProtoMessage() {}
 
 func (x *PeerMessageBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[15]
+	mi := &file_cervane_v1_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1511,7 @@ func (x *PeerMessageBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessageBatch.ProtoReflect.Descriptor instead.
 func (*PeerMessageBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PeerMessageBatch) GetFromMemberId() uint64 {
@@ -1440,7 +1556,7 @@ type MemberSuccessor struct {
 
 func (x *MemberSuccessor) Reset() {
 	*x = MemberSuccessor{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[16]
+	mi := &file_cervane_v1_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1568,7 @@ func (x *MemberSuccessor) String() string {
 func (*MemberSuccessor) ProtoMessage() {}
 
 func (x *MemberSuccessor) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[16]
+	mi := &file_cervane_v1_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1581,7 @@ func (x *MemberSuccessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberSuccessor.ProtoReflect.Descriptor instead.
 func (*MemberSuccessor) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MemberSuccessor) GetMemberId() uint64 {
@@ -1508,7 +1624,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[17]
+	mi := &file_cervane_v1_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1636,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[17]
+	mi := &file_cervane_v1_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1649,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotChunk) GetFromMemberId() uint64 {
@@ -1568,7 +1684,7 @@ type LoggedRequest struct {
 
 func (x *LoggedRequest) Reset() {
 	*x = LoggedRequest{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[18]
+	mi := &file_cervane_v1_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1696,7 @@ func (x *LoggedRequest) String() string {
 func (*LoggedRequest) ProtoMessage() {}
 
 func (x *LoggedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[18]
+	mi := &file_cervane_v1_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1709,7 @@ func (x *LoggedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoggedRequest.ProtoReflect.Descriptor instead.
 func (*LoggedRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LoggedRequest) GetCaller() uint32 {
@@ -1626,7 +1742,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[19]
+	mi := &file_cervane_v1_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1754,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[19]
+	mi := &file_cervane_v1_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1767,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogEntry) GetTimeMs() int64 {
@@ -1719,7 +1835,7 @@ type GroupSettings struct {
 
 func (x *GroupSettings) Reset() {
 	*x = GroupSettings{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[20]
+	mi := &file_cervane_v1_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1847,7 @@ func (x *GroupSettings) String() string {
 func (*GroupSettings) ProtoMessage() {}
 
 func (x *GroupSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[20]
+	mi := &file_cervane_v1_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1860,7 @@ func (x *GroupSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSettings.ProtoReflect.Descriptor instead.
 func (*GroupSettings) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GroupSettings) GetRevision() uint64 {
@@ -1836,13 +1952,17 @@ var File_cervane_v1_replica_proto protoreflect.FileDescriptor
 const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x18cervane/v1/replica.proto\x12\n" +
-	"cervane.v1\"\xcf\x01\n" +
+	"cervane.v1\"\\\n" +
+	"\fWitnessQuery\x12&\n" +
+	"\x0frestart_time_ms\x18\x01 \x01(\x03R\rrestartTimeMs\x12$\n" +
+	"\x0erestart_age_ms\x18\x02 \x01(\x03R\frestartAgeMs\"\xf7\x01\n" +
 	"\rWitnessReport\x12*\n" +
 	"\x11committed_time_ms\x18\x01 \x01(\x03R\x0fcommittedTimeMs\x12$\n" +
 	"\x0esteady_time_ns\x18\x02 \x01(\x03R\fsteadyTimeNs\x12%\n" +
 	"\x0ecommitted_term\x18\x03 \x01(\x04R\rcommittedTerm\x12\"\n" +
 	"\ris_group_time\x18\x04 \x01(\bR\visGroupTime\x12!\n" +
-	"\fis_replaying\x18\x05 \x01(\bR\visReplaying\"\f\n" +
+	"\fis_replaying\x18\x05 \x01(\bR\visReplaying\x12&\n" +
+	"\x0fearlier_time_ms\x18\x06 \x01(\x03R\rearlierTimeMs\"\f\n" +
 	"\n" +
 	"GroupEmpty\" \n" +
 	"\n" +
@@ -1851,10 +1971,11 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\fGroupCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12#\n" +
-	"\rhigh_priority\x18\x03 \x01(\bR\fhighPriority\"c\n" +
+	"\rhigh_priority\x18\x03 \x01(\bR\fhighPriority\"\x89\x01\n" +
 	"\x11GroupCommandBatch\x124\n" +
 	"\bcommands\x18\x01 \x03(\v2\x18.cervane.v1.GroupCommandR\bcommands\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\rR\aversion\"h\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\x12$\n" +
+	"\x0esender_time_ms\x18\x03 \x01(\x03R\fsenderTimeMs\"h\n" +
 	"\n" +
 	"GroupReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
@@ -1906,7 +2027,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x13excluded_member_ids\x18\x11 \x03(\x04R\x11excludedMemberIds\x12,\n" +
 	"\x12blocked_member_ids\x18\x12 \x03(\x04R\x10blockedMemberIds\x125\n" +
 	"\bsettings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\x12\x1b\n" +
-	"\tdata_loss\x18( \x01(\tR\bdataLoss\"\xe1\a\n" +
+	"\tdata_loss\x18( \x01(\tR\bdataLoss\"\xb6\t\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -1935,8 +2056,14 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x11committed_time_ms\x18) \x01(\x03R\x0fcommittedTimeMs\x122\n" +
 	"\x15has_initialized_clock\x18* \x01(\bR\x13hasInitializedClock\x12%\n" +
 	"\x0ecommitted_term\x18+ \x01(\x04R\rcommittedTerm\x122\n" +
-	"\x15has_current_exclusion\x18, \x01(\bR\x13hasCurrentExclusionB\x11\n" +
-	"\x0f_logged_time_ms\"_\n" +
+	"\x15has_current_exclusion\x18, \x01(\bR\x13hasCurrentExclusion\x12\x1b\n" +
+	"\trecord_id\x18- \x01(\x06R\brecordId\x12*\n" +
+	"\x11is_record_current\x18. \x01(\bR\x0fisRecordCurrent\x12'\n" +
+	"\x0fconfirms_record\x18/ \x01(\bR\x0econfirmsRecord\x12(\n" +
+	"\rretained_term\x180 \x01(\x04H\x01R\fretainedTerm\x88\x01\x01\x12%\n" +
+	"\x0eretained_index\x181 \x01(\x04R\rretainedIndexB\x11\n" +
+	"\x0f_logged_time_msB\x10\n" +
+	"\x0e_retained_term\"_\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x122\n" +
 	"\x06report\x18\x02 \x01(\v2\x18.cervane.v1.MemberReportH\x00R\x06reportB\x06\n" +
@@ -2005,9 +2132,9 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x0eExportSnapshot\x12\x16.cervane.v1.GroupEmpty\x1a\x16.cervane.v1.GroupChunk0\x01\x12@\n" +
 	"\x0eAcceptDataLoss\x12\x16.cervane.v1.GroupEmpty\x1a\x16.cervane.v1.GroupEmpty\x12B\n" +
 	"\bExchange\x12\x1c.cervane.v1.PeerMessageBatch\x1a\x16.cervane.v1.GroupEmpty(\x01\x12F\n" +
-	"\x0fInstallSnapshot\x12\x19.cervane.v1.SnapshotChunk\x1a\x16.cervane.v1.GroupEmpty(\x012W\n" +
-	"\x0eWitnessService\x12E\n" +
-	"\x10GetWitnessReport\x12\x16.cervane.v1.GroupEmpty\x1a\x19.cervane.v1.WitnessReportB\x9e\x01\n" +
+	"\x0fInstallSnapshot\x12\x19.cervane.v1.SnapshotChunk\x1a\x16.cervane.v1.GroupEmpty(\x012Y\n" +
+	"\x0eWitnessService\x12G\n" +
+	"\x10GetWitnessReport\x12\x18.cervane.v1.WitnessQuery\x1a\x19.cervane.v1.WitnessReportB\x9e\x01\n" +
 	"\x0ecom.cervane.v1B\fReplicaProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
 	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1b\x06proto3"
@@ -2025,65 +2152,66 @@ func file_cervane_v1_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_cervane_v1_replica_proto_goTypes = []any{
 	(GroupReplyCode)(0),       // 0: cervane.v1.GroupReplyCode
 	(MemberRole)(0),           // 1: cervane.v1.MemberRole
-	(*WitnessReport)(nil),     // 2: cervane.v1.WitnessReport
-	(*GroupEmpty)(nil),        // 3: cervane.v1.GroupEmpty
-	(*GroupChunk)(nil),        // 4: cervane.v1.GroupChunk
-	(*GroupCommand)(nil),      // 5: cervane.v1.GroupCommand
-	(*GroupCommandBatch)(nil), // 6: cervane.v1.GroupCommandBatch
-	(*GroupReply)(nil),        // 7: cervane.v1.GroupReply
-	(*GroupReplyBatch)(nil),   // 8: cervane.v1.GroupReplyBatch
-	(*GroupQuery)(nil),        // 9: cervane.v1.GroupQuery
-	(*GroupSubscription)(nil), // 10: cervane.v1.GroupSubscription
-	(*GroupRecord)(nil),       // 11: cervane.v1.GroupRecord
-	(*GroupRecordBatch)(nil),  // 12: cervane.v1.GroupRecordBatch
-	(*GroupLeadership)(nil),   // 13: cervane.v1.GroupLeadership
-	(*MemberStatus)(nil),      // 14: cervane.v1.MemberStatus
-	(*MemberReport)(nil),      // 15: cervane.v1.MemberReport
-	(*PeerMessage)(nil),       // 16: cervane.v1.PeerMessage
-	(*PeerMessageBatch)(nil),  // 17: cervane.v1.PeerMessageBatch
-	(*MemberSuccessor)(nil),   // 18: cervane.v1.MemberSuccessor
-	(*SnapshotChunk)(nil),     // 19: cervane.v1.SnapshotChunk
-	(*LoggedRequest)(nil),     // 20: cervane.v1.LoggedRequest
-	(*LogEntry)(nil),          // 21: cervane.v1.LogEntry
-	(*GroupSettings)(nil),     // 22: cervane.v1.GroupSettings
+	(*WitnessQuery)(nil),      // 2: cervane.v1.WitnessQuery
+	(*WitnessReport)(nil),     // 3: cervane.v1.WitnessReport
+	(*GroupEmpty)(nil),        // 4: cervane.v1.GroupEmpty
+	(*GroupChunk)(nil),        // 5: cervane.v1.GroupChunk
+	(*GroupCommand)(nil),      // 6: cervane.v1.GroupCommand
+	(*GroupCommandBatch)(nil), // 7: cervane.v1.GroupCommandBatch
+	(*GroupReply)(nil),        // 8: cervane.v1.GroupReply
+	(*GroupReplyBatch)(nil),   // 9: cervane.v1.GroupReplyBatch
+	(*GroupQuery)(nil),        // 10: cervane.v1.GroupQuery
+	(*GroupSubscription)(nil), // 11: cervane.v1.GroupSubscription
+	(*GroupRecord)(nil),       // 12: cervane.v1.GroupRecord
+	(*GroupRecordBatch)(nil),  // 13: cervane.v1.GroupRecordBatch
+	(*GroupLeadership)(nil),   // 14: cervane.v1.GroupLeadership
+	(*MemberStatus)(nil),      // 15: cervane.v1.MemberStatus
+	(*MemberReport)(nil),      // 16: cervane.v1.MemberReport
+	(*PeerMessage)(nil),       // 17: cervane.v1.PeerMessage
+	(*PeerMessageBatch)(nil),  // 18: cervane.v1.PeerMessageBatch
+	(*MemberSuccessor)(nil),   // 19: cervane.v1.MemberSuccessor
+	(*SnapshotChunk)(nil),     // 20: cervane.v1.SnapshotChunk
+	(*LoggedRequest)(nil),     // 21: cervane.v1.LoggedRequest
+	(*LogEntry)(nil),          // 22: cervane.v1.LogEntry
+	(*GroupSettings)(nil),     // 23: cervane.v1.GroupSettings
 }
 var file_cervane_v1_replica_proto_depIdxs = []int32{
-	5,  // 0: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
+	6,  // 0: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
 	0,  // 1: cervane.v1.GroupReply.code:type_name -> cervane.v1.GroupReplyCode
-	7,  // 2: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
-	11, // 3: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
+	8,  // 2: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
+	12, // 3: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
 	1,  // 4: cervane.v1.MemberStatus.role:type_name -> cervane.v1.MemberRole
-	22, // 5: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
-	22, // 6: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
-	15, // 7: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
-	16, // 8: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
-	18, // 9: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
-	20, // 10: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
-	22, // 11: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
-	6,  // 12: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
-	9,  // 13: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
-	10, // 14: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
-	3,  // 15: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
-	3,  // 16: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
-	3,  // 17: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
-	3,  // 18: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
-	17, // 19: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
-	19, // 20: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
-	3,  // 21: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.GroupEmpty
-	8,  // 22: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
-	4,  // 23: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
-	12, // 24: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
-	13, // 25: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
-	14, // 26: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
-	4,  // 27: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
-	3,  // 28: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
-	3,  // 29: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
-	3,  // 30: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
-	2,  // 31: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
+	23, // 5: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
+	23, // 6: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
+	16, // 7: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
+	17, // 8: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
+	19, // 9: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
+	21, // 10: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
+	23, // 11: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
+	7,  // 12: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
+	10, // 13: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
+	11, // 14: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
+	4,  // 15: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
+	4,  // 16: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
+	4,  // 17: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
+	4,  // 18: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
+	18, // 19: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
+	20, // 20: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
+	2,  // 21: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
+	9,  // 22: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
+	5,  // 23: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
+	13, // 24: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
+	14, // 25: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
+	15, // 26: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
+	5,  // 27: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
+	4,  // 28: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
+	4,  // 29: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
+	4,  // 30: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
+	3,  // 31: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
 	22, // [22:32] is the sub-list for method output_type
 	12, // [12:22] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
@@ -2096,8 +2224,8 @@ func file_cervane_v1_replica_proto_init() {
 	if File_cervane_v1_replica_proto != nil {
 		return
 	}
-	file_cervane_v1_replica_proto_msgTypes[13].OneofWrappers = []any{}
-	file_cervane_v1_replica_proto_msgTypes[14].OneofWrappers = []any{
+	file_cervane_v1_replica_proto_msgTypes[14].OneofWrappers = []any{}
+	file_cervane_v1_replica_proto_msgTypes[15].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_Report)(nil),
 	}
@@ -2107,7 +2235,7 @@ func file_cervane_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_replica_proto_rawDesc), len(file_cervane_v1_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -449,7 +449,7 @@ const (
 // WitnessService is served by every node. A group whose majority has restarted checks its log and its clock against it.
 type WitnessServiceClient interface {
 	// GetWitnessReport concerns the caller's group.
-	GetWitnessReport(ctx context.Context, in *GroupEmpty, opts ...grpc.CallOption) (*WitnessReport, error)
+	GetWitnessReport(ctx context.Context, in *WitnessQuery, opts ...grpc.CallOption) (*WitnessReport, error)
 }
 
 type witnessServiceClient struct {
@@ -460,7 +460,7 @@ func NewWitnessServiceClient(cc grpc.ClientConnInterface) WitnessServiceClient {
 	return &witnessServiceClient{cc}
 }
 
-func (c *witnessServiceClient) GetWitnessReport(ctx context.Context, in *GroupEmpty, opts ...grpc.CallOption) (*WitnessReport, error) {
+func (c *witnessServiceClient) GetWitnessReport(ctx context.Context, in *WitnessQuery, opts ...grpc.CallOption) (*WitnessReport, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WitnessReport)
 	err := c.cc.Invoke(ctx, WitnessService_GetWitnessReport_FullMethodName, in, out, cOpts...)
@@ -477,7 +477,7 @@ func (c *witnessServiceClient) GetWitnessReport(ctx context.Context, in *GroupEm
 // WitnessService is served by every node. A group whose majority has restarted checks its log and its clock against it.
 type WitnessServiceServer interface {
 	// GetWitnessReport concerns the caller's group.
-	GetWitnessReport(context.Context, *GroupEmpty) (*WitnessReport, error)
+	GetWitnessReport(context.Context, *WitnessQuery) (*WitnessReport, error)
 	mustEmbedUnimplementedWitnessServiceServer()
 }
 
@@ -488,7 +488,7 @@ type WitnessServiceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedWitnessServiceServer struct{}
 
-func (UnimplementedWitnessServiceServer) GetWitnessReport(context.Context, *GroupEmpty) (*WitnessReport, error) {
+func (UnimplementedWitnessServiceServer) GetWitnessReport(context.Context, *WitnessQuery) (*WitnessReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetWitnessReport not implemented")
 }
 func (UnimplementedWitnessServiceServer) mustEmbedUnimplementedWitnessServiceServer() {}
@@ -513,7 +513,7 @@ func RegisterWitnessServiceServer(s grpc.ServiceRegistrar, srv WitnessServiceSer
 }
 
 func _WitnessService_GetWitnessReport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(GroupEmpty)
+	in := new(WitnessQuery)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -525,7 +525,7 @@ func _WitnessService_GetWitnessReport_Handler(srv interface{}, ctx context.Conte
 		FullMethod: WitnessService_GetWitnessReport_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(WitnessServiceServer).GetWitnessReport(ctx, req.(*GroupEmpty))
+		return srv.(WitnessServiceServer).GetWitnessReport(ctx, req.(*WitnessQuery))
 	}
 	return interceptor(ctx, in, info, handler)
 }

@@ -75,7 +75,7 @@ func (c *Core) selectPeers(isSelected func(other *peer) bool) (selected memberSe
 // since. Every majority that includes subject overlaps that one, so a majority whose members hear each other keeps
 // them all, and the suspension is proposed only while the others can commit it.
 func (c *Core) isAbsenceConfirmed(subject *peer) bool {
-	if !c.isAbsent(subject) {
+	if !c.isAbsent(subject) || c.defersExclusion(subject) {
 		return false
 	}
 	earliest := max(c.getAbsenceStart(subject), c.now.Monotonic-c.getElectionTimeout())
@@ -89,8 +89,8 @@ func (c *Core) isAbsenceConfirmed(subject *peer) bool {
 	return 2*witnessCount > c.config.MemberCount
 }
 
-// hasSuspectedPeer reports whether a peer is out of contact and not blocked yet. Questions then show whether it can
+// hasSuspectedPeer reports whether a peer is out of contact and due to be blocked. Questions then show whether it can
 // reconnect, and what the others find.
 func (c *Core) hasSuspectedPeer() bool {
-	return c.selectPeers(c.isOutOfContact)&^c.exclusions.getLast().blocked != 0
+	return c.selectPeers(c.isOutOfContact)&^c.selectPeers(c.defersExclusion)&^c.exclusions.getLast().blocked != 0
 }

@@ -78,6 +78,23 @@ func (c *Core) chooseStartTime() time.Duration {
 	}
 }
 
+// needsAnotherClock reports whether a start must wait for a silent member's clock, because no peer has a steady clock
+// and the wall clocks that are known have no majority. An excluded member is not awaited.
+func (c *Core) needsAnotherClock() bool {
+	hasSteadyClock := c.selectPeers(func(other *peer) bool { return other.answer != nil && other.hasInitializedClock }) != 0
+	silent := c.selectPeers(func(other *peer) bool { return other.answer == nil }) &^ c.exclusions.getLast().excluded
+	if hasSteadyClock || silent == 0 {
+		return false
+	}
+	wallTimes, span := c.appendWallTimes(nil), c.config.MemberCount/2
+	for index := span; index < len(wallTimes); index++ {
+		if wallTimes[index]-wallTimes[index-span] <= maxClockStep {
+			return false
+		}
+	}
+	return true
+}
+
 func (c *Core) isBehindLog(wallTime time.Duration) bool {
 	return c.convertToGroupTimeMS(wallTime) < c.getLoggedTimeMS()-maxLagBehindLog.Milliseconds()
 }

@@ -75,7 +75,7 @@ func TestOneSlowClockDoesNotStopTimeWhileAMemberIsDown(t *testing.T) {
 		"at the restart": {-time.Hour, -time.Hour}, "large step": {0, -time.Hour}, "small step": {0, -10 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			g := startGroup(t, Config{})
+			g := startGroup(t, Config{MaxVersion: votingRecordVersion})
 			g.crashMember(g.members[2])
 			g.runFor(time.Second)
 			g.wallErrors[0] = errors.atRestart

@@ -68,7 +68,8 @@ type Core struct {
 	settings   settingsState
 	digests    digestState
 	loss       lossEvidence
-	mark       markedExclusion
+	voting     votingState
+	restartGap restartGap
 
 	clock              SteadyClock
 	isClockInitialized bool
@@ -84,6 +85,8 @@ type peer struct {
 	hasInitializedClock bool
 	// incarnation is that of the peer's latest answer.
 	incarnation uint64
+	// recordID is the peer's element of VotingRecord.PeerRecordIDs.
+	recordID uint64
 	// answer is the peer's answer in the fence's current survey.
 	answer *pb.MemberReport
 	// initialSettings are those of the peer's configuration, or nil if it has applied the group's.
@@ -93,7 +96,7 @@ type peer struct {
 	digest     peerDigest
 	// appliedTimeMS is the peer's applied time at its latest answer, or 0 if it was fenced.
 	appliedTimeMS int64
-	// confirmedAt is the time of the last question that the peer has answered unfenced and in this member's term.
+	// confirmedAt is the time of the last question that the peer has answered after its survey, in this member's term.
 	confirmedAt time.Duration
 
 	contact
@@ -128,6 +131,7 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 		settings:  newSettingsState(config),
 		loss:      lossEvidence{committed: config.Committed},
 	}
+	c.restartGap = restartGap{index: applied.Index, startMS: applied.TimeMS, memberStartedAt: now.Monotonic}
 	for id := uint64(1); id <= uint64(config.MemberCount); id++ {
 		if id != config.MemberID {
 			c.peers = append(c.peers, &peer{id: id, contact: newContact(now.Monotonic)})
@@ -136,7 +140,8 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 	if err := c.loadExclusions(); err != nil {
 		return nil, err
 	}
-	c.restoreExclusionMark()
+	incarnation := binary.LittleEndian.Uint64(seed[16:]) | 1
+	c.restoreVotingRecord(incarnation)
 	c.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        config.MemberID,
 		ElectionTick:              checkQuorumTicks,
@@ -158,7 +163,7 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 	}
 	c.pipeline.earliestDueAt = now.Monotonic + c.getCommitDelay()
 	c.postponeElection()
-	c.startFence(binary.LittleEndian.Uint64(seed[16:]) | 1)
+	c.startFence(incarnation)
 	return c, nil
 }
 

@@ -63,7 +63,7 @@ func TestGroupSurvivesRestartsWhileAMemberIsDown(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
-			g := startGroup(t, Config{})
+			g := startGroup(t, Config{MaxVersion: votingRecordVersion})
 			leader, followers := g.getRoles()
 			members := append([]*testMember{leader}, followers...)
 			down := members[testCase.downIndex]
@@ -147,7 +147,7 @@ func TestOneFencedLogDoesNotShortenASurvey(t *testing.T) {
 }
 
 func TestExclusionSurvivesASnapshot(t *testing.T) {
-	g := startGroup(t, Config{})
+	g := startGroup(t, Config{MaxVersion: votingRecordVersion})
 	leader, followers := g.getRoles()
 	g.crashMember(followers[0])
 	g.runFor(time.Second)

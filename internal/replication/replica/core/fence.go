@@ -26,6 +26,8 @@ const (
 //   - It may have acknowledged any entry that a peer holds, so it supports only a
 //     candidate, itself included, whose log covers requiredLog.
 //
+// A VotingRecord gives the same two bounds without the silent peers' answers.
+//
 // The fence lifts when the member applies an entry of requiredTerm or later.
 // journal/restart-fence.md has the argument.
 type fence struct {
@@ -96,6 +98,7 @@ func (c *Core) askPeers() {
 	c.fence.lastQuestionAt = c.now.Monotonic
 	question := &pb.MemberReport{AskerIncarnation: c.fence.incarnation, AskedAtNs: int64(c.now.Monotonic)}
 	question.RequestsThrottling = c.backlog.requestsThrottling
+	question.RecordId, question.IsRecordCurrent = c.voting.id, c.isRecordCurrent()
 	c.fence.nextQuestionAt = c.now.AlignDeadline(c.now.Monotonic+unfencedQuestionInterval, idleInterval)
 	if !c.fence.isLifted {
 		question.RequiredTerm = c.fence.requiredTerm
@@ -109,6 +112,7 @@ func (c *Core) askPeers() {
 
 func (c *Core) receiveReport(sender *peer, report *pb.MemberReport) {
 	c.drainRaft()
+	sender.observeRecordID(report)
 	switch {
 	case !report.GetIsAnswer():
 		if report.GetRequestsThrottling() {
@@ -121,8 +125,10 @@ func (c *Core) receiveReport(sender *peer, report *pb.MemberReport) {
 		sender.maxVersion = uint8(report.GetMaxVersion())
 		c.compareDigests(sender, report)
 		c.observeLeaderLog(sender, report)
+		c.observeLostCommit(report)
 		sender.observeAppliedTime(report)
-		if !report.GetIsFenced() && report.GetTerm() == c.hardState.GetTerm() {
+		// A peer has set its clock once its survey has ended. It is then sure of its term.
+		if hasInitializedClock(report) && report.GetTerm() == c.hardState.GetTerm() {
 			sender.confirmedAt = time.Duration(report.GetAskedAtNs())
 		}
 		sender.reportedAbsent = memberSet(report.GetAbsentMembers())
@@ -157,8 +163,14 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 			LoggedTimeMs:        new(c.getLoggedTimeMS()),
 			CommittedTimeMs:     c.getCommitBound().TimeMS,
 			CommittedTerm:       c.getCommitBound().Term,
-			HasCurrentExclusion: c.GetExclusionMark() != ExclusionMark{},
+			HasCurrentExclusion: c.hasCurrentExclusion(),
 			HasInitializedClock: c.isClockInitialized,
+
+			RecordId:        c.voting.id,
+			IsRecordCurrent: c.isRecordCurrent(),
+			ConfirmsRecord:  asker.recordID != 0 && asker.recordID == question.GetRecordId(),
+			RetainedTerm:    new(c.getRetainedLog().term),
+			RetainedIndex:   c.getRetainedLog().index,
 		}})
 	requiredTerm := question.GetRequiredTerm()
 	switch {
@@ -181,7 +193,7 @@ func (c *Core) recordAnswer(sender *peer, answer *pb.MemberReport) {
 		c.RestartSurvey(c.now)
 		return
 	}
-	if c.fence.isSurveyComplete || time.Duration(answer.GetAskedAtNs()) <= c.fence.surveyStartedAt {
+	if time.Duration(answer.GetAskedAtNs()) <= c.fence.surveyStartedAt {
 		return
 	}
 	sender.answer = answer
@@ -199,14 +211,23 @@ func (c *Core) RestartSurvey(now Instant) {
 	}
 }
 
-// evaluateSurvey completes the survey if every answer is there and none shows a loss. Until then later answers replace
-// earlier ones, so a loss that only their different ages suggest does not last.
+// evaluateSurvey completes the survey if every answer is there and none shows a loss. Later answers replace earlier
+// ones, so a loss that only their different ages suggest does not last, and neither does the requirement of entries
+// that a deposed leader never wrote.
 func (c *Core) evaluateSurvey() {
-	if c.fence.isLifted || c.fence.isSurveyComplete || c.selectAwaited() != 0 || c.requestWitnessReport() {
-		return
-	}
-	if !c.detectDataLoss() {
-		c.completeSurvey()
+	switch {
+	case c.fence.isLifted:
+	case c.selectAwaited() != 0:
+		if c.maySkipSilentPeers() && !c.requestWitnessReport() {
+			required, _ := c.getRecordedLog()
+			c.loss.description = ""
+			c.requireLog(required)
+		}
+	case c.fence.isSurveyComplete:
+		c.requireLog(selectEarlierLog(c.fence.requiredLog, c.getSurveyedLog()))
+	case !c.requestWitnessReport() && !c.detectDataLoss():
+		c.fence.isSurveyComplete = true
+		c.requireLog(c.getSurveyedLog())
 	}
 }
 
@@ -214,13 +235,23 @@ func getAnsweredLog(answer *pb.MemberReport) logPosition {
 	return logPosition{term: answer.GetLastTerm(), index: answer.GetLastIndex()}
 }
 
+// getRetainedLog returns the zero value for no answer or an empty log. Release 0.3.0 reports only its whole log.
+func getRetainedLog(answer *pb.MemberReport) logPosition {
+	switch {
+	case answer.GetLastTerm() == 0:
+		return logPosition{}
+	case answer.RetainedTerm == nil:
+		return getAnsweredLog(answer)
+	default:
+		return logPosition{term: *answer.RetainedTerm, index: answer.RetainedIndex}
+	}
+}
+
 // selectAwaited returns the peers that have not answered, less those that the most complete log excludes. That log may
-// have been rolled back, so an exclusion also needs an answer from an unfenced member, or two members
-// with an ExclusionMark.
+// have been rolled back, so an exclusion also needs an answer from an unfenced member.
 func (c *Core) selectAwaited() memberSet {
 	bestLog, excluded := c.last, c.exclusions.getLast().excluded
 	var silent, corroborated memberSet
-	marked := c.GetExclusionMark().exclusion.excluded
 	for _, other := range c.peers {
 		if other.answer == nil {
 			silent |= selectMember(other.id)
@@ -229,12 +260,8 @@ func (c *Core) selectAwaited() memberSet {
 		if position := getAnsweredLog(other.answer); position.coversLog(bestLog) {
 			bestLog, excluded = position, memberSet(other.answer.GetExcludedMembers())
 		}
-		switch {
-		case !other.answer.GetIsFenced():
+		if !other.answer.GetIsFenced() {
 			corroborated = ^memberSet(0)
-		case other.answer.GetHasCurrentExclusion():
-			corroborated |= marked & memberSet(other.answer.GetExcludedMembers())
-			marked |= memberSet(other.answer.GetExcludedMembers())
 		}
 	}
 	return silent &^ (excluded & corroborated)
@@ -249,21 +276,32 @@ func (c *Core) getMinimumLog() logPosition {
 	return logPosition{}
 }
 
-func (c *Core) completeSurvey() {
-	highestTerm := max(c.hardState.GetTerm(), c.getLostTermBound())
-	c.fence.requiredLog, c.fence.isSurveyComplete = logPosition{}, true
+// getSurveyedLog returns the log that a complete survey requires of a candidate. The answers and a confirmed record
+// each suffice.
+func (c *Core) getSurveyedLog() (required logPosition) {
 	for _, other := range c.peers {
-		highestTerm = max(highestTerm, other.answer.GetTerm())
-		if position := getAnsweredLog(other.answer); position.term != 0 && position.coversLog(c.fence.requiredLog) {
-			c.fence.requiredLog = position
-		}
+		required = selectLaterLog(required, getRetainedLog(other.answer))
 	}
+	if recorded, isConfirmed := c.getRecordedLog(); isConfirmed {
+		return selectEarlierLog(required, recorded)
+	}
+	return required
+}
+
+// requireLog lets the member support the candidates that cover required. The first call also sets requiredTerm.
+func (c *Core) requireLog(required logPosition) {
+	c.fence.requiredLog, c.voting.earlierLog = required, required
 	if c.fence.requiredTerm != 0 {
 		return
+	}
+	highestTerm := max(c.hardState.GetTerm(), c.voting.earlierTerm, c.getLostTermBound())
+	for _, other := range c.peers {
+		highestTerm = max(highestTerm, other.answer.GetTerm())
 	}
 	c.initializeClock()
 	c.fence.requiredTerm = highestTerm + 1
 	c.fence.nextQuestionAt = c.now.Monotonic
+	c.voting.earlierTerm = highestTerm
 	c.raiseTerm(highestTerm)
 	c.scheduleEarlyElection()
 	c.config.Logger.Info("completed the survey", "required_term", c.fence.requiredTerm,

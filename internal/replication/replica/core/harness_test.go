@@ -54,8 +54,8 @@ type testMember struct {
 	pending Output
 	inbox   []Message
 
-	// mark is what the next process of the member finds in memory.
-	mark ExclusionMark
+	// record is what the next process of the member finds in memory.
+	record VotingRecord
 
 	leadershipCalls []bool
 	// err is the failure that stopped the member, if the group allows failures.
@@ -100,7 +100,7 @@ func (g *testGroup) startMember(id uint64, disk vfs.FS) *testMember {
 	m := &testMember{disk: disk, state: &recordingMachine{group: g}}
 	if previous := g.members[id-1]; previous != nil {
 		g.requireNoError(previous.store.Close())
-		m.mark = previous.mark
+		m.record = previous.record
 	}
 	var err error
 	m.store, err = storage.Open(storage.Options{
@@ -114,7 +114,7 @@ func (g *testGroup) startMember(id uint64, disk vfs.FS) *testMember {
 	}, m.store)
 	g.requireNoError(err)
 	config := g.config
-	config.MemberID, config.ExclusionMark = id, m.mark
+	config.MemberID, config.VotingRecord = id, new(m.record)
 	m.core, err = New(config, m.store, m.applier.GetPosition(), g.getInstant())
 	g.requireNoError(err)
 	g.members[id-1] = m
@@ -154,7 +154,7 @@ func (g *testGroup) stepMember(m *testMember) []Message {
 	if g.stopOnError(m, err) {
 		return nil
 	}
-	m.mark = m.core.GetExclusionMark()
+	m.record = m.core.GetVotingRecord()
 	m.pending.Writes = append(m.pending.Writes, output.Writes...)
 	m.pending.Tasks = append(m.pending.Tasks, output.Tasks...)
 	if !m.isApplyStalled {

@@ -22,6 +22,8 @@ type leadership struct {
 	// isResigning is true from the start of a graceful shutdown.
 	isResigning bool
 
+	// electedTerm is the last term that the member has won.
+	electedTerm         uint64
 	reelectionExpiresAt time.Duration
 	nextTickAt          time.Duration
 	durableIndex        uint64
@@ -33,9 +35,13 @@ type leadership struct {
 	resumedAt time.Duration
 }
 
-// GetLeadership returns the member's term and whether it admits commands.
+// GetLeadership returns the member's term and whether it admits commands. During a re-election it is the term that the
+// member has won, because the others can elect a successor in the one that it seeks, or in an earlier one.
 func (c *Core) GetLeadership() (term uint64, isLeading bool) {
-	return c.hardState.GetTerm(), c.leadership.isLeading
+	if c.leadership.isLeading {
+		return c.leadership.electedTerm, true
+	}
+	return c.hardState.GetTerm(), false
 }
 
 func (c *Core) getTickInterval() time.Duration {
@@ -47,6 +53,9 @@ func (c *Core) updateLeadership() {
 	l := &c.leadership
 	if c.state.Lead != raft.None {
 		l.reelectionExpiresAt = 0
+	}
+	if c.state.RaftState == raft.StateLeader {
+		l.electedTerm = c.hardState.GetTerm()
 	}
 	isLeading := c.state.RaftState == raft.StateLeader || c.now.Monotonic < l.reelectionExpiresAt
 	if isLeading == l.isLeading {

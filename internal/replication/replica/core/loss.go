@@ -120,7 +120,7 @@ func (c *Core) listSurveyedLogs() []*pb.MemberReport {
 	logs[c.config.MemberID-1] = &pb.MemberReport{
 		LastTerm: c.last.term, LastIndex: c.last.index, LoggedTimeMs: new(c.getLoggedTimeMS()),
 		ExcludedMembers:     uint32(c.exclusions.getLast().excluded),
-		HasCurrentExclusion: c.GetExclusionMark() != ExclusionMark{},
+		HasCurrentExclusion: c.hasCurrentExclusion(),
 	}
 	for _, other := range c.peers {
 		logs[other.id-1] = other.answer
@@ -128,7 +128,7 @@ func (c *Core) listSurveyedLogs() []*pb.MemberReport {
 	return logs
 }
 
-// selectCurrentlyExcluded returns the members that the most complete log excludes, if it has an ExclusionMark. The
+// selectCurrentlyExcluded returns the members that the most complete log excludes, if it is not rolled back. The
 // first commit beyond that log had a quorum of the other members.
 func selectCurrentlyExcluded(logs []*pb.MemberReport) (excluded memberSet) {
 	var best logPosition
@@ -169,6 +169,8 @@ func (c *Core) describeDataLoss() string {
 	case hasServed && 2*emptyCount > c.config.MemberCount:
 		return fmt.Sprintf("%d of %d members have no log, and the group has no permit to start empty",
 			emptyCount, c.config.MemberCount)
+	case committed.TimeMS == LostCommitBound.TimeMS:
+		return ErrLostCommit.Error()
 	case !hasCommit:
 		return fmt.Sprintf("no log reaches time_ms=%d and term=%d, but the group has committed them",
 			committed.TimeMS, committed.Term)

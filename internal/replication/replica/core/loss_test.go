@@ -63,6 +63,7 @@ func rollBackIntoExclusion(t *testing.T, isExcludedAgain bool) {
 	if isExcludedAgain {
 		g.runFor(exclusionTimeouts*testElectionTimeout + time.Second)
 	}
+	leader.record, other.record = VotingRecord{}, VotingRecord{}
 	leader, other = g.startMember(leader.getID(), leaderDisk), g.startMember(other.getID(), otherDisk)
 	g.runFor(2 * time.Second)
 	g.expectAwaited(leader, holder.getID())
@@ -103,9 +104,11 @@ func TestEvidenceOfACommitOutlastsThePeerThatGaveIt(t *testing.T) {
 	g.observe = func(message Message) bool { return message.To != staleID || message.Raft == nil }
 	g.commitCommand()
 	g.observe = func(message Message) bool { return message.Raft == nil }
+	followers[0].record = VotingRecord{}
 	wiped := g.startMember(followers[0].getID(), vfs.NewMem())
 	g.runFor(100 * time.Millisecond)
 
+	leader.record = VotingRecord{}
 	rolledBack := g.startMember(leader.getID(), oldDisk)
 	g.observe = func(Message) bool { return true }
 	g.runFor(3 * time.Second)
@@ -126,6 +129,7 @@ func TestWitnessRevealsARollbackOfEveryMember(t *testing.T) {
 			if !isRolledBack {
 				disks[index] = m.disk
 			}
+			m.record = VotingRecord{}
 			g.startMember(m.getID(), disks[index])
 		}
 		g.runWithWitnesses(leader.applier.GetPosition().TimeMS)
@@ -163,6 +167,7 @@ func TestDeposedLeadersEntriesDoNotHideARollback(t *testing.T) {
 
 			g.config.HasWitnesses, g.observe = true, func(Message) bool { return true }
 			for index, m := range holders {
+				m.record = VotingRecord{}
 				holders[index] = g.startMember(m.getID(), disks[index])
 			}
 			g.runWithWitnesses(committed.TimeMS)
@@ -201,7 +206,7 @@ func TestWitnessThatMissedAnAcceptedLossDoesNotFenceTheGroup(t *testing.T) {
 }
 
 func TestExcludedMemberThatReturnsEmptyIsNoSecondLostDisk(t *testing.T) {
-	g := startGroup(t, Config{})
+	g := startGroup(t, Config{MaxVersion: votingRecordVersion})
 	g.crashMember(g.members[2])
 	g.runFor(time.Second)
 	g.commitCommand()

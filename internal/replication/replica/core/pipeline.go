@@ -80,6 +80,8 @@ func (c *Core) releaseEntries() {
 		}
 		task := Task{kind: taskApply, entry: popFront(&c.pipeline.committed)}
 		c.backlog.observeRelease(c.now.Monotonic, task.entry)
+		c.voting.observeRelease(task.entry)
+		c.observeRestartGap(task.entry)
 		if own != nil {
 			task.commands = own.commands
 			c.batcher.released = append(c.batcher.released, popFront(&c.batcher.proposed))

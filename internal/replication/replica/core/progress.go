@@ -15,6 +15,9 @@ import (
 // interval between two questions.
 const maxProgressAge = 3 * time.Second
 
+// maxWriteStall is the time for which a ready member may finish none of its log writes.
+const maxWriteStall = time.Second
+
 // progressMark is the position of an entry that a leader had not proposed yet at the member's monotonic time at. If
 // that entry commits, it follows all that was committed by then, even if the leader had been deposed.
 type progressMark struct {
@@ -32,6 +35,17 @@ type progress struct {
 	// resumedAt is the start of the member, or the end of its last pause. Earlier marks do not count.
 	resumedAt  time.Duration
 	advancedAt time.Duration
+	// pendingWriteCount writes are not durable yet. None has finished since writeProgressAt.
+	pendingWriteCount int
+	writeProgressAt   time.Duration
+}
+
+// countWrites takes a positive count for writes that begin, and a negative one for writes that have finished.
+func (p *progress) countWrites(now time.Duration, count int) {
+	if p.pendingWriteCount == 0 || count < 0 {
+		p.writeProgressAt = now
+	}
+	p.pendingWriteCount += count
 }
 
 func newProgress(now time.Duration) progress {
@@ -99,6 +113,9 @@ func (c *Core) CheckProgress(now Instant) error {
 	switch {
 	case c.wasPaused() || p.currentAt < p.resumedAt:
 		return errors.New("stalled or behind: it has not caught up with its group since its start or a pause")
+	case p.pendingWriteCount > 0 && now.Monotonic-p.writeProgressAt > maxWriteStall:
+		return fmt.Errorf("stalled or behind: a log write has taken %s, expected at most %s",
+			(now.Monotonic - p.writeProgressAt).Round(100*time.Millisecond), maxWriteStall)
 	case age > limit:
 		return fmt.Errorf("stalled or behind: it last caught up with its group %s ago, expected at most %s",
 			age.Round(100*time.Millisecond), limit)

@@ -26,6 +26,10 @@ func (c *Core) callRaft(call func()) {
 // stepRaft ignores Raft's errors: they report only messages of a local type or
 // from a non-member, which Receive has filtered, and dropped proposals.
 func (c *Core) stepRaft(message *raftpb.Message) {
+	if message.GetType() == raftpb.MsgAppResp {
+		c.callRaft(func() { c.stepAcknowledgement(message) })
+		return
+	}
 	c.callRaft(func() { _ = c.raft.Step(message) })
 }
 
@@ -101,16 +105,19 @@ func (c *Core) queueWrite(ready raft.Ready, responses []*raftpb.Message) {
 	isAwaited := len(responses) > 0 && responses[0].GetType() != raftpb.MsgStorageAppendResp
 	if ready.MustSync || write.Snapshot != nil || isAwaited {
 		c.output.Writes = append(c.output.Writes, write)
+		c.progress.countWrites(c.now.Monotonic, 1)
 	}
 }
 
 // FinishWrites reports that writes, in the order of their Outputs, are durable.
 func (c *Core) FinishWrites(now Instant, writes []Write) {
 	c.now = now
+	c.progress.countWrites(now.Monotonic, -len(writes))
 	for _, write := range writes {
 		if count := len(write.entries); count > 0 {
 			c.leadership.durableIndex = write.entries[count-1].GetIndex()
 		}
+		c.observeWrite(write)
 		for _, response := range write.responses {
 			if response.GetTo() == c.config.MemberID {
 				c.stepRaft(response)

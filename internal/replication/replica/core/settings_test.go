@@ -15,6 +15,7 @@ import (
 func (g *testGroup) startMembersWithRetentions(retentions [3]time.Duration) {
 	for index, retention := range retentions {
 		g.config.Retention = retention
+		g.members[index].record = VotingRecord{}
 		g.startMember(uint64(index+1), vfs.NewMem())
 	}
 	g.runFor(3 * time.Second)

@@ -20,6 +20,20 @@ func (p logPosition) coversLog(other logPosition) bool {
 	return p.term > other.term || p.term == other.term && p.index >= other.index
 }
 
+func selectLaterLog(left, right logPosition) logPosition {
+	if left.coversLog(right) {
+		return left
+	}
+	return right
+}
+
+func selectEarlierLog(left, right logPosition) logPosition {
+	if left.coversLog(right) {
+		return right
+	}
+	return left
+}
+
 // SplitWrites returns the writes for the next call of Persist, of which only the
 // first may have a Snapshot, and those that remain.
 func SplitWrites(writes []Write) (next, remaining []Write) {

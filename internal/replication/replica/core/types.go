@@ -54,8 +54,11 @@ type Config struct {
 	HasServedBefore bool
 	// Committed is what the group is known, from outside the store, to have committed.
 	Committed CommitBound
-	// ExclusionMark is the last result of GetExclusionMark in an earlier run, if no rollback can have affected it.
-	ExclusionMark ExclusionMark
+	// VotingRecord is the last result of GetVotingRecord in an earlier run, or the zero value if that is lost. It is nil
+	// if the driver keeps no record.
+	VotingRecord *VotingRecord
+	// ExclusionDelay is the time for which a member stays included after its last message, if the others keep records.
+	ExclusionDelay time.Duration
 	// HasWitnesses is true if the driver answers Output.NeedsWitnessReport.
 	HasWitnesses bool
 	// FollowsClockSteps makes the member believe every step of Instant.Wall, by which a script sets the time.

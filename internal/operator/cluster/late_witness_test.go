@@ -1,0 +1,58 @@
+package cluster_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/server/config"
+)
+
+func TestRollbackIsNoticedByAWitnessThatReturnsLater(t *testing.T) {
+	started := clustertest.Start(t, "ledger_count=2", "finder_count=0")
+	api, copies := started.NewOperatorClient(), t.TempDir()
+	release := killNodes(started, firstLedgerIDs)
+	for _, id := range firstLedgerIDs {
+		require.NoError(t, os.CopyFS(filepath.Join(copies, id.String()), os.DirFS(started.GetDataDirectory(id))))
+	}
+	release()
+	waitForWatermark(t, started, api, depositOnFirstLedger(t, api, "first").GetTimeMs())
+
+	releaseWitnesses := killNodes(started, slices.DeleteFunc(started.Config.Settings.ListNodeIDs(),
+		func(id config.NodeID) bool { return slices.Contains(firstLedgerIDs, id) }))
+	release = killNodes(started, firstLedgerIDs)
+	removeVotingRecords(t, started, firstLedgerIDs)
+	for _, id := range firstLedgerIDs {
+		require.NoError(t, os.RemoveAll(started.GetDataDirectory(id)))
+		require.NoError(t, os.Rename(filepath.Join(copies, id.String()), started.GetDataDirectory(id)))
+	}
+	release()
+	require.NoError(t, started.WaitUntilReady(t.Context(), firstLedgerIDs...))
+
+	releaseWitnesses()
+	clustertest.WaitUntil(t, func() error {
+		const expected = "has gone on without a commit"
+		statuses := started.GetNodeStatuses(t.Context(), firstLedgerIDs)
+		for _, id := range firstLedgerIDs {
+			if reason := statuses[id].GetNotReadyReason(); !strings.Contains(reason, expected) {
+				return fmt.Errorf("%s has not_ready_reason=%q, expected %q", id, reason, expected)
+			}
+		}
+		return nil
+	})
+
+	group := started.NewGroupClient(config.RoleLedger, 1)
+	defer group.Close()
+	clustertest.WaitUntil(t, func() error {
+		_, err := group.AcceptDataLoss(t.Context())
+		return err
+	})
+	started.RequireReady()
+	killNodes(started, firstLedgerIDs)()
+	started.RequireReady()
+}

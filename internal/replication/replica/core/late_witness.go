@@ -1,0 +1,78 @@
+package core
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// ErrLostCommit stops a member whose group has gone on without a commit. The driver then stores LostCommitBound as the
+// Config.Committed of the next start.
+var ErrLostCommit = errors.New("the group has gone on without a commit that a witness knows")
+
+// LostCommitBound is a bound that no log reaches, because later entries have passed the time of the lost one.
+var LostCommitBound = CommitBound{TimeMS: math.MaxInt64}
+
+// restartGap is the interval between two consecutive entries, of which the second is the first of the member's own
+// terms. No entry of the log has a time inside it, so a witness that knows such a time knows a lost commit.
+type restartGap struct {
+	// index and startMS describe the last entry that has been released, until endMS is set.
+	index          uint64
+	startMS, endMS int64
+	// isUnknown is true if a snapshot has replaced some of those entries.
+	isUnknown bool
+	// memberStartedAt is the monotonic time of the member's start, which precedes the second entry.
+	memberStartedAt time.Duration
+}
+
+func (c *Core) observeRestartGap(entry *raftpb.Entry) {
+	gap, timeMS := &c.restartGap, decodeEntryTimeMS(entry.GetData())
+	switch {
+	case gap.endMS != 0 || gap.isUnknown:
+	case entry.GetIndex() != gap.index+1:
+		gap.isUnknown = true
+	case timeMS != 0 && c.fence.requiredTerm != 0 && entry.GetTerm() >= c.fence.requiredTerm:
+		gap.endMS = timeMS
+	default:
+		gap.index, gap.startMS = entry.GetIndex(), max(gap.startMS, timeMS)
+	}
+}
+
+// GetLateWitnessQuery returns the query for a witness that was silent during the survey. It is nil until the group
+// has logged an entry, and for good if isPossible is false.
+func (c *Core) GetLateWitnessQuery(now Instant) (query *pb.WitnessQuery, isPossible bool) {
+	gap := c.restartGap
+	if gap.isUnknown || c.loss.isAccepted || gap.endMS != 0 && gap.startMS == 0 {
+		return nil, false
+	}
+	if gap.endMS == 0 {
+		return nil, true
+	}
+	age := now.Monotonic - gap.memberStartedAt
+	return &pb.WitnessQuery{RestartTimeMs: gap.endMS, RestartAgeMs: age.Milliseconds()}, true
+}
+
+// ReceiveLateWitnessReport takes the answer to the result of GetLateWitnessQuery.
+func (c *Core) ReceiveLateWitnessReport(report *pb.WitnessReport) {
+	if timeMS := report.GetEarlierTimeMs(); c.restartGap.startMS < timeMS && timeMS < c.restartGap.endMS {
+		c.config.Logger.Error("a late witness knows a commit that the log lacks", "time_ms", timeMS)
+		c.stopAfterLostCommit()
+	}
+}
+
+// observeLostCommit stops the members that have not asked the witness themselves.
+func (c *Core) observeLostCommit(answer *pb.MemberReport) {
+	if c.fence.requiredTerm != 0 && answer.GetCommittedTimeMs() == LostCommitBound.TimeMS {
+		c.stopAfterLostCommit()
+	}
+}
+
+func (c *Core) stopAfterLostCommit() {
+	if c.err == nil && !c.loss.isAccepted {
+		c.err = ErrLostCommit
+	}
+}

@@ -1,0 +1,179 @@
+package core
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// votingRecordVersion is the first state-machine version whose every build keeps a VotingRecord.
+	votingRecordVersion = 5
+	// maxMemberCount is the capacity of a memberSet.
+	maxMemberCount = 8
+)
+
+// VotingRecord bounds what a member has done in its group. The driver keeps it in memory that outlasts the process,
+// where no rollback of a disk affects it, and replaces it before it carries out the next Output. It stands in for the
+// answers of silent peers in a survey. See journal/bug-two-members-stop.md. It has a fixed size, for encoding/binary.
+type VotingRecord struct {
+	// ID is drawn when a member starts without a record.
+	ID uint64
+	// Term is the highest term in which the member may have voted or acknowledged an entry.
+	Term uint64
+	// A log that covers LogTerm and LogIndex has every entry that has committed with the member's acknowledgement.
+	LogTerm, LogIndex uint64
+	Committed         CommitBound
+	// PeerRecordIDs holds, by member ID - 1, the ID of the only record that the peer has had since it last checked one
+	// against its group, or 0.
+	PeerRecordIDs [maxMemberCount]uint64
+}
+
+// votingState holds the parts of a VotingRecord.
+type votingState struct {
+	// id is 0 if the driver keeps no record.
+	id uint64
+	// earlierTerm and earlierLog bound what the member did before its start. A survey replaces earlierLog.
+	earlierTerm uint64
+	earlierLog  logPosition
+	// acknowledged and committed concern the time since the start.
+	acknowledged logPosition
+	committed    CommitBound
+	// durable is the end of the log on disk.
+	durable logPosition
+}
+
+func (c *Core) restoreVotingRecord(newID uint64) {
+	c.voting.durable = c.last
+	record := c.config.VotingRecord
+	if record == nil {
+		return
+	}
+	if c.voting.id = record.ID; record.ID == 0 {
+		c.voting.id = newID
+	}
+	c.voting.earlierTerm, c.voting.earlierLog = record.Term, logPosition{term: record.LogTerm, index: record.LogIndex}
+	c.loss.committed = c.loss.committed.Merge(record.Committed)
+	for _, other := range c.peers {
+		other.recordID = record.PeerRecordIDs[other.id-1]
+	}
+}
+
+// GetVotingRecord returns the record that covers every Output so far.
+func (c *Core) GetVotingRecord() VotingRecord {
+	log := selectLaterLog(c.voting.acknowledged, c.voting.earlierLog)
+	record := VotingRecord{
+		ID: c.voting.id, Term: max(c.hardState.GetTerm(), c.voting.earlierTerm),
+		LogTerm: log.term, LogIndex: log.index, Committed: c.getCommitBound().Merge(c.voting.committed),
+	}
+	for _, other := range c.peers {
+		record.PeerRecordIDs[other.id-1] = other.recordID
+	}
+	return record
+}
+
+// observeWrite runs when write is durable, and before its responses are sent.
+func (c *Core) observeWrite(write Write) {
+	v := &c.voting
+	if write.Snapshot != nil {
+		v.durable = logPosition{term: write.Snapshot.Metadata.GetTerm(), index: write.Snapshot.Metadata.GetIndex()}
+	}
+	if count := len(write.entries); count > 0 {
+		v.durable = logPosition{term: write.entries[count-1].GetTerm(), index: write.entries[count-1].GetIndex()}
+	}
+	// A leader replaces only entries that have not committed.
+	if c.fence.isLifted {
+		v.acknowledged = selectEarlierLog(v.acknowledged, c.last)
+	}
+	for _, response := range write.responses {
+		if response.GetType() == raftpb.MsgAppResp && !response.GetReject() && response.GetTo() != c.config.MemberID {
+			v.acknowledged = selectLaterLog(v.acknowledged, v.durable)
+		}
+	}
+}
+
+// stepAcknowledgement passes a MsgAppResp to Raft. A leader's own copy of an entry counts only when the entry commits,
+// so its record names no entry that the followers lack.
+func (c *Core) stepAcknowledgement(message *raftpb.Message) {
+	previousCommit := c.raft.BasicStatus().GetCommit()
+	_ = c.raft.Step(message)
+	if status := c.raft.BasicStatus(); status.RaftState == raft.StateLeader && status.GetCommit() > previousCommit {
+		c.voting.acknowledged = logPosition{term: status.GetTerm(), index: status.GetCommit()}
+	}
+}
+
+// observeRelease runs before the replies to the commands of entry, which has committed.
+func (v *votingState) observeRelease(entry *raftpb.Entry) {
+	v.committed = v.committed.Merge(CommitBound{TimeMS: decodeEntryTimeMS(entry.GetData()), Term: entry.GetTerm()})
+}
+
+// getRetainedLog returns the part of the member's log that a survey must require of a candidate. An entry that is only
+// in memory has committed nowhere with this member's help, unless it leads or has led.
+func (c *Core) getRetainedLog() logPosition {
+	if c.state.RaftState == raft.StateLeader {
+		return c.last
+	}
+	return selectEarlierLog(c.last, selectLaterLog(c.voting.durable, c.voting.acknowledged))
+}
+
+// isRecordCurrent is false in a group that a build without records may rejoin, because that would outdate the record.
+func (c *Core) isRecordCurrent() bool {
+	return c.voting.id != 0 && c.fence.requiredTerm != 0 && c.applied.Version >= votingRecordVersion
+}
+
+// observeRecordID forgets the peer's record once it has run with another or with none. Such a run takes part only after
+// it has heard this member, so the record that it has outdated is never confirmed.
+func (p *peer) observeRecordID(report *pb.MemberReport) {
+	switch {
+	case report.GetIsRecordCurrent():
+		p.recordID = report.GetRecordId()
+	case report.GetRecordId() != p.recordID:
+		p.recordID = 0
+	}
+}
+
+// getRecordedLog returns the log that the member's record requires of a candidate, and whether a majority confirms the
+// record. The log includes that of every peer that has answered without a confirmation.
+func (c *Core) getRecordedLog() (required logPosition, isConfirmed bool) {
+	required = c.voting.earlierLog
+	confirming := c.selectPeers(func(other *peer) bool { return other.answer.GetConfirmsRecord() })
+	for _, other := range c.peers {
+		if !confirming.hasMember(other.id) {
+			required = selectLaterLog(required, getRetainedLog(other.answer))
+		}
+	}
+	return required, confirming != 0 && c.isQuorumWith(confirming)
+}
+
+// maySkipSilentPeers reports whether the record completes the first survey. The peers that have answered must be able
+// to go on, so that the status of a member that waits names the others.
+func (c *Core) maySkipSilentPeers() bool {
+	required, isConfirmed := c.getRecordedLog()
+	if !isConfirmed || c.fence.requiredTerm != 0 ||
+		c.now.Monotonic-c.fence.surveyStartedAt < c.config.ElectionTimeout/reconnectTimeoutDivisor {
+		return false
+	}
+	best := c.last
+	for _, other := range c.peers {
+		best = selectLaterLog(best, getAnsweredLog(other.answer))
+	}
+	return best.coversLog(required) && c.describeDataLoss() == "" && !c.needsAnotherClock()
+}
+
+// defersExclusion reports whether subject has been absent only briefly, and every member in contact can restart
+// without it. An exclusion would keep subject from replacing another member when it returns.
+func (c *Core) defersExclusion(subject *peer) bool {
+	if c.now.Monotonic >= subject.lastContactAt+c.config.ExclusionDelay {
+		return false
+	}
+	unrecorded := c.selectPeers(func(other *peer) bool { return other.recordID == 0 && !c.isOutOfContact(other) })
+	return c.isRecordCurrent() && unrecorded == 0
+}
+
+// hasCurrentExclusion reports whether the member's log excludes a peer, and has not been rolled back to that state.
+func (c *Core) hasCurrentExclusion() bool {
+	isIntact := c.fence.isLifted || c.voting.earlierLog.term != 0 && c.last.coversLog(c.voting.earlierLog) &&
+		c.applied.Version >= votingRecordVersion
+	return isIntact && c.exclusions.getLast().excluded != 0
+}

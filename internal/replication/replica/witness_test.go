@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/replica/core"
+)
+
+func TestLeaderWitnessesTheTimeOfAGroupThatSendsCommands(t *testing.T) {
+	const senderGroup, senderTimeMS = "coordinator-1", 1234
+	var witnessedTimeMS atomic.Int64
+	g := startGroup(t, func(config *Config) {
+		config.OnSenderTime = func(group string, timeMS int64) {
+			if group == senderGroup {
+				witnessedTimeMS.Store(timeMS)
+			}
+		}
+	})
+	g.client = g.newClient(Caller{Role: machine.RoleCoordinator, Group: senderGroup})
+	g.client.config.GetSenderTimeMS = func() int64 { return senderTimeMS }
+	g.addKey("key")
+	if actual := witnessedTimeMS.Load(); actual != senderTimeMS {
+		t.Errorf("witnessed time_ms = %d, expected %d", actual, senderTimeMS)
+	}
+}
+
+func TestSubscriberWitnessesTheTimeOfItsRecords(t *testing.T) {
+	g := startGroup(t, nil)
+	g.addKey("key")
+	var witnessed core.CommitBound
+	subscriber, errDone := g.newClient(Caller{Role: machine.RoleFinder}), errors.New("done")
+	subscriber.config.OnCommitted = func(committed core.CommitBound) { witnessed = committed }
+	err := subscriber.Subscribe(t.Context(), machine.StreamEvents, 0, func(_ uint64, timeMS int64, _ []byte) error {
+		if witnessed.TimeMS < timeMS {
+			t.Errorf("witnessed time_ms = %d, expected at least %d", witnessed.TimeMS, timeMS)
+		}
+		return errDone
+	})
+	if !errors.Is(err, errDone) {
+		t.Fatal(err)
+	}
+}
