@@ -53,7 +53,7 @@ func (g *Gateway) readCyclePage(
 	}
 	var sources []pageSource[*pb.Cycle]
 	for _, shard := range g.shards {
-		sources = append(sources, newCycleSource(shard, resolveSelection(request), request))
+		sources = append(sources, g.newCycleSource(shard, resolveSelection(request), request))
 	}
 	return readPage(ctx, sources, position, pb.GetPageSize(request.GetLimit()), request.AllowPartial)
 }
@@ -69,7 +69,7 @@ func resolveSelection(request *pb.ListCyclesRequest) pb.CycleSelection {
 	return selectInFlight
 }
 
-func newCycleSource(
+func (g *Gateway) newCycleSource(
 	shard *shardGroup, selection pb.CycleSelection, request *pb.ListCyclesRequest,
 ) pageSource[*pb.Cycle] {
 	participant, status, limit := request.Participant, request.Status, uint32(pb.GetPageSize(request.GetLimit()))
@@ -99,7 +99,10 @@ func newCycleSource(
 			}
 		}
 		result, err := shard.executeQuery(ctx, query)
-		return result.Cycles, result.NextPageToken, err
+		cycles := g.newResolver(g.ledgers).CompleteList(ctx, int(shard.number), result.Cycles)
+		return slices.DeleteFunc(cycles, func(cycle *pb.Cycle) bool {
+			return selection == selectInFlight && cycle.Status.IsFinal()
+		}), result.NextPageToken, err
 	}}
 }
 

@@ -20,7 +20,9 @@ func (r *Resolver) FindBySubmissionID(ctx context.Context, submissionID string) 
 	query := &pb.CyclesQuery{SubmissionIds: []string{submissionID}, WithActors: true}
 	cycle, shard, hasShardAnswered := r.findInShards(ctx, shards, query)
 	if cycle != nil {
-		return r.completeCycle(ctx, shard, cycle), true
+		if cycle = r.completeCycle(ctx, shard, cycle); cycle != nil {
+			return cycle, true
+		}
 	}
 	return r.findInLedgers(ctx, submissionID, hasShardAnswered)
 }
@@ -82,35 +84,59 @@ func (r *Resolver) findInShards(
 	return cycle, shard, haveAllAnswered
 }
 
-// completeCycle is addLegStatuses, and keeps the result consistent with the lists, which shard alone answers.
+// completeCycle is addLegStatuses, but gives the shard time to log an outcome that the ledgers prove already.
+// It returns nil if the shard withdraws the cycle instead.
 func (r *Resolver) completeCycle(ctx context.Context, shard int, cycle *pb.Cycle) *pb.Cycle {
 	isLogged := cycle.Status.IsFinal()
 	cycle = r.addLegStatuses(ctx, cycle)
 	if !isLogged && cycle.Status.IsFinal() {
-		r.waitUntilLogged(ctx, shard, cycle.SubmissionId)
+		logged := r.waitUntilLogged(ctx, shard, []string{cycle.SubmissionId})
+		if len(logged) > 0 && isReplaced(cycle, logged[0]) {
+			return nil
+		}
 	} else if len(cycle.UnconfirmedLedgers) > 0 && r.isRetired(ctx, shard, cycle.CycleId) {
 		cycle.UnconfirmedLedgers = nil
 	}
 	return cycle
 }
 
-// waitUntilLogged gives shard probeTimeout to log an outcome that the ledgers prove already.
-func (r *Resolver) waitUntilLogged(ctx context.Context, shard int, submissionID string) {
-	query := &pb.CyclesQuery{SubmissionIds: []string{submissionID}}
-	for deadline := r.environment.GetTime().Add(probeTimeout); r.environment.GetTime().Before(deadline); {
+// isReplaced reports whether the shard has withdrawn cycle, given its later answer for that ID.
+func isReplaced(cycle, logged *pb.Cycle) bool {
+	return cycle.Reason == swap.ReasonAbandoned && logged.CycleId != cycle.CycleId &&
+		!slices.Contains(logged.SupersededCycleIds, cycle.CycleId)
+}
+
+// waitUntilLogged gives shard probeTimeout to end the cycles of submissionIDs. It returns the last answer, or nil.
+func (r *Resolver) waitUntilLogged(ctx context.Context, shard int, submissionIDs []string) []*pb.Cycle {
+	query, deadline := &pb.CyclesQuery{SubmissionIds: submissionIDs}, r.environment.GetTime().Add(probeTimeout)
+	for interval := logPollInterval; ; interval *= 2 {
 		cycles := r.queryCycles(ctx, shard, query, probeTimeout)
-		if len(cycles) == 0 || cycles[0].Status.IsFinal() {
-			return
+		remaining := deadline.Sub(r.environment.GetTime())
+		if remaining <= 0 || !slices.ContainsFunc(cycles, isInFlight) {
+			return cycles
 		}
-		r.environment.Sleep(ctx, logPollInterval)
+		r.environment.Sleep(ctx, min(interval, remaining))
 	}
 }
+
+func isInFlight(cycle *pb.Cycle) bool { return isKnown(cycle) && !cycle.Status.IsFinal() }
 
 // isRetired reports whether shard says that no ledger holds an escrow of a cycle whose outcome it has logged.
 func (r *Resolver) isRetired(ctx context.Context, shard int, cycleID string) bool {
 	query := &pb.CoordinatorQuery_Cycles{Cycles: &pb.CyclesQuery{CycleId: cycleID, CancellingOnly: true}}
 	result := r.environment.QueryShard(ctx, shard, &pb.CoordinatorQuery{Kind: query}, probeTimeout)
 	return result != nil && result.IsCancelling != nil && !*result.IsCancelling
+}
+
+// adoptOutcome gives a shard's cycle in flight the final status of derived.
+func adoptOutcome(cycle, derived *pb.Cycle) {
+	if derived.CycleId != "" && derived.CycleId != cycle.CycleId {
+		// A later attempt has ended since the shard answered.
+		cycle.CycleId, cycle.SupersededCycleIds = derived.CycleId, derived.SupersededCycleIds
+		cycle.LegStatuses = derived.LegStatuses
+	}
+	cycle.Status, cycle.Reason = derived.Status, derived.Reason
+	cycle.FinishedAtMs, cycle.AwaitedLedgers = derived.FinishedAtMs, nil
 }
 
 // addLegStatuses completes a shard's view of a cycle with that of its ledgers.
@@ -129,16 +155,11 @@ func (r *Resolver) addLegStatuses(ctx context.Context, cycle *pb.Cycle) *pb.Cycl
 	derived := found.cycle
 	if derived.GetCycleId() == cycle.CycleId {
 		cycle.LegStatuses = derived.LegStatuses
-	} else if derived.GetStatus().IsFinal() && derived.CycleId != "" && !cycle.Status.IsFinal() {
-		// A later attempt has ended since the shard answered.
-		cycle.CycleId, cycle.SupersededCycleIds = derived.CycleId, derived.SupersededCycleIds
-		cycle.LegStatuses = derived.LegStatuses
 	}
 	switch {
 	case cycle.Status.IsFinal():
 	case derived.GetStatus().IsFinal():
-		cycle.Status, cycle.Reason = derived.Status, derived.Reason
-		cycle.FinishedAtMs, cycle.AwaitedLedgers = derived.FinishedAtMs, nil
+		adoptOutcome(cycle, derived)
 	default:
 		silent := listSilentLedgers(listLedgers(cycle), found.views)
 		awaited := slices.Concat(cycle.AwaitedLedgers, derived.GetAwaitedLedgers(), silent)

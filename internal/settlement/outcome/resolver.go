@@ -16,7 +16,7 @@ const (
 	probeTimeout = time.Second
 	// queryTimeout covers a leader election.
 	queryTimeout = 5 * time.Second
-	// logPollInterval is the pause between the queries for an outcome that a shard is about to log.
+	// logPollInterval is the first pause between the queries for an outcome that a shard is about to log.
 	logPollInterval = 10 * time.Millisecond
 )
 
