@@ -155,6 +155,8 @@ func (m *Machine) checkAdmission(record *Record, timing timing) pb.RefusalReason
 		return pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE
 	case terms.LeaseUntilMS <= terms.FirstTimeoutMS-m.policy.FirstTimeoutMs:
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
+	case m.isAdmissionHeld():
+		return pb.RefusalReason_REFUSAL_REASON_LEDGER_PAUSED
 	case !terms.RefundGuard && timing.requiredStaggerMS > terms.StaggerMS:
 		return pb.RefusalReason_REFUSAL_REASON_WATCHER_LAG
 	case m.load.pendingCount >= int(m.policy.MaxInFlight), m.exceedsCongestionLimit(),

@@ -64,6 +64,7 @@ type attemptProgress struct {
 	unavailableAtDerivation legSet
 	// expiredLegs holds the legs of each ledger that has passed the first timeout with none of them claimed.
 	expiredLegs legSet
+	markers     markerDigests
 }
 
 // deadline is a time that is fixed by the first check.

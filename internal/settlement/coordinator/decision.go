@@ -32,8 +32,11 @@ func (m *Machine) applyUpdate(update *pb.DriverUpdate) {
 		}
 	}
 	for _, outcome := range update.Outcomes {
-		record := m.records.findBySequence(outcome.Sequence)
-		if record != nil && permitsOutcome(record.phase, outcome.Status) {
+		switch record := m.records.findBySequence(outcome.Sequence); {
+		case record == nil || !permitsOutcome(record.phase, outcome.Status):
+		case outcome.RivalDigest != 0 && m.mayBeWithdrawn(record):
+			m.withdrawCycle(record, outcome.RivalDigest)
+		default:
 			m.finishCycle(record, outcome.Status, outcome.Reason)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cervane/cervane/internal/lab/sim"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -137,15 +138,15 @@ func TestRepetitionsBeyondTheReadLimitAreRetryable(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	var submissions []*pb.CycleSubmission
 	var outcomes []*pb.Cycle
-	// Beyond this many unadmitted cycles, a refusal has its outcome in the same entry.
-	for index := range 1_000 {
-		cluster.Submit(buildExpiredCycle(fmt.Sprint("unadmitted-", index), "alice"))
-	}
 	for index := range 200 {
 		submission := buildExpiredCycle(fmt.Sprint(index), "alice")
-		results := cluster.Submit(submission, submission)
-		if !results[1].Duplicate || !proto.Equal(results[1].Cycle, results[0].Cycle) {
-			t.Fatalf("results=%v, expected the second to repeat the first", results)
+		// A gateway's refusal has its outcome in the same entry.
+		results := cluster.Shard.Execute(machine.RoleGateway, &pb.CoordinatorRequest{
+			Refusals:        []*pb.DerivedRefusal{{Submission: submission, Reason: swap.ReasonAbandoned}},
+			SubmissionBatch: wire.EncodeSubmissions(submission),
+		}).Results
+		if !results[0].Duplicate || !proto.Equal(results[0].Cycle, cluster.Shard.GetCycle(submission.SubmissionId)) {
+			t.Fatalf("results=%v, expected the submission to repeat the refusal", results)
 		}
 		submissions, outcomes = append(submissions, submission), append(outcomes, results[0].Cycle)
 	}

@@ -139,7 +139,7 @@ func (m *Machine) prepareHashlockSearch(l *cycleLookup, hashlock []byte) func() 
 
 func (l *cycleLookup) findByUsedID(submissionID string) (*pb.Cycle, error) {
 	used, isUsed, err := l.history.GetID(getIDKey(submissionID))
-	if !isUsed || err != nil {
+	if !isUsed || used.Verdict == verdictReserved || err != nil {
 		return nil, err
 	}
 	if used.Cursor != l.cursor {

@@ -47,6 +47,8 @@ type state struct {
 	businessDate uint32
 	// openDayStartMS is 0 until the first close.
 	openDayStartMS int64
+	// admissionHeldUntilMS is the end of a backup's hold.
+	admissionHeldUntilMS int64
 	// submittedCount is also the sequence of the latest submission.
 	submittedCount, supersededAttemptCount uint64
 	outcomeCounts                          outcomeCounts
@@ -108,6 +110,7 @@ func (m *Machine) applyRequest(encoded machine.Request, response *pb.Coordinator
 	}
 	m.raiseBusinessDate(request.BusinessDate, encoded.Caller)
 	m.raiseOpenDayStart(request.OpenDayStartMs, encoded.Caller)
+	m.holdAdmission(request.AdmissionHoldMs, encoded.Caller, response)
 	if request.DriverUpdate != nil {
 		m.applyUpdate(request.DriverUpdate)
 	}
@@ -117,9 +120,7 @@ func (m *Machine) applyRequest(encoded machine.Request, response *pb.Coordinator
 	}
 	firstSequence := m.submittedCount + 1
 	for _, refusal := range request.Refusals {
-		if m.applyRefusal(refusal, encoded.Caller) {
-			response.WrongShardRefusalIds = append(response.WrongShardRefusalIds, refusal.Submission.SubmissionId)
-		}
+		m.applyRefusal(refusal, encoded.Caller, response)
 	}
 	response.Results = m.applyBatch(request.SubmissionBatch, encoded.Caller)
 	m.recordSubmitter(request.Actor, firstSequence)

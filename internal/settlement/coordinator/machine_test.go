@@ -14,6 +14,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage/memory"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -242,13 +243,12 @@ func TestCycleIDIndexCoversTheHistoryAndTheSnapshot(t *testing.T) {
 	var cycles []*pb.Cycle
 	cluster.Shard.OnOutcome = func(cycle *pb.Cycle) { cycles = append(cycles, cycle) }
 	for firstID := 0; len(cycles) < cycleCount; firstID += 100 {
-		submissions := make([]*pb.CycleSubmission, 100)
-		for index := range submissions {
-			submissions[index] = &pb.CycleSubmission{
-				SubmissionId: fmt.Sprint(firstID + index), Amount: 100, Legs: template.Legs, DeadlineMs: 1,
-			}
+		refusals := make([]*pb.DerivedRefusal, 100)
+		for index := range refusals {
+			submission := &pb.CycleSubmission{SubmissionId: fmt.Sprint(firstID + index), Amount: 100, Legs: template.Legs}
+			refusals[index] = &pb.DerivedRefusal{Submission: submission, Reason: swap.ReasonAbandoned}
 		}
-		cluster.Submit(submissions...)
+		cluster.Shard.Execute(machine.RoleGateway, &pb.CoordinatorRequest{Refusals: refusals})
 	}
 	cluster.Shard.Restart()
 	for index := 0; index < cycleCount; index += 2_539 {

@@ -32,6 +32,8 @@ type proposal struct {
 	// The first of blockingLegs is logged.
 	blockingLegs legSet
 	retryMS      int64
+	// rivalDigest is that of pb.OutcomeDecision.
+	rivalDigest uint64
 }
 
 func (d *Driver) proposeDecision(c *cycle, decision proposal) {
@@ -58,8 +60,9 @@ func (d *Driver) proposeDecision(c *cycle, decision proposal) {
 	case decision.status == pb.CycleStatus_CYCLE_STATUS_SETTLED && c.record.phase == phaseRevealed:
 		update.Settled = append(update.Settled, sequence)
 	default:
-		update.Outcomes = append(update.Outcomes,
-			&pb.OutcomeDecision{Sequence: sequence, Status: decision.status, Reason: decision.reason})
+		update.Outcomes = append(update.Outcomes, &pb.OutcomeDecision{
+			Sequence: sequence, Status: decision.status, Reason: decision.reason, RivalDigest: decision.rivalDigest,
+		})
 	}
 }
 

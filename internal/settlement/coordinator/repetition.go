@@ -72,7 +72,9 @@ func (m *Machine) answerRepetitionInFlight(submission *wire.Submission, record *
 	first := &m.outcome.Submission
 	record.decodeSubmission(first)
 	conflict := checkRepetition(submission, first.Amount, first.NoWait, first.ComputeDigest())
-	return &pb.SubmissionResult{Error: conflict, Duplicate: conflict == nil}
+	return &pb.SubmissionResult{
+		Error: conflict, Duplicate: conflict == nil, Provisional: conflict != nil && m.mayBeWithdrawn(record),
+	}
 }
 
 // repeatReader keeps the last record that an entry has read, which the next repetition is likely to share.

@@ -84,6 +84,8 @@ func (d *Driver) advanceAborted(c *cycle) {
 			d.proposeDecision(c, proposal{kind: proposalRetire})
 		}
 	case d.endUnreachableRefusal(c):
+	case c.refusalMarker == swap.ReasonAbandoned && !isFinderID(c.record.terms.SubmissionID):
+		d.endAbandonedCycle(c)
 	case c.refusalMarker != reasonNone && !d.mayMissAbandonment(c):
 		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUSED, c.refusalMarker)
 	case c.refusalMarker == reasonNone && c.answered[taskCancel]|d.selectUnavailableLegs(c) == allLegs:

@@ -36,6 +36,7 @@ func (m *Machine) Snapshot() func(writer io.Writer) error {
 		IndexValueCount:        m.index.valueCount,
 		BusinessDate:           m.businessDate,
 		OpenDayStartMs:         m.openDayStartMS,
+		AdmissionHeldUntilMs:   m.admissionHeldUntilMS,
 	}
 	if m.businessDate != 0 {
 		header.FormatVersion = businessDateVersion
@@ -81,6 +82,7 @@ func (m *Machine) LoadSnapshot(snapshot *pb.CoordinatorSnapshot) error {
 		cursor: snapshot.Cursor, timeMS: snapshot.TimeMs, eventCursor: snapshot.EventCursor,
 		finderLease: snapshot.FinderLease, businessDate: snapshot.BusinessDate, openDayStartMS: snapshot.OpenDayStartMs,
 		submittedCount: snapshot.SubmittedCount, supersededAttemptCount: snapshot.SupersededAttemptCount,
+		admissionHeldUntilMS: snapshot.AdmissionHeldUntilMs,
 	}
 	m.setConditions(snapshot.Policy, snapshot.Admission)
 	copy(m.index.buckets[:], snapshot.IndexBuckets)

@@ -52,7 +52,7 @@ func (m *Machine) applyBatch(batch []byte, caller machine.Role) (results []*pb.S
 		} else if index == 0 && m.policy != nil && !m.registerFinderBatch(m.submission.ID) {
 			return nil
 		}
-		if result := m.applySubmission(&m.submission, idKey, reasonNone); result != nil {
+		if result := m.applySubmission(&m.submission, idKey, nil); result != nil {
 			result.Index = uint32(index)
 			results = append(results, result)
 		}
@@ -74,21 +74,26 @@ func (m *Machine) prefetchSubmissions(index, distance int) {
 
 // applyRefusal logs a refusal that a gateway has reported without the shard, so that
 // it outlives the ledgers' markers. A cycle in flight finds those markers itself.
-func (m *Machine) applyRefusal(refusal *pb.DerivedRefusal, caller machine.Role) (isWrongShard bool) {
+func (m *Machine) applyRefusal(refusal *pb.DerivedRefusal, caller machine.Role, response *pb.CoordinatorResponse) {
 	message := refusal.Submission
-	if caller == machine.RoleGateway && message != nil && len(message.Legs) <= swap.MaxHops &&
-		refusal.Reason != reasonNone {
-		m.adoptRefusal(message.SubmissionId, refusal.Reason)
-		m.submission.SetMessage(message, nil)
-		return m.applySubmission(&m.submission, new(getIDKey(message.SubmissionId)), refusal.Reason).GetWrongShard()
+	if caller != machine.RoleGateway || message == nil || len(message.Legs) > swap.MaxHops ||
+		refusal.Reason == reasonNone {
+		return
 	}
-	return false
+	m.submission.SetMessage(message, nil)
+	m.adoptRefusal(&m.submission, refusal)
+	switch result := m.applySubmission(&m.submission, new(getIDKey(message.SubmissionId)), refusal); {
+	case result.GetWrongShard():
+		response.WrongShardRefusalIds = append(response.WrongShardRefusalIds, message.SubmissionId)
+	case result.GetProvisional() || result.GetError() == errOverloaded || result.GetError() == errAdmissionHeld:
+		response.DeferredRefusalIds = append(response.DeferredRefusalIds, message.SubmissionId)
+	}
 }
 
 // applySubmission returns nil if it starts a new cycle. idKey is nil for a finder's
-// submission. A new submission is refused with knownReason, unless that is reasonNone.
+// submission. A new submission is refused with the reason of refusal, unless that is nil.
 func (m *Machine) applySubmission(
-	submission *wire.Submission, idKey *machine.IDKey, knownReason pb.RefusalReason,
+	submission *wire.Submission, idKey *machine.IDKey, refusal *pb.DerivedRefusal,
 ) *pb.SubmissionResult {
 	if err := m.validateSubmission(submission, idKey == nil); err != nil {
 		return &pb.SubmissionResult{Error: err}
@@ -96,23 +101,44 @@ func (m *Machine) applySubmission(
 	if record := m.records.findBySubmissionID(submission.ID); record != nil {
 		return m.answerRepetitionInFlight(submission, record)
 	}
-	if idKey != nil {
-		m.flushIDs()
-		if used, isUsed := m.history.GetID(*idKey); isUsed {
-			return m.answerFinishedRepetition(submission, used)
-		}
-		shards := swap.Shards{Count: max(int(m.policy.ShardCount), 1), AddedCount: int(m.policy.AddedShardCount)}
-		if shards.GetLast(submission.ID) != m.shard {
-			return &pb.SubmissionResult{WrongShard: true}
-		}
+	if idKey == nil {
+		return m.startCycle(submission, nil)
 	}
+	m.flushIDs()
+	shards := swap.Shards{Count: max(int(m.policy.ShardCount), 1), AddedCount: int(m.policy.AddedShardCount)}
+	switch used, isUsed := m.history.GetID(*idKey); {
+	case isUsed && used.Verdict != verdictReserved:
+		return m.answerFinishedRepetition(submission, used)
+	case isUsed:
+		if conflict := checkReservedID(submission, used); conflict != nil {
+			return &pb.SubmissionResult{Error: conflict}
+		}
+		refusal = &pb.DerivedRefusal{Reason: swap.ReasonAbandoned}
+	case shards.GetLast(submission.ID) != m.shard:
+		return &pb.SubmissionResult{WrongShard: true}
+	}
+	return m.startCycle(submission, refusal)
+}
+
+// startCycle is applySubmission for an ID without an outcome or a cycle in flight.
+func (m *Machine) startCycle(submission *wire.Submission, refusal *pb.DerivedRefusal) *pb.SubmissionResult {
 	var record Record
-	timing, reason := m.beginCycle(submission, &record), knownReason
+	timing, reason := m.beginCycle(submission, &record), refusal.GetReason()
 	if reason == reasonNone {
 		reason = m.checkAdmission(&record, timing)
-		if reason != reasonNone && idKey != nil && m.canWriteMarkers(timing) {
-			record.phase, record.reason, record.isUnadmitted = phaseAborted, reason, true
-		}
+	}
+	isReported := refusal != nil && (!refusal.Unmarked || m.entry.Version < deferralVersion)
+	switch {
+	case isReported || isFinderID(submission.ID):
+	case m.isAdmissionHeld():
+		m.submittedCount--
+		return &pb.SubmissionResult{Error: errAdmissionHeld}
+	case reason == reasonNone || !m.canWriteMarkers(timing):
+	case m.load.unadmittedCount < m.getUnadmittedLimit(reason):
+		record.phase, record.reason, record.isUnadmitted = phaseAborted, reason, true
+	case m.entry.Version >= deferralVersion:
+		m.submittedCount--
+		return &pb.SubmissionResult{Error: errOverloaded}
 	}
 	if reason == reasonNone || record.isUnadmitted {
 		stored := m.records.addRecord(&record)

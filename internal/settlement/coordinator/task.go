@@ -179,6 +179,7 @@ func (t task) applyView(ledger uint32, view swap.LedgerView) {
 	if c.views != nil {
 		c.views[ledger], c.hasNewView = view, true
 	}
+	c.observeMarkerDigest(view.Record.GetRefusalDigest())
 	for _, record := range view.Record.GetSwaps() {
 		if bytes.Equal(record.Terms.GetHashlock(), c.record.terms.Hashlock[:]) {
 			for _, leg := range record.Legs {

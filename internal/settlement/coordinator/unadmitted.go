@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -11,26 +12,48 @@ import (
 const (
 	// unadmittedVersion is the first version with such cycles.
 	unadmittedVersion = 4
-	// maxUnadmittedCycles bounds the work that refusals add to an overload (S10). Further ones write no marker.
+	// deferralVersion is the first version in which a submission beyond the limit of such cycles leaves its ID unused.
+	// Earlier ones refuse it without markers.
+	deferralVersion = 5
+	// maxUnadmittedCycles bounds the work that refusals add to an overload (S10).
 	maxUnadmittedCycles = 1_000
 	// unreachableWaitMS lets a shard that was itself cut off hear of a gateway's refusal, from a ledger or a gateway.
 	unreachableWaitMS = 2_000
 )
 
-// canWriteMarkers reports whether a client's cycle that checkAdmission has refused becomes an unadmitted one.
+// errOverloaded is never modified.
+var errOverloaded = pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
+	"the shard has its maximum of cycles that are being refused; submission_id stays unused")
+
+// canWriteMarkers reports whether a client's cycle that is refused at admission can become an unadmitted one.
 // The timeouts of a cycle whose clocks are far apart would make its ledgers retain their history for longer.
 func (m *Machine) canWriteMarkers(timing timing) bool {
-	return m.entry.Version >= unadmittedVersion && m.load.unadmittedCount < maxUnadmittedCycles &&
-		timing.clockSpreadMS <= m.getMaxClockSpreadMS()
+	return m.entry.Version >= unadmittedVersion && timing.clockSpreadMS <= m.getMaxClockSpreadMS()
 }
 
-// adoptRefusal gives the reason that a gateway has reported to an unadmitted cycle, which may reach no marker.
-func (m *Machine) adoptRefusal(submissionID string, reason pb.RefusalReason) {
-	if record := m.records.findBySubmissionID(submissionID); record != nil && record.isUnadmitted {
-		record = m.records.findBySequence(record.sequence) // Only this result may be modified.
-		record.reason = swap.MergeRefusals(record.reason, reason)
-		m.publishChange(record)
+// getUnadmittedLimit returns the number of unadmitted cycles below which another may start with reason.
+// Each costs less than the admitted cycle that it would be without that reason, unless that is an overload.
+func (m *Machine) getUnadmittedLimit(reason pb.RefusalReason) int {
+	if m.entry.Version < deferralVersion || reason == pb.RefusalReason_REFUSAL_REASON_OVERLOAD {
+		return maxUnadmittedCycles
 	}
+	return max(maxUnadmittedCycles, int(m.policy.MaxInFlight))
+}
+
+// adoptRefusal applies the refusal that a gateway has reported for submission to an unadmitted cycle with its ID,
+// which may reach no marker.
+func (m *Machine) adoptRefusal(submission *wire.Submission, refusal *pb.DerivedRefusal) {
+	record := m.records.findBySubmissionID(submission.ID)
+	if record == nil || !record.isUnadmitted || refusal.Unmarked && m.entry.Version >= deferralVersion {
+		return
+	}
+	record = m.records.findBySequence(record.sequence) // Only this result may be modified.
+	if digest := submission.ComputeMarkerDigest(); m.mayBeWithdrawn(record) && digest != record.computeMarkerDigest() {
+		m.withdrawCycle(record, digest)
+		return
+	}
+	record.reason = swap.MergeRefusals(record.reason, refusal.Reason)
+	m.publishChange(record)
 }
 
 // endUnreachableRefusal handles an unadmitted cycle of which no ledger can be asked. It holds nothing there.

@@ -49,9 +49,9 @@ func readEndedSubmissions(lookup *journal.Lookup, ids []string, records []*pb.Su
 	return nil
 }
 
-// addUsedID completes a record without attempts, or nil, with what the used ID of a client's submission tells.
+// addUsedID completes a record, which may be nil, with what the used ID of a client's submission tells.
 func addUsedID(source journal.Source, id string, record *pb.SubmissionRecord) (*pb.SubmissionRecord, error) {
-	if isFinderID(id) || len(record.GetSwaps()) > 0 {
+	if isFinderID(id) || len(record.GetSwaps()) > 0 && record.Refusal == noRefusal {
 		return cmp.Or(record, &pb.SubmissionRecord{}), nil
 	}
 	used, isUsed, err := source.GetID(getSubmissionIDKey(id))

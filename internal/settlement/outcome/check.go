@@ -101,6 +101,10 @@ func (t *Tracker) checkWithShard(ctx context.Context, waiters []*waiter) (expire
 		var unknown []*waiter
 		for index, pending := range chunk {
 			switch isRecent := t.getAge(pending) < 2*shardTimeout; {
+			case index < len(cycles) && t.hasRival(pending, cycles[index]):
+				// Only the answer to a submission tells whether the conflict is final.
+				t.updateWaiter(pending, &pb.Cycle{})
+				unknown = append(unknown, pending)
 			case index < len(cycles) && isKnown(cycles[index]):
 				// The gateway may reach a ledger that the shard cannot.
 				if !t.updateWaiter(pending, cycles[index]) && !isRecent && len(cycles[index].AwaitedLedgers) > 0 {
@@ -121,6 +125,14 @@ func (t *Tracker) checkWithShard(ctx context.Context, waiters []*waiter) (expire
 	return expired
 }
 
+// hasRival reports whether the shard, which has answered with cycle, may have the waiter's ID with other content.
+func (t *Tracker) hasRival(pending *waiter, cycle *pb.Cycle) bool {
+	isOther := !cycle.Status.IsFinal() && !matchesSubmission(cycle, pending.buildSubmission())
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return pending.isContested || isOther && !pending.isAccepted
+}
+
 // selectUnanswered omits the waiters that have got their answer since they were listed.
 func (t *Tracker) selectUnanswered(waiters []*waiter) []*waiter {
 	t.mutex.Lock()
@@ -137,7 +149,8 @@ func (t *Tracker) checkWithLedgers(ctx context.Context, ledgers *ledgerRound, wa
 	t.deriveCycles(ctx, ledgers, derivations)
 	for index, pending := range waiters {
 		derived := derivations[index]
-		if derived.isConflict && t.answerConflict(pending) {
+		if derived.isConflict {
+			t.answerConflict(pending)
 			continue
 		}
 		cycle := derived.describeSubmission(derived.submission)
@@ -156,19 +169,15 @@ func (t *Tracker) newDerivation(pending *waiter) *derivation {
 	defer t.mutex.Unlock()
 	return &derivation{
 		submissionID: pending.id, ledgers: listLedgers(submission), submission: submission, digest: digest,
-		shard: uint32(t.config.Shard), isAccepted: pending.isAccepted,
+		shard: uint32(t.config.Shard), isAccepted: pending.isAccepted, isContested: pending.isContested,
 	}
 }
 
-// answerConflict returns false if the shard has accepted the waiter meanwhile.
-func (t *Tracker) answerConflict(pending *waiter) bool {
+func (t *Tracker) answerConflict(pending *waiter) {
 	now := t.environment.GetTime()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !pending.isAccepted {
-		t.answerLocked(pending, nil, newConflict(pending.id), now)
-	}
-	return pending.isAnswered
+	t.answerLocked(pending, nil, newConflict(pending.id), now)
 }
 
 // updateWaiter answers a waiter if its cycle is final, is another client's, or
@@ -188,9 +197,9 @@ func (t *Tracker) updateWaiter(pending *waiter, cycle *pb.Cycle) bool {
 		cycle.Status = pb.CycleStatus_CYCLE_STATUS_IN_DOUBT
 		t.answerLocked(pending, cycle, nil, now)
 	case !pending.isAnswered:
-		if !pending.isUsedOnLedgers {
+		if !pending.isUsedOnLedgers && !pending.isContested {
 			// No group is known to have the submission. The shard ignores this refusal if it has.
-			t.addRefusalLocked(&pb.DerivedRefusal{Submission: submission, Reason: swap.ReasonAbandoned})
+			t.addRefusalLocked(&pb.DerivedRefusal{Submission: submission, Reason: swap.ReasonAbandoned, Unmarked: true})
 		}
 		t.answerLocked(pending, nil, pb.NewError(codeUnavailable,
 			"shard=%d did not answer, and no ledger has a result for submission_id=%q; repeat it with the same ID",

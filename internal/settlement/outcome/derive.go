@@ -25,11 +25,12 @@ type derivation struct {
 	// ledgers holds the cycle's ledgers, if the caller knows them.
 	ledgers []uint32
 	// submission is nil for a look-up. A waiter's is refused if one of ledgers has not seen it. digest and shard
-	// are those of its markers. isAccepted is that of the waiter, and makes any marker on ledgers its own.
-	submission *pb.CycleSubmission
-	digest     uint64
-	shard      uint32
-	isAccepted bool
+	// are those of its markers. isAccepted and isContested are those of the waiter. The first makes any marker on
+	// ledgers its own, except one with another digest. The second keeps it from starting a refusal.
+	submission              *pb.CycleSubmission
+	digest                  uint64
+	shard                   uint32
+	isAccepted, isContested bool
 
 	// cycle is nil if no reachable ledger has a trace of the submission.
 	cycle *pb.Cycle
@@ -89,13 +90,18 @@ func (r *Resolver) deriveCycles(ctx context.Context, ledgers *ledgerRound, pendi
 
 func (d *derivation) observeViews(views ledgerViews) {
 	cycle := swap.DeriveCycle(d.submissionID, views)
+	isAccepted := d.isAccepted && !d.hasRivalMarker(views)
+	if d.hasWithdrawnAttempt(cycle, views) {
+		views = removeAttempts(views)
+		cycle, d.cycle = swap.DeriveCycle(d.submissionID, views), nil
+	}
 	lacksAttempts := cycle == nil || isKnownByMarkerOnly(cycle)
 	switch {
 	case !lacksAttempts:
 		d.isUsed, d.isConflict, d.marker = false, false, nil
 	case len(d.cycle.GetLegs()) > 0 && d.cycle.Status.IsFinal():
 		return
-	case d.submission != nil && !d.isAccepted && d.observeMarkers(views):
+	case d.submission != nil && !isAccepted && d.observeMarkers(views):
 		return
 	case d.ledgers == nil && hasExpiredCycle(views):
 		// That cycle may have settled before the marker's submission reused its ID.

@@ -44,6 +44,47 @@ func isMarked(record *pb.SubmissionRecord) bool {
 	return record.GetRefusal() != pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED
 }
 
+// hasRivalMarker reports whether the waiter's own ledgers have a marker of other content, and none of its own.
+// The shard withdraws such a cycle if it has admitted it.
+func (d *derivation) hasRivalMarker(views ledgerViews) (hasRival bool) {
+	for _, ledger := range d.ledgers {
+		digest := views[ledger].Record.GetRefusalDigest()
+		if digest == d.digest {
+			return false
+		}
+		hasRival = hasRival || digest != 0
+	}
+	return hasRival
+}
+
+// hasWithdrawnAttempt reports whether the attempts in views, from which cycle is derived, say nothing about the ID:
+// a marker has stopped them, and they may be of other content than that marker.
+func (d *derivation) hasWithdrawnAttempt(cycle *pb.Cycle, views ledgerViews) bool {
+	isStopped, isAnyAdmitted := false, false
+	for _, ledger := range listLedgers(cycle) {
+		record := views[ledger].Record
+		isStopped = isStopped || record.GetRefusalDigest() != 0
+		isAnyAdmitted = isAnyAdmitted || record.GetRefusalDigest() == 0 && len(record.GetSwaps()) > 0
+	}
+	if d.submission == nil {
+		// The caller of a look-up by ID knows no content. It needs the legs if some ledger may hold an escrow.
+		return isStopped && d.ledgers == nil && !isAnyAdmitted
+	}
+	return isStopped && (d.hasRivalMarker(views) || !matchesSubmission(cycle, d.submission))
+}
+
+// removeAttempts returns a copy of views with only their markers.
+func removeAttempts(views ledgerViews) ledgerViews {
+	views = maps.Clone(views)
+	for ledger, view := range views {
+		if len(view.Record.GetSwaps()) > 0 {
+			view.Record = &pb.SubmissionRecord{Refusal: view.Record.Refusal, RefusalDigest: view.Record.RefusalDigest}
+			views[ledger] = view
+		}
+	}
+	return views
+}
+
 // observeMarkers is observeViews for a waiter of whose ID no ledger has an attempt. It
 // returns false if no marker has a digest and nothing has expired, so that the content plays no part.
 func (d *derivation) observeMarkers(views ledgerViews) (isObserved bool) {
@@ -80,7 +121,7 @@ func (d *derivation) addMarkerCommands(commands map[uint32][]*pb.LedgerCommand) 
 		if !isKnownByMarkerOnly(d.cycle) {
 			ledgers = listLedgers(d.cycle)
 		}
-	case d.submission == nil || d.isUsed || status.IsFinal():
+	case d.submission == nil || d.isUsed || d.isContested || status.IsFinal():
 		return false
 	case d.cycle == nil:
 		abandon.Digest, abandon.Submission, abandon.Shard = d.digest, d.submission, d.shard

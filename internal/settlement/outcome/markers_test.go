@@ -87,7 +87,11 @@ func TestSubmissionThatGotAConflictNeverSettles(t *testing.T) {
 	newIsolatedGateway(t, cluster, 3, 4).requireAnswer(reuse, answerUnavailable)
 	newIsolatedGateway(t, cluster).requireAnswer(reuse, answerConflict)
 	cluster.Submit(reuse)
-	cluster.RequireOutcome("cycle", time.Second, refused)
+	cluster.RunFor(time.Second)
+	if count := cluster.Shard.GetStatus().InFlightCount; count != 0 || cluster.CountLegs("cycle", pb.LegClaimed) != 0 {
+		t.Fatalf("in_flight_count=%d, expected no cycle and no claim", count)
+	}
+	newGateway(t, cluster).requireAnswer(reuse, answerConflict)
 }
 
 func TestConcurrentUsesOfAnIDWaitForTheShard(t *testing.T) {

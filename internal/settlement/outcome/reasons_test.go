@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/lab/sim"
+	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
 )
@@ -78,11 +79,53 @@ func TestKnownIssueRefusalHasOneReasonWithoutASharedLedger(t *testing.T) {
 	knownissue.ExpectFailure(t, "has answer="+answerAbandoned, compareAnswers(first, second))
 }
 
-func TestKnownIssueReuseDoesNotOvertakeARefusal(t *testing.T) {
+// The burst exceeds the 1,000 refusals for an overload that a shard has under way.
+func TestEveryRefusalOfABurstKeepsItsReasonWithoutTheShard(t *testing.T) {
+	for _, isOverload := range []bool{false, true} {
+		cluster := sim.NewCluster(t)
+		template := preparePair(cluster, "template", 1, 2)
+		submissions := make([]*pb.CycleSubmission, 1_010)
+		for index := range submissions {
+			submissions[index] = &pb.CycleSubmission{SubmissionId: fmt.Sprint(index), Amount: 100, Legs: template.Legs}
+			if !isOverload {
+				submissions[index].DeadlineMs = 1
+			}
+		}
+		g := newGateway(t, cluster)
+		if isOverload {
+			congestion := &pb.DriverUpdate{Admission: &pb.AdmissionConditions{CongestionLimit: 1}}
+			cluster.Shard.Execute(machine.RoleSelf, &pb.CoordinatorRequest{DriverUpdate: congestion})
+		}
+		g.followOutcomes()
+		received := g.startSubmissions(submissions...)
+		g.runFor(2 * time.Second)
+		overloadedCount := 0
+		for _, result := range received.results {
+			id := submissions[result.Index].SubmissionId
+			logged, derived := cluster.Shard.GetCycle(id), cluster.DeriveCycle(id)
+			if result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_OVERLOADED {
+				overloadedCount++
+			}
+			if logged.Status.IsFinal() == (result.Error != nil) || logged.Reason != derived.GetReason() {
+				t.Fatalf("result={%v} is logged as {%v}, and the ledgers have {%v}", result, logged, derived)
+			}
+		}
+		if len(received.results) != len(submissions) || isOverload != (overloadedCount > 0) {
+			t.Errorf("is_overload=%t gave result_count=%d and overloaded_count=%d",
+				isOverload, len(received.results), overloadedCount)
+		}
+	}
+}
+
+// The first copy of the request may still reach the shard.
+func TestOverloadOfAResentSubmissionIsNotTheAnswer(t *testing.T) {
 	cluster := sim.NewCluster(t)
-	original := preparePair(cluster, "cycle", 1, 2)
-	newIsolatedGateway(t, cluster).requireAnswer(original, answerAbandoned)
-	newGateway(t, cluster).submitCycle(halveAmount(original))
-	repeated := newGateway(t, cluster).submitCycle(original)
-	knownissue.ExpectFailure(t, "has answer="+answerConflict, compareAnswers(answerAbandoned, repeated))
+	g := newIsolatedGateway(t, cluster)
+	received := g.startSubmissions(preparePair(cluster, "cycle", 1, 2))
+	overload := &pb.SubmissionResult{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "injected failure")}
+	g.unanswered[0](&pb.CoordinatorResponse{Results: []*pb.SubmissionResult{overload}}, true)
+	g.isShardUnreachable = false
+	if actual := describeResult(g.waitForAnswer(received)); actual != answerSettled {
+		t.Errorf("answer=%s, expected %s", actual, answerSettled)
+	}
 }

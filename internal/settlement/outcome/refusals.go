@@ -32,7 +32,8 @@ func (t *Tracker) addRefusal(refusal *pb.DerivedRefusal) {
 // addRefusalLocked reports whether the tracker has a refusal with that ID afterwards.
 func (t *Tracker) addRefusalLocked(refusal *pb.DerivedRefusal) bool {
 	id := refusal.Submission.SubmissionId
-	if t.unloggedRefusals[id] == nil && len(t.unloggedRefusals) < maxUnloggedRefusals {
+	known := t.unloggedRefusals[id]
+	if known == nil && len(t.unloggedRefusals) < maxUnloggedRefusals || known.GetUnmarked() && !refusal.Unmarked {
 		t.unloggedRefusals[id] = refusal
 	}
 	return t.unloggedRefusals[id] != nil
@@ -73,7 +74,10 @@ func (t *Tracker) logRefusals() {
 				t.forwardRefusalLocked(id)
 			}
 			for _, refusal := range chunk {
-				delete(t.unloggedRefusals, refusal.Submission.SubmissionId)
+				id := refusal.Submission.SubmissionId
+				if t.unloggedRefusals[id] == refusal && !slices.Contains(response.DeferredRefusalIds, id) {
+					delete(t.unloggedRefusals, id)
+				}
 			}
 		})
 	}

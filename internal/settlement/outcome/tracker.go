@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -179,8 +180,11 @@ func (t *Tracker) handleReply(
 		if isFirstAttempt && result.GetDuplicate() {
 			pending.isDuplicate, pending.isResent = true, isResent || pending.isChecked
 		}
+		if err == nil {
+			pending.isContested = result.GetProvisional()
+		}
 		switch rejection := cmp.Or(err, result.GetError()); {
-		case rejection != nil && !isRejectionFinal(pending, rejection):
+		case result.GetProvisional(), rejection != nil && !isRejectionFinal(pending, rejection, isResent):
 			t.requestCheckLocked(pending)
 		case rejection != nil || result.GetCycle() != nil:
 			t.answerLocked(pending, result.GetCycle(), rejection, now)
@@ -194,12 +198,14 @@ func (t *Tracker) handleReply(
 }
 
 // isRejectionFinal reports whether rejection, of one attempt, proves that the waiter's submission has no effect.
-func isRejectionFinal(pending *waiter, rejection *pb.Error) bool {
+func isRejectionFinal(pending *waiter, rejection *pb.Error, isResent bool) bool {
 	switch rejection.Code {
 	case pb.ErrorCode_ERROR_CODE_ID_CONFLICT:
 		return true
 	case codeUnavailable, pb.ErrorCode_ERROR_CODE_INTERNAL:
 		return false
+	case pb.ErrorCode_ERROR_CODE_OVERLOADED:
+		return !pending.isChecked && !isResent
 	default:
 		return !pending.isChecked
 	}
@@ -239,10 +245,12 @@ func (t *Tracker) deliverOutcomeLocked(outcome *wire.Outcome, idHash uint64, now
 	for pending := *t.waiters.getBucket(idHash); pending != nil; pending = pending.next {
 		switch {
 		case pending.idHash != idHash || pending.id != outcome.ID:
-		case pending.isAccepted:
+		case pending.isAccepted && outcome.Reason != swap.ReasonAbandoned:
 			t.deliverResultLocked(pending, t.renderer.renderResult(outcome), now)
+		case outcome.ComputeMarkerDigest() == pending.computeDigest():
+			t.answerLocked(pending, t.renderer.BuildCycle(outcome), nil, now)
 		default:
-			t.answerCycleLocked(pending, t.renderer.BuildCycle(outcome), now)
+			t.answerLocked(pending, nil, newConflict(pending.id), now)
 		}
 	}
 }
@@ -266,7 +274,7 @@ func (t *Tracker) requestCheckLocked(pending *waiter) {
 
 // answerCycleLocked answers with the cycle that holds the waiter's ID, which may be another client's.
 func (t *Tracker) answerCycleLocked(pending *waiter, cycle *pb.Cycle, now time.Time) {
-	if pending.isAccepted || matchesSubmission(cycle, pending.buildSubmission()) {
+	if pending.isAccepted && cycle.Reason != swap.ReasonAbandoned || matchesSubmission(cycle, pending.buildSubmission()) {
 		t.answerLocked(pending, cycle, nil, now)
 		return
 	}

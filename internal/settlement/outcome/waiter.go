@@ -41,8 +41,11 @@ type waiter struct {
 	// The tracker's mutex guards the other fields.
 
 	startedAt time.Time
-	// isAccepted is true once the shard has confirmed that the ID stands for this content.
+	// isAccepted is true once the shard has confirmed that the ID stands for this content. It withdraws that only
+	// for a gateway's refusal of other content.
 	isAccepted bool
+	// isContested is true while the shard has the ID with other content, which it may yet withdraw.
+	isContested bool
 	// isDuplicate is true if the shard had the submission before this waiter sent it.
 	isDuplicate bool
 	// isResent is true if the copy that the shard had may be an earlier one of this waiter.
@@ -69,14 +72,7 @@ func (w *waiter) decodeSubmission() *wire.Submission {
 
 func (w *waiter) buildSubmission() *pb.CycleSubmission { return w.decodeSubmission().BuildMessage() }
 
-// computeDigest returns pb.AbandonCommand.digest, which covers what a shard compares. It is stored, and is not 0.
-func (w *waiter) computeDigest() uint64 {
-	submission := w.decodeSubmission()
-	if submission.NoWait {
-		return ^submission.ComputeDigest() | 1
-	}
-	return submission.ComputeDigest() | 1
-}
+func (w *waiter) computeDigest() uint64 { return w.decodeSubmission().ComputeMarkerDigest() }
 
 // Batch collects one client's submissions for one shard.
 type Batch struct {

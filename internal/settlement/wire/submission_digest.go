@@ -24,3 +24,11 @@ func (s *Submission) ComputeDigest() uint64 {
 	}
 	return xxhash.Sum64(fields)
 }
+
+// ComputeMarkerDigest returns pb.AbandonCommand.digest, which covers what a shard compares. It is stored, and is not 0.
+func (s *Submission) ComputeMarkerDigest() uint64 {
+	if s.NoWait {
+		return ^s.ComputeDigest() | 1
+	}
+	return s.ComputeDigest() | 1
+}

@@ -1,0 +1,95 @@
+package coordinator
+
+import (
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// A gateway may report the refusal of a submission before the shard has logged it, and the shard may meanwhile admit
+// another submission with that ID. The ledgers' markers keep that cycle from settling. The shard then withdraws it: the
+// cycle has no outcome, and the ID is reserved for the content that the markers name.
+
+const (
+	// withdrawalVersion is the first version with withdrawals.
+	withdrawalVersion = 5
+	// verdictReserved is that of a used ID without an outcome. Its digest is a marker's.
+	verdictReserved = 0
+)
+
+// mayBeWithdrawn reports whether record, of a client's cycle without an outcome, may yet lose its ID.
+func (m *Machine) mayBeWithdrawn(record *Record) bool {
+	return m.entry.Version >= withdrawalVersion && record.phase != phaseRevealed
+}
+
+// withdrawCycle ends an aborted cycle, and reserves its ID for the submission with markerDigest.
+func (m *Machine) withdrawCycle(record *Record, markerDigest uint64) {
+	m.putID(m.history, getIDKey(record.terms.SubmissionID),
+		machine.IDRecord{Digest: markerDigest, Verdict: verdictReserved})
+	m.records.releaseSubmissionID(record)
+	if record.isUnadmitted {
+		m.endPhase(record, phaseRetired)
+	} else {
+		m.endPhase(record, phaseCancelling)
+	}
+}
+
+// checkReservedID reports a conflict unless submission is the one for which used reserves its ID.
+func checkReservedID(submission *wire.Submission, used machine.IDRecord) *pb.Error {
+	if submission.ComputeMarkerDigest() == used.Digest {
+		return nil
+	}
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "submission_id=%q was used with other fields", submission.ID)
+}
+
+// markerDigests is what the answers to queries have shown of the gateways' markers on a cycle's ledgers.
+type markerDigests struct {
+	// isRequested is true once the queries that follow the discovery of such a marker have been started.
+	isRequested bool
+	hasOwn      bool
+	// rival is the digest of a marker with other content, or 0.
+	rival uint64
+}
+
+func (c *cycle) observeMarkerDigest(digest uint64) {
+	if digest == 0 {
+		return
+	}
+	if digest == c.record.computeMarkerDigest() {
+		c.markers.hasOwn = true
+	} else {
+		c.markers.rival = digest
+	}
+}
+
+func (r *Record) computeMarkerDigest() uint64 {
+	var submission wire.Submission
+	r.decodeSubmission(&submission)
+	return submission.ComputeMarkerDigest()
+}
+
+// endAbandonedCycle reads the markers of a client's cycle on its reachable ledgers, and then refuses or withdraws it.
+// If both this and another submission have markers, no gateway has reported either, and this one keeps the ID.
+func (d *Driver) endAbandonedCycle(c *cycle) {
+	reachable := c.allLegs &^ d.selectUnavailableLegs(c)
+	if !c.markers.isRequested {
+		// An earlier query may precede the marker.
+		if c.selectUnansweredLegs(taskQuery)&reachable != 0 {
+			return
+		}
+		c.requested[taskQuery] &^= c.answered[taskQuery]
+		c.answered[taskQuery], c.markers.isRequested = 0, true
+	}
+	d.requestOnLedgers(c, taskQuery, reachable)
+	if reachable&^c.answered[taskQuery] != 0 {
+		return
+	}
+	if c.markers.hasOwn {
+		c.markers.rival = 0
+	}
+	d.proposeDecision(c, proposal{
+		kind: proposalOutcome, status: pb.CycleStatus_CYCLE_STATUS_REFUSED, reason: swap.ReasonAbandoned,
+		rivalDigest: c.markers.rival,
+	})
+}
