@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/settlement/outcome"
@@ -22,7 +20,7 @@ type outcomeTracker struct {
 }
 
 func (g *Gateway) newResolver(ledgers []*ledgerGroup) *outcome.Resolver {
-	return outcome.NewResolver(outcomeEnvironment{g}, len(ledgers), g.config.Cluster.Settings.GetShards())
+	return outcome.NewResolver(outcomeEnvironment{gateway: g}, len(ledgers), g.config.Cluster.Settings.GetShards())
 }
 
 func newOutcomeTracker(g *Gateway, shard *shardGroup) *outcomeTracker {
@@ -59,24 +57,9 @@ func (t *outcomeTracker) checkPeriodically(ctx context.Context) {
 }
 
 // outcomeEnvironment implements outcome.Environment with the gateway's connections.
-type outcomeEnvironment struct{ gateway *Gateway }
-
-func (outcomeEnvironment) GetTime() time.Time { return time.Now() }
-
-func (outcomeEnvironment) Sleep(ctx context.Context, duration time.Duration) {
-	wait.SleepUnlessDone(ctx, duration)
-}
-
-func (outcomeEnvironment) RunConcurrently(taskCount, limit int, run func(index int)) {
-	var tasks errgroup.Group
-	tasks.SetLimit(limit)
-	for index := range taskCount {
-		tasks.Go(func() error {
-			run(index)
-			return nil
-		})
-	}
-	_ = tasks.Wait() // No task returns an error.
+type outcomeEnvironment struct {
+	outcome.RealTime
+	gateway *Gateway
 }
 
 func (e outcomeEnvironment) QueryLedger(

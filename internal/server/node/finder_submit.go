@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/cervane/cervane/internal/netting/finder"
-	"github.com/cervane/cervane/internal/replication/replica"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -15,7 +14,7 @@ const (
 	typicalSubmissionBytes = 96
 )
 
-// sendSubmissions gives the batches to the shards in turn, and skips those without a leader.
+// sendSubmissions gives the batches to the shards in turn, and skips those that are silent or have no leader.
 func (v *finderView) sendSubmissions() error {
 	for shardIndex := 0; ; {
 		select {
@@ -25,36 +24,41 @@ func (v *finderView) sendSubmissions() error {
 			for batch := range slices.Chunk(cycles, maxFinderBatchCount) {
 				for range v.shards {
 					shardIndex = (shardIndex + 1) % len(v.shards)
-					if v.shards[shardIndex].client.HasLeader() {
+					if v.shards[shardIndex].client.HasLeader() && !v.tracker.IsShardSilent(shardIndex+1) {
 						break
 					}
 				}
-				v.sendBatch(v.shards[shardIndex].client, batch)
+				v.sendBatch(shardIndex+1, batch)
 			}
 		}
 	}
 }
 
-func (v *finderView) sendBatch(shard *replica.Client, cycles []finder.Cycle) {
-	batch := v.core.AppendSubmissions(make([]byte, 0, typicalSubmissionBytes*len(cycles)), cycles)
-	shard.Submit(pb.Encode(&pb.CoordinatorRequest{SubmissionBatch: batch}), replica.PriorityNormal,
-		func(encoded []byte, err error) {
-			response, err := decodeShardResponse(encoded, err)
-			var refusals []finder.Refusal
-			for index := 0; err != nil && index < len(cycles); index++ {
-				refusals = append(refusals, finder.Refusal{Number: cycles[index].Number})
+func (v *finderView) sendBatch(shard int, cycles []finder.Cycle) {
+	handleResponse := func(response *pb.CoordinatorResponse) {
+		var refusals []finder.Refusal
+		for index := 0; response.Error != nil && index < len(cycles); index++ {
+			refusals = append(refusals, finder.Refusal{Number: cycles[index].Number})
+		}
+		for _, result := range response.Results {
+			number := cycles[result.Index].Number
+			if result.Error != nil {
+				v.role.environment.Logger.Error("shard rejected a finder's submission", "number", number,
+					"cause", result.Error)
 			}
-			for _, result := range response.GetResults() {
-				number := cycles[result.Index].Number
-				if result.Error != nil {
-					v.role.environment.Logger.Error("shard rejected a finder's submission", "number", number,
-						"cause", result.Error)
-				}
-				refusals = finder.AppendResultRefusal(refusals, number, result)
-			}
-			if len(refusals) > 0 {
-				// The callback must not block. The in-flight limit bounds these goroutines.
-				go v.postInput(func() { v.core.ApplyRefusals(refusals) })
-			}
-		})
+			refusals = finder.AppendResultRefusal(refusals, number, result)
+		}
+		if len(refusals) > 0 {
+			// The callback must not block. The in-flight limit bounds these goroutines.
+			go v.postInput(func() { v.core.ApplyRefusals(refusals) })
+		}
+	}
+	tracker := v.tracker
+	if tracker.IsShardSilent(shard) {
+		silence := pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard=%d does not answer", shard)
+		handleResponse(&pb.CoordinatorResponse{Error: silence})
+		return
+	}
+	batch := make([]byte, 0, typicalSubmissionBytes*len(cycles))
+	tracker.SubmitBatch(shard, v.core.AppendSubmissions(batch, cycles, tracker.ListDeadlines()...), handleResponse)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/settlement/outcome"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -39,6 +40,7 @@ type finderView struct {
 	settings *config.Settings
 	core     *finder.Finder
 	advisor  *advisor
+	tracker  *outcome.FoundTracker
 	// batches holds what the ledgers have sent, and inputs everything else.
 	batches     chan ledgerBatch
 	inputs      chan func()
@@ -90,6 +92,7 @@ func newFinderView(role *finderRole) *finderView {
 	for _, client := range role.environment.GetShardClients() {
 		view.shards = append(view.shards, finderSource{client: client})
 	}
+	view.tracker = role.getTracker(view)
 	view.status.Store(view.core.GetStatus())
 	return view
 }

@@ -143,6 +143,12 @@ func (m *Machine) clampStaggerMS(requiredMS int64) int64 {
 // checkAdmission returns the reason to refuse a new cycle, or reasonNone.
 func (m *Machine) checkAdmission(record *Record, timing timing) pb.RefusalReason {
 	terms, ledgers := &record.terms, record.terms.GetLedgers()
+	isExpired := terms.LeaseUntilMS <= terms.FirstTimeoutMS-m.policy.FirstTimeoutMs
+	if isExpired && isFinderID(terms.SubmissionID) && m.entry.Version >= swap.FoundDeadlineVersion &&
+		timing.clockSpreadMS <= m.getMaxClockSpreadMS() {
+		// Its finder may have written markers with this reason.
+		return swap.ReasonAbandoned
+	}
 	for index, ledger := range ledgers {
 		if m.conditions.unavailable&wire.NewLedgerSet(ledger) != 0 {
 			record.blockingLeg = int8(index)
@@ -153,7 +159,7 @@ func (m *Machine) checkAdmission(record *Record, timing timing) pb.RefusalReason
 	case timing.clockSpreadMS > m.getMaxClockSpreadMS():
 		record.blockingLeg = m.findClockOutlier(ledgers)
 		return pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE
-	case terms.LeaseUntilMS <= terms.FirstTimeoutMS-m.policy.FirstTimeoutMs:
+	case isExpired:
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
 	case m.isAdmissionHeld():
 		return pb.RefusalReason_REFUSAL_REASON_LEDGER_PAUSED

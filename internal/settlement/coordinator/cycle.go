@@ -65,6 +65,8 @@ type attemptProgress struct {
 	// expiredLegs holds the legs of each ledger that has passed the first timeout with none of them claimed.
 	expiredLegs legSet
 	markers     markerDigests
+	// refusalCopyCount counts the calls of copyLateRefusal.
+	refusalCopyCount uint8
 }
 
 // deadline is a time that is fixed by the first check.

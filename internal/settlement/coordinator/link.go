@@ -50,6 +50,8 @@ type link struct {
 	queues        [callKindCount]taskQueue
 	// calls holds the calls with tasks, oldest first, until they are finished.
 	calls []*Call
+	// refusalCopies holds the commands of copyLateRefusal that have yet to be sent.
+	refusalCopies []*pb.LedgerCommand
 }
 
 // appendCalls appends what may be sent to target now. An unavailable ledger
@@ -70,7 +72,7 @@ func (d *Driver) appendCalls(calls []*Call, target *link) []*Call {
 		calls, target.calls = append(calls, queue.closedCalls...), append(target.calls, queue.closedCalls...)
 		queue.closedCalls = slices.Delete(queue.closedCalls, 0, len(queue.closedCalls))
 	}
-	return calls
+	return target.appendRefusalCopies(calls)
 }
 
 func (l *link) finishCall(call *Call) {

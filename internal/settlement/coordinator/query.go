@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/wire"
@@ -36,7 +37,7 @@ func (m *Machine) prepareQuery(request machine.Request, result *pb.CoordinatorQu
 	switch kind := query.Kind.(type) {
 	case *pb.CoordinatorQuery_Status:
 		result.Status = m.GetStatus()
-		return nil, nil
+		return m.prepareUnfinishedQuery(kind.Status), nil
 	case *pb.CoordinatorQuery_Cycles:
 		return m.prepareCyclesQuery(kind.Cycles)
 	case *pb.CoordinatorQuery_InFlight:
@@ -54,6 +55,23 @@ func (m *Machine) prepareQuery(request machine.Request, result *pb.CoordinatorQu
 		return m.prepareRecentQuery(kind.Recent), nil
 	}
 	return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "CoordinatorQuery has no known kind")
+}
+
+func (m *Machine) prepareUnfinishedQuery(query *pb.CoordinatorStatusQuery) queryStep {
+	if query.GetUnfinishedPrefix() == "" {
+		return nil
+	}
+	records := m.records.captureView()
+	return func(_ machine.HistoryReader, result *pb.CoordinatorQueryResult) error {
+		defer records.Release()
+		for record := range records.iterateRecords() {
+			if id := record.terms.SubmissionID; !record.hasOutcome() && record.submittedAtMS <= query.SubmittedUntilMs &&
+				strings.HasPrefix(id, query.UnfinishedPrefix) {
+				result.UnfinishedIds = append(result.UnfinishedIds, id)
+			}
+		}
+		return nil
+	}
 }
 
 // GetStatus returns the shard's counts and conditions.
@@ -87,6 +105,8 @@ func (m *Machine) GetStatus() *pb.CoordinatorStatus {
 type inFlightView struct {
 	unavailable wire.LedgerSet
 	inspect     func(cycle *pb.Cycle)
+	// hasAbortReasons is pb.CyclesQuery.with_abort_reasons.
+	hasAbortReasons bool
 }
 
 func (m *Machine) getInFlightView() inFlightView {
@@ -105,6 +125,9 @@ func (v inFlightView) describeCycle(record *Record, renderer *wire.Renderer) *pb
 	record.describeCycle(&description, v.getStatus(record), reasonNone, 0)
 	cycle := renderer.BuildCycle(&description)
 	cycle.AwaitedLedgers = record.getAwaitedLedgers(v.unavailable).ListLedgers()
+	if v.hasAbortReasons {
+		cycle.Reason = record.reason
+	}
 	if v.inspect != nil {
 		v.inspect(cycle)
 	}

@@ -99,8 +99,10 @@ func (d *Driver) advanceAborted(c *cycle) {
 // heard from may hold a gateway's marker, whose reason a client may have been told.
 func (d *Driver) mayMissAbandonment(c *cycle) bool {
 	unheard := c.selectLegs(pb.LegUnknown, pb.LegUnknown) &^ c.answered[taskCancel] &^ d.selectUnavailableLegs(c)
+	// A finder writes a marker only after its deadline, which ends the lease if it precedes the first timeout.
+	terms := &c.record.terms
 	return unheard != 0 && c.refusalMarker != swap.ReasonAbandoned &&
-		!isFinderID(c.record.terms.SubmissionID)
+		(!isFinderID(terms.SubmissionID) || terms.LeaseUntilMS < terms.FirstTimeoutMS)
 }
 
 // deriveOutcome handles an ABORT that reached every reachable ledger after the first
@@ -120,7 +122,8 @@ func (d *Driver) deriveOutcome(c *cycle) {
 		maps.DeleteFunc(c.views, func(ledger uint32, _ swap.LedgerView) bool {
 			return d.links[ledger].health.isUnavailable
 		})
-		if derived := swap.DeriveCycle(c.record.terms.SubmissionID, c.views); derived.GetStatus().IsFinal() {
+		if derived := swap.DeriveCycle(c.record.terms.SubmissionID, c.views); derived.GetStatus().IsFinal() &&
+			!d.copyLateRefusal(c, derived) {
 			d.proposeOutcome(c, derived.Status, derived.Reason)
 			return
 		}

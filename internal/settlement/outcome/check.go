@@ -95,7 +95,8 @@ func (t *Tracker) checkWithShard(ctx context.Context, waiters []*waiter) (expire
 	for _, chunk := range t.chunkForShard(ctx, waiters) {
 		var cycles []*pb.Cycle
 		if !hasFailed {
-			cycles = t.queryCycles(ctx, t.config.Shard, &pb.CyclesQuery{SubmissionIds: listIDs(chunk)}, queryTimeout)
+			query := &pb.CyclesQuery{SubmissionIds: listIDs(chunk), WithAbortReasons: true}
+			cycles = t.queryCycles(ctx, t.config.Shard, query, queryTimeout)
 			hasFailed = cycles == nil
 		}
 		var unknown []*waiter
@@ -106,6 +107,7 @@ func (t *Tracker) checkWithShard(ctx context.Context, waiters []*waiter) (expire
 				t.updateWaiter(pending, &pb.Cycle{})
 				unknown = append(unknown, pending)
 			case index < len(cycles) && isKnown(cycles[index]):
+				pending.abortReason = takeAbortReason(cycles[index])
 				// The gateway may reach a ledger that the shard cannot.
 				if !t.updateWaiter(pending, cycles[index]) && !isRecent && len(cycles[index].AwaitedLedgers) > 0 {
 					expired = append(expired, pending)
@@ -159,7 +161,9 @@ func (t *Tracker) checkWithLedgers(ctx context.Context, ledgers *ledgerRound, wa
 			t.config.OnDerived()
 			t.rememberRefusal(derived.submission, cycle)
 		}
-		t.updateWaiter(pending, cycle)
+		if t.updateWaiter(pending, cycle) && cycle.Status.IsFinal() && matchesSubmission(cycle, derived.submission) {
+			t.addAnswer(derived)
+		}
 	}
 }
 
@@ -170,6 +174,7 @@ func (t *Tracker) newDerivation(pending *waiter) *derivation {
 	return &derivation{
 		submissionID: pending.id, ledgers: listLedgers(submission), submission: submission, digest: digest,
 		shard: uint32(t.config.Shard), isAccepted: pending.isAccepted, isContested: pending.isContested,
+		abortReason: pending.abortReason,
 	}
 }
 

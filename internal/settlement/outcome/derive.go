@@ -31,6 +31,10 @@ type derivation struct {
 	digest                  uint64
 	shard                   uint32
 	isAccepted, isContested bool
+	// abortReason is a result of takeAbortReason.
+	abortReason pb.RefusalReason
+	// These are set only for the finder's own cycle.
+	deadlineMS, minFirstTimeoutMS int64
 
 	// cycle is nil if no reachable ledger has a trace of the submission.
 	cycle *pb.Cycle
@@ -65,7 +69,8 @@ func (r *Resolver) readSubmissions(ctx context.Context, round *ledgerRound, quer
 func (r *Resolver) deriveCycles(ctx context.Context, ledgers *ledgerRound, pending []*derivation) {
 	pending = slices.Clone(pending)
 	for round := 0; len(pending) > 0; round++ {
-		query := &pb.SubmissionsQuery{SubmissionIds: make([]string, len(pending))}
+		// Only a look-up, which is alone, reports the time of an answer.
+		query := &pb.SubmissionsQuery{SubmissionIds: make([]string, len(pending)), WithAnswerTimes: len(pending) == 1}
 		for index, next := range pending {
 			query.SubmissionIds[index] = next.submissionID
 		}

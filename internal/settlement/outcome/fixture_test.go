@@ -27,6 +27,8 @@ type gateway struct {
 	resolver *outcome.Resolver
 	tracker  *outcome.Tracker
 
+	// role is that of the commands.
+	role               machine.Role
 	isShardUnreachable bool
 	unreachableLedgers []uint32
 	// beforeCall, if set, receives each query and each list of ledger commands.
@@ -36,7 +38,7 @@ type gateway struct {
 }
 
 func newGateway(t *testing.T, cluster *sim.Cluster) *gateway {
-	g := &gateway{t: t, cluster: cluster, beforeCall: func(any) {}}
+	g := &gateway{t: t, cluster: cluster, role: machine.RoleGateway, beforeCall: func(any) {}}
 	g.resolver = outcome.NewResolver(g, cluster.Settings.LedgerCount, cluster.Settings.GetShards())
 	g.tracker = g.resolver.NewTracker(outcome.TrackerConfig{
 		Shard: 1, GetSettings: cluster.Settings.BuildOutcomeSettings,
@@ -86,7 +88,7 @@ func (g *gateway) QueryShard(
 func (g *gateway) ExecuteOnLedger(_ context.Context, ledger uint32, commands []*pb.LedgerCommand, _ time.Duration) {
 	g.beforeCall(commands)
 	if !slices.Contains(g.unreachableLedgers, ledger) {
-		g.cluster.GetLedger(ledger).Execute(machine.RoleGateway, commands...)
+		g.cluster.GetLedger(ledger).Execute(g.role, commands...)
 	}
 }
 
@@ -95,7 +97,7 @@ func (g *gateway) SubmitToShard(_ int, request *pb.CoordinatorRequest, done func
 		g.unanswered = append(g.unanswered, done)
 		return
 	}
-	done(g.cluster.Shard.Execute(machine.RoleGateway, request), false)
+	done(g.cluster.Shard.Execute(g.role, request), false)
 }
 
 // answers implements outcome.Receiver.

@@ -60,5 +60,5 @@ func (t *Tracker) forwardRefusalLocked(submissionID string) {
 	if next := t.getNextTracker(submissionID); next != nil {
 		next.addRefusal(refusal)
 	}
-	delete(t.unloggedRefusals, submissionID)
+	t.removeRefusalLocked(submissionID)
 }

@@ -23,6 +23,7 @@ func (r *Resolver) CompleteList(ctx context.Context, shard int, cycles []*pb.Cyc
 	slices.Sort(ledgers)
 	round := newLedgerRound(slices.Compact(ledgers))
 	for chunk := range slices.Chunk(derivations, maxIDsPerQuery) {
+		r.readAbortReasons(ctx, shard, chunk)
 		r.deriveCycles(ctx, round, chunk)
 	}
 	var ended []*pb.Cycle

@@ -17,7 +17,7 @@ func (r *Resolver) FindBySubmissionID(ctx context.Context, submissionID string) 
 	if !strings.HasPrefix(submissionID, swap.FinderPrefix) {
 		shards = r.layout.ListVisited(submissionID, nil)
 	}
-	query := &pb.CyclesQuery{SubmissionIds: []string{submissionID}, WithActors: true}
+	query := &pb.CyclesQuery{SubmissionIds: []string{submissionID}, WithActors: true, WithAbortReasons: true}
 	cycle, shard, hasShardAnswered := r.findInShards(ctx, shards, query)
 	if cycle != nil {
 		if cycle = r.completeCycle(ctx, shard, cycle); cycle != nil {
@@ -29,7 +29,7 @@ func (r *Resolver) FindBySubmissionID(ctx context.Context, submissionID string) 
 
 // FindByHashlock is FindBySubmissionID for the ID of an attempt, which only a shard issues.
 func (r *Resolver) FindByHashlock(ctx context.Context, hashlock []byte) (cycle *pb.Cycle, isConclusive bool) {
-	query := &pb.CyclesQuery{CycleId: swap.FormatCycleID(hashlock), WithActors: true}
+	query := &pb.CyclesQuery{CycleId: swap.FormatCycleID(hashlock), WithActors: true, WithAbortReasons: true}
 	cycle, shard, isConclusive := r.findInShards(ctx, r.shards, query)
 	if cycle != nil {
 		return r.completeCycle(ctx, shard, cycle), isConclusive
@@ -51,10 +51,13 @@ func (r *Resolver) findInLedgers(ctx context.Context, submissionID string, isUnk
 	r.deriveCycles(ctx, newLedgerRound(r.ledgers), []*derivation{found})
 	haveAllAnswered := len(found.views) == len(r.ledgers)
 	// An earlier cycle with the ID of a marker may have settled on the unreachable ledgers.
-	if !isKnown(found.cycle) || isKnownByMarkerOnly(found.cycle) && !isUnknownToShard && !haveAllAnswered {
+	mayBeReuse := !isUnknownToShard && !haveAllAnswered && !strings.HasPrefix(submissionID, swap.FinderPrefix)
+	if !isKnown(found.cycle) || isKnownByMarkerOnly(found.cycle) && mayBeReuse {
 		return nil, isUnknownToShard && haveAllAnswered
 	}
 	setUnconfirmedLedgers(found.cycle, found.views)
+	found.cycle.AnsweredAtMs = findAnswerTime(found.views)
+	r.recordLookUp(ctx, found)
 	return found.cycle, isUnknownToShard && haveAllAnswered
 }
 
@@ -142,12 +145,14 @@ func adoptOutcome(cycle, derived *pb.Cycle) {
 // addLegStatuses completes a shard's view of a cycle with that of its ledgers.
 // They may already prove the outcome, which some gateway may have reported.
 func (r *Resolver) addLegStatuses(ctx context.Context, cycle *pb.Cycle) *pb.Cycle {
+	found := &derivation{
+		submissionID: cycle.SubmissionId, ledgers: listLedgers(cycle), abortReason: takeAbortReason(cycle),
+	}
 	if cycle.CycleId == "" || len(cycle.Legs) == 0 {
 		return cycle
 	}
-	found := &derivation{submissionID: cycle.SubmissionId, ledgers: listLedgers(cycle)}
 	if cycle.Status.IsFinal() {
-		query := &pb.SubmissionsQuery{SubmissionIds: []string{cycle.SubmissionId}}
+		query := &pb.SubmissionsQuery{SubmissionIds: []string{cycle.SubmissionId}, WithAnswerTimes: true}
 		found.observeViews(r.readSubmissions(ctx, newLedgerRound(found.ledgers), query)[0])
 	} else {
 		r.deriveCycles(ctx, newLedgerRound(found.ledgers), []*derivation{found})
@@ -169,5 +174,6 @@ func (r *Resolver) addLegStatuses(ctx context.Context, cycle *pb.Cycle) *pb.Cycl
 		}
 	}
 	setUnconfirmedLedgers(cycle, found.views)
+	cycle.AnsweredAtMs = findAnswerTime(found.views)
 	return cycle
 }

@@ -1,6 +1,8 @@
 package outcome
 
 import (
+	"cmp"
+	"context"
 	"maps"
 	"slices"
 
@@ -38,6 +40,30 @@ func (d *derivation) summarizeMarkers(views ledgerViews) (summary markerSummary)
 		}
 	}
 	return summary
+}
+
+// takeAbortReason removes the reason from a cycle in flight, which the shard has described with_abort_reasons. It returns
+// that reason if it is a ledger's outage. The shard has then done its part, and new markers have that reason too.
+func takeAbortReason(cycle *pb.Cycle) (reason pb.RefusalReason) {
+	if cycle.Status.IsFinal() {
+		return reason
+	}
+	if cycle.Reason == pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE {
+		reason = cycle.Reason
+	}
+	cycle.Reason = pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED
+	return reason
+}
+
+// readAbortReasons leaves derivations unchanged if shard does not answer.
+func (r *Resolver) readAbortReasons(ctx context.Context, shard int, derivations []*derivation) {
+	query := &pb.CyclesQuery{WithAbortReasons: true}
+	for _, next := range derivations {
+		query.SubmissionIds = append(query.SubmissionIds, next.submissionID)
+	}
+	for index, cycle := range r.queryCycles(ctx, shard, query, probeTimeout) {
+		derivations[index].abortReason = takeAbortReason(cycle)
+	}
 }
 
 func isMarked(record *pb.SubmissionRecord) bool {
@@ -111,12 +137,22 @@ func (d *derivation) observeMarkers(views ledgerViews) (isObserved bool) {
 // addMarkerCommands adds the markers that the ledgers lack, and reports whether there is one.
 // On a ledger that has not seen the cycle, a marker makes REFUSED final even if the shard returns.
 func (d *derivation) addMarkerCommands(commands map[uint32][]*pb.LedgerCommand) (hasAdded bool) {
-	abandon, ledgers := &pb.AbandonCommand{SubmissionId: d.submissionID}, d.ledgers
+	abandon, ledgers := &pb.AbandonCommand{SubmissionId: d.submissionID, Reason: d.abortReason}, d.ledgers
 	switch status := d.cycle.GetStatus(); {
+	case d.deadlineMS != 0 && (d.cycle != nil || d.mayHaveExpired()):
+		return false
+	case d.deadlineMS != 0:
+		// A ledger looks for the marker of a found cycle only from the end of its lease on, which the deadline bounds.
+		abandon.Reason = cmp.Or(d.abortReason, swap.ReasonAbandoned)
+		ledgers = slices.DeleteFunc(slices.Clone(ledgers),
+			func(ledger uint32) bool { return d.views[ledger].TimeMS < d.deadlineMS })
 	case d.marker != nil:
 		abandon.Reason, abandon.Digest = d.marker.Refusal, d.marker.RefusalDigest
 		ledgers = slices.Sorted(maps.Keys(d.views))
 	case status == pb.CycleStatus_CYCLE_STATUS_REFUSED:
+		if !slices.ContainsFunc(ledgers, func(ledger uint32) bool { return isMarked(d.views[ledger].Record) }) {
+			d.cycle.Reason = cmp.Or(d.abortReason, d.cycle.Reason)
+		}
 		abandon.Reason, abandon.FirstTimeoutMs = d.cycle.Reason, d.cycle.FirstTimeoutMs
 		if !isKnownByMarkerOnly(d.cycle) {
 			ledgers = listLedgers(d.cycle)

@@ -7,9 +7,12 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// maxUnloggedRefusals bounds the memory that a dead shard costs (S10). A refusal
-// beyond it waits on its ledgers for CollectRefusals.
-const maxUnloggedRefusals = 100_000
+// These bound the memory that a dead shard costs (S10). A refusal
+// beyond them waits on its ledgers for CollectRefusals.
+const (
+	maxUnloggedRefusals = 100_000
+	maxUnloggedBytes    = 32 << 20
+)
 
 // maxRefusalsPerRequest keeps a request of the largest submissions, 72 KiB each, below a replica's payload limit.
 const maxRefusalsPerRequest = 100
@@ -32,11 +35,20 @@ func (t *Tracker) addRefusal(refusal *pb.DerivedRefusal) {
 // addRefusalLocked reports whether the tracker has a refusal with that ID afterwards.
 func (t *Tracker) addRefusalLocked(refusal *pb.DerivedRefusal) bool {
 	id := refusal.Submission.SubmissionId
-	known := t.unloggedRefusals[id]
-	if known == nil && len(t.unloggedRefusals) < maxUnloggedRefusals || known.GetUnmarked() && !refusal.Unmarked {
+	if t.unloggedRefusals[id].GetUnmarked() && !refusal.Unmarked {
+		t.removeRefusalLocked(id)
+	}
+	if t.unloggedRefusals[id] == nil && len(t.unloggedRefusals) < maxUnloggedRefusals &&
+		t.unloggedBytes < maxUnloggedBytes {
 		t.unloggedRefusals[id] = refusal
+		t.unloggedBytes += refusal.SizeVT()
 	}
 	return t.unloggedRefusals[id] != nil
+}
+
+func (t *Tracker) removeRefusalLocked(submissionID string) {
+	t.unloggedBytes -= t.unloggedRefusals[submissionID].SizeVT()
+	delete(t.unloggedRefusals, submissionID)
 }
 
 // listRefusals returns the unlogged refusals of waiters, which their submissions must not overtake.
@@ -76,7 +88,7 @@ func (t *Tracker) logRefusals() {
 			for _, refusal := range chunk {
 				id := refusal.Submission.SubmissionId
 				if t.unloggedRefusals[id] == refusal && !slices.Contains(response.DeferredRefusalIds, id) {
-					delete(t.unloggedRefusals, id)
+					t.removeRefusalLocked(id)
 				}
 			}
 		})

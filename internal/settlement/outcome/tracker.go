@@ -18,6 +18,8 @@ const (
 	// The shard logs each refusal, at nearly the cost of a cycle, so under
 	// overload the gateway must refuse first. See journal/overload.md.
 	waiterLimitPercent = 75
+	// maxWaiterBytes bounds their submissions, of up to 72 KiB each, and with that the shard's records too.
+	maxWaiterBytes = 128 << 20
 	// maxRequestBytes and maxRequestSubmissions end a request, far below the limits of a replica and a shard.
 	maxRequestBytes       = 256 << 10
 	maxRequestSubmissions = 2_000
@@ -61,6 +63,10 @@ type Tracker struct {
 	nextScanAt time.Time
 	// unloggedRefusals holds, by submission ID, the reported refusals that the shard has yet to confirm.
 	unloggedRefusals map[string]*pb.DerivedRefusal
+	// unloggedBytes is their encoded size.
+	unloggedBytes int
+	// answers holds the outcomes from the ledgers that CollectRefusals has yet to record.
+	answers answerLog
 	// refusalPages is indexed by ledger - 1. Only CollectRefusals uses it.
 	refusalPages []refusalPage
 	// lastProgressAt is when the shard's clock was last seen to advance, which needs a quorum.
@@ -76,7 +82,7 @@ type Tracker struct {
 // NewTracker returns the Tracker of config.Shard.
 func (r *Resolver) NewTracker(config TrackerConfig) *Tracker {
 	return &Tracker{
-		Resolver: r, config: config, lastProbeReplyAt: r.environment.GetTime(),
+		Resolver: r, config: config, lastProbeReplyAt: r.environment.GetTime(), answers: answerLog{},
 		unloggedRefusals: map[string]*pb.DerivedRefusal{}, refusalPages: make([]refusalPage, len(r.ledgers)),
 	}
 }
@@ -100,7 +106,8 @@ func (t *Tracker) trackWaiters(waiters []*waiter) {
 		return
 	}
 	overload := pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
-		"shard=%d has its maximum of %d unanswered submissions on this gateway", t.config.Shard, t.getWaiterLimit())
+		"shard=%d has its maximum of %d unanswered submissions, or of %d bytes of them, on this gateway",
+		t.config.Shard, t.getWaiterLimit(), maxWaiterBytes)
 	for _, pending := range waiters[admittedCount:] {
 		err := overload
 		if pending.isChecked {
@@ -115,13 +122,17 @@ func (t *Tracker) getWaiterLimit() int {
 	return max(t.config.GetSettings().MaxInFlightCycles*waiterLimitPercent/100, 1)
 }
 
-// registerWaiters registers as many waiters as the limit allows, and returns their number.
+// registerWaiters registers as many waiters as the limits allow, and returns their number.
 func (t *Tracker) registerWaiters(waiters []*waiter, isHeldBack bool) int {
 	now := t.environment.GetTime()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	waiters = waiters[:min(len(waiters), max(t.getWaiterLimit()-t.waiters.count, 0))]
-	for _, pending := range waiters {
+	for index, pending := range waiters {
+		if t.waiters.byteCount+len(pending.submission) > maxWaiterBytes {
+			waiters = waiters[:index]
+			break
+		}
 		pending.startedAt, pending.isUnsent = now, isHeldBack
 		if isHeldBack {
 			t.requestCheckLocked(pending)

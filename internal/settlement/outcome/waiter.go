@@ -37,6 +37,8 @@ type waiter struct {
 	// isUndecidedOnLedgers is true once the ledgers have given no outcome, and isUsedOnLedgers
 	// if they remember its ID nevertheless. Only CheckWaiters uses them.
 	isUndecidedOnLedgers, isUsedOnLedgers bool
+	// abortReason is the last result of takeAbortReason. Only CheckWaiters uses it.
+	abortReason pb.RefusalReason
 
 	// The tracker's mutex guards the other fields.
 

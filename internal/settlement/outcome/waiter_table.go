@@ -14,9 +14,10 @@ const (
 
 // waiterTable is a hash table whose buckets are lists through waiter.next. The zero value is empty.
 type waiterTable struct {
-	buckets    []*waiter
-	count      int
-	prefetcher compact.Prefetcher
+	buckets []*waiter
+	// byteCount is the size of the submissions of the count waiters.
+	count, byteCount int
+	prefetcher       compact.Prefetcher
 }
 
 // getBucket returns the list that has the waiters with idHash, among others. The table must have had a waiter.
@@ -26,6 +27,7 @@ func (t *waiterTable) getBucket(idHash uint64) **waiter {
 
 func (t *waiterTable) addWaiter(added *waiter) {
 	t.count++
+	t.byteCount += len(added.submission)
 	if t.count > len(t.buckets)/2 {
 		previous := waiterTable{buckets: t.buckets}
 		t.buckets = make([]*waiter, max(2*len(t.buckets), minBucketCount))
@@ -49,6 +51,7 @@ func (t *waiterTable) removeWaiter(removed *waiter) {
 	}
 	*link = removed.next
 	t.count--
+	t.byteCount -= len(removed.submission)
 }
 
 // prefetchWaiters loads the first waiter of each bucket of idHashes, with its ID.

@@ -1459,6 +1459,8 @@ type CoordinatorStatusQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, the answer has the unfinished_ids that start with it.
 	UnfinishedPrefix string `protobuf:"bytes,1,opt,name=unfinished_prefix,json=unfinishedPrefix,proto3" json:"unfinished_prefix,omitempty"`
+	// Leaves out those of cycles that the shard has admitted after this time.
+	SubmittedUntilMs int64 `protobuf:"varint,2,opt,name=submitted_until_ms,json=submittedUntilMs,proto3" json:"submitted_until_ms,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1498,6 +1500,13 @@ func (x *CoordinatorStatusQuery) GetUnfinishedPrefix() string {
 		return x.UnfinishedPrefix
 	}
 	return ""
+}
+
+func (x *CoordinatorStatusQuery) GetSubmittedUntilMs() int64 {
+	if x != nil {
+		return x.SubmittedUntilMs
+	}
+	return 0
 }
 
 // CyclesQuery is answered with one cycle for each submission ID, then one for cycle_id if it is set. The status of
@@ -2827,9 +2836,10 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x03all\x18\n" +
 	" \x01(\v2\x1a.cervane.v1.AllCyclesQueryH\x00R\x03all\x122\n" +
 	"\x14undecided_until_date\x18< \x01(\rH\x00R\x12undecidedUntilDateB\x06\n" +
-	"\x04kind\"E\n" +
+	"\x04kind\"s\n" +
 	"\x16CoordinatorStatusQuery\x12+\n" +
-	"\x11unfinished_prefix\x18\x01 \x01(\tR\x10unfinishedPrefix\"\xea\x01\n" +
+	"\x11unfinished_prefix\x18\x01 \x01(\tR\x10unfinishedPrefix\x12,\n" +
+	"\x12submitted_until_ms\x18\x02 \x01(\x03R\x10submittedUntilMs\"\xea\x01\n" +
 	"\vCyclesQuery\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x19\n" +
 	"\bcycle_id\x18\x02 \x01(\tR\acycleId\x12\x1f\n" +

@@ -1346,6 +1346,11 @@ func (m *CoordinatorStatusQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SubmittedUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubmittedUntilMs))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.UnfinishedPrefix) > 0 {
 		i -= len(m.UnfinishedPrefix)
 		copy(dAtA[i:], m.UnfinishedPrefix)
@@ -2982,6 +2987,9 @@ func (m *CoordinatorStatusQuery) SizeVT() (n int) {
 	l = len(m.UnfinishedPrefix)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SubmittedUntilMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SubmittedUntilMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6660,6 +6668,25 @@ func (m *CoordinatorStatusQuery) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnfinishedPrefix = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubmittedUntilMs", wireType)
+			}
+			m.SubmittedUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SubmittedUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

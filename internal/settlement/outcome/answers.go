@@ -1,0 +1,80 @@
+package outcome
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// A shard that returns from an outage logs outcomes that their submitters have long had from the ledgers. A ledger of
+// each such cycle records when that was, so that an audit can tell it from an outcome that was late.
+
+// answerLog collects submission IDs by the ledger that is to record them.
+type answerLog map[uint32][]string
+
+// addAnswer takes a derivation with a final cycle.
+func (a answerLog) addAnswer(derived *derivation) {
+	if ledger := derived.findLatestLedger(); ledger != 0 {
+		a[ledger] = append(a[ledger], derived.submissionID)
+	}
+}
+
+// findLatestLedger returns the cycle's ledger whose answer has the latest time, by which the bound counts, or 0.
+func (d *derivation) findLatestLedger() (latest uint32) {
+	for _, ledger := range slices.Concat(d.ledgers, listLedgers(d.cycle)) {
+		if d.views[ledger].TimeMS > d.views[latest].TimeMS {
+			latest = ledger
+		}
+	}
+	return latest
+}
+
+// recordAnswers makes one attempt. An answer that stays unrecorded can only fail an audit.
+func (r *Resolver) recordAnswers(ctx context.Context, answers answerLog) {
+	ledgers := slices.Sorted(maps.Keys(answers))
+	r.environment.RunConcurrently(len(ledgers), len(ledgers), func(index int) {
+		chunks := slices.Collect(slices.Chunk(answers[ledgers[index]], maxIDsPerQuery))
+		r.environment.RunConcurrently(len(chunks), len(chunks), func(chunkIndex int) {
+			record := &pb.RecordAnswersCommand{SubmissionIds: chunks[chunkIndex]}
+			command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_RecordAnswers{RecordAnswers: record}}
+			r.environment.ExecuteOnLedger(ctx, ledgers[index], []*pb.LedgerCommand{command}, probeTimeout)
+		})
+	})
+}
+
+// recordLookUp records the first look-up that gives an outcome within its bound.
+func (r *Resolver) recordLookUp(ctx context.Context, found *derivation) {
+	cycle := found.cycle
+	boundMS := cycle.FirstTimeoutMs + int64(len(cycle.Legs)-1)*cycle.StaggerMs + swap.ReleaseBoundMS
+	if cycle.Status.IsFinal() && cycle.AnsweredAtMs == 0 && found.views[found.findLatestLedger()].TimeMS <= boundMS {
+		answers := answerLog{}
+		answers.addAnswer(found)
+		r.recordAnswers(ctx, answers)
+	}
+}
+
+// findAnswerTime returns the earliest recorded time, or 0.
+func findAnswerTime(views ledgerViews) (timeMS int64) {
+	for _, view := range views {
+		if recordedMS := view.Record.GetAnsweredAtMs(); recordedMS != 0 && (timeMS == 0 || recordedMS < timeMS) {
+			timeMS = recordedMS
+		}
+	}
+	return timeMS
+}
+
+func (t *Tracker) addAnswer(derived *derivation) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.answers.addAnswer(derived)
+}
+
+func (t *Tracker) takeAnswers() (taken answerLog) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	taken, t.answers = t.answers, answerLog{}
+	return taken
+}
