@@ -245,7 +245,7 @@ func (f *Follower) readOutcomes(ctx context.Context, shard uint32, position *str
 			if f.options.OnStreamedOutcome != nil {
 				f.options.OnStreamedOutcome(cycle)
 			}
-			return cmp.Or(recordedAtMS, f.getReceiptTime(cycle, nowMS))
+			return cmp.Or(recordedAtMS, f.getReceiptTime(cycle, nowMS), f.findTimelyAnswer(ctx, cycle))
 		})
 		position.cursor.Store(batch.Cursor)
 		return err

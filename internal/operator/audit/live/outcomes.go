@@ -1,6 +1,7 @@
 package live
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -56,9 +57,8 @@ func (f *Follower) queryOutcomes(ctx context.Context, submissionIDs []string) []
 			defer cancel()
 			cycle, _ := f.api.GetCycle(queryCtx, &pb.GetCycleRequest{SubmissionId: submissionID})
 			nowMS := time.Now().UnixMilli()
-			f.auditor.ObserveReply(submissionID, cycle, f.getReceiptTime(cycle, nowMS))
-			if cycle.GetStatus() == pb.CycleStatus_CYCLE_STATUS_PENDING &&
-				nowMS <= cycle.FirstTimeoutMs+(int64(cycle.HopCount)-1)*cycle.StaggerMs+outcomeBoundMS {
+			f.auditor.ObserveReply(submissionID, cycle, cmp.Or(f.getReceiptTime(cycle, nowMS), f.findTimelyAnswer(ctx, cycle)))
+			if cycle.GetStatus() == pb.CycleStatus_CYCLE_STATUS_PENDING && nowMS <= getOutcomeBoundMS(cycle) {
 				pending[index] = submissionID
 			}
 			return nil
@@ -66,4 +66,24 @@ func (f *Follower) queryOutcomes(ctx context.Context, submissionIDs []string) []
 	}
 	_ = queries.Wait() // No query returns an error.
 	return slices.DeleteFunc(pending, func(submissionID string) bool { return submissionID == "" })
+}
+
+func getOutcomeBoundMS(cycle *pb.Cycle) int64 {
+	return cycle.FirstTimeoutMs + (int64(cycle.HopCount)-1)*cycle.StaggerMs + outcomeBoundMS
+}
+
+// findTimelyAnswer serves a detached audit, which has no client's record. If the shard has logged cycle after its
+// bound, it returns the time at which a ledger has recorded that the submitter had that outcome, or else 0.
+func (f *Follower) findTimelyAnswer(ctx context.Context, cycle *pb.Cycle) int64 {
+	if !f.auditor.GetConfig().Detached || cycle == nil || cycle.FinishedAtMs <= getOutcomeBoundMS(cycle) {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, outcomeQueryTimeout)
+	defer cancel()
+	// Without an answer, the outcome stays late.
+	found, _ := f.api.GetCycle(ctx, &pb.GetCycleRequest{SubmissionId: cycle.SubmissionId})
+	if found.GetAnsweredAtMs() > getOutcomeBoundMS(cycle) {
+		return 0
+	}
+	return found.GetAnsweredAtMs()
 }
