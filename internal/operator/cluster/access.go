@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -39,6 +40,9 @@ type Access struct {
 	// ClusterFile is the path of the cluster file.
 	ClusterFile string
 
+	// clusterFileContent is that of Config, or an earlier one.
+	clusterFileContent []byte
+
 	layout      layout
 	credentials *auth.Credentials
 	network     *transport.Network
@@ -49,6 +53,8 @@ type Access struct {
 // also name the directory of the cluster file.
 func Open(path string) (*Access, error) {
 	layout := locateLayout(path)
+	// LoadCluster explains a file that cannot be read.
+	content, _ := os.ReadFile(layout.clusterFile)
 	cluster, err := config.LoadCluster(layout.clusterFile)
 	if err != nil {
 		return nil, err
@@ -68,6 +74,8 @@ func Open(path string) (*Access, error) {
 		network:     transport.NewNetwork(cluster, credentials, nil),
 		issuer:      issuer,
 		credentials: credentials,
+
+		clusterFileContent: content,
 	}, nil
 }
 

@@ -88,11 +88,12 @@ func (a *Access) writeAddition(addition Addition, ports *portReservations) ([]co
 		grown.Nodes = append(grown.Nodes, node)
 	}
 	added := grown.Nodes[len(a.Config.Nodes):]
-	if a.IsLocal() {
-		err = a.writeLocalAddition(&grown, added, addition.Hosts, ports)
-	} else {
-		err = a.writeHostAddition(&grown, added, addition.Hosts)
-	}
+	err = a.changeClusterFile(func() error {
+		if a.IsLocal() {
+			return a.writeLocalAddition(&grown, added, addition.Hosts, ports)
+		}
+		return a.writeHostAddition(&grown, added, addition.Hosts)
+	})
 	if err != nil {
 		return nil, err
 	}

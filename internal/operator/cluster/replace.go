@@ -31,7 +31,7 @@ func (a *Access) ReplaceNodes(ctx context.Context, ids []config.NodeID, host str
 			return err
 		}
 	}
-	if err := a.writeSuccessors(ctx, &cluster); err != nil {
+	if err := a.changeClusterFile(func() error { return a.writeSuccessors(ctx, &cluster) }); err != nil {
 		return err
 	}
 	a.Config = &cluster

@@ -14,7 +14,7 @@ func (a *Access) ChangeSettings(overrides []string) error {
 	if err != nil {
 		return err
 	}
-	if err := a.layout.saveCluster(cluster); err != nil {
+	if err := a.changeClusterFile(func() error { return a.layout.saveCluster(cluster) }); err != nil {
 		return err
 	}
 	a.Config = cluster
