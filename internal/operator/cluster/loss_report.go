@@ -30,9 +30,10 @@ type lossReport struct {
 	Loss
 	// WriteCounts has the number of lines in each ledger's file, so that a truncated file is noticed.
 	WriteCounts map[uint32]int `json:"write_counts"`
-	// Settings lists the previous cluster's settings as "KEY=VALUE".
-	Settings []string     `json:"settings"`
-	Registry registryLoss `json:"registry"`
+	// Settings lists the previous cluster's stored settings as "KEY=VALUE", and LocalSettings the others.
+	Settings      []string     `json:"settings"`
+	LocalSettings []string     `json:"local_settings"`
+	Registry      registryLoss `json:"registry"`
 }
 
 // WriteLossReport stores the result of MeasureLoss in a directory that is empty or absent: the
@@ -40,7 +41,7 @@ type lossReport struct {
 func (a *Access) WriteLossReport(ctx context.Context, backup *Backup, directory string) (Loss, error) {
 	report := lossReport{
 		Version: lossReportVersion, ClusterID: backup.ClusterID, CapturedAt: backup.CapturedAt,
-		Settings: a.Config.Settings.ListStoredValues(),
+		Settings: a.Config.Settings.ListStoredValues(), LocalSettings: a.Config.Settings.ListLocalValues(),
 	}
 	// An earlier report is never replaced, because it may come from ledgers that have been lost since.
 	err := atomicfile.CreateDirectory(directory, lossFileName, func(staging string) error {

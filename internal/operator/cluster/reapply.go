@@ -195,7 +195,8 @@ func (a *Access) compareSettings(
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", lossFileName, err)
 	}
-	result.DifferingSettings = subtractNames(report.Settings, stored.ListStoredValues())
+	result.DifferingSettings = append(subtractNames(report.Settings, stored.ListStoredValues()),
+		subtractNames(report.LocalSettings, a.Config.Settings.ListLocalValues())...)
 	ids := slices.Collect(maps.Keys(report.WriteCounts))
 	for _, described := range previous.GetLedgers() {
 		ids = append(ids, described.ID)
