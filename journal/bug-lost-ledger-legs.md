@@ -13,8 +13,15 @@ The report read no shard.
 For an unread ledger it also lists the legs of the cycles that a shard has admitted after its snapshot and has settled.
 It names a shard that it cannot read.
 
-A restore still undoes those cycles and loses that ledger's other writes. No fix exists for that: two histories that
-differ in one transfer on the lost ledger leave the same survivors, and a later cycle may have spent it.
+## What no fix can restore
+
+A restore still undoes those cycles and loses that ledger's other writes (`TestKnownIssueRestoreKeepsWritesOfLostLedger`).
+
+- A write on one ledger is stored by that group alone. Two executions that differ only in the amount of one deposit leave the same
+  backup and the same survivors once its disks are gone, so any restore is wrong for one of them. A copy in another group would
+  only be a further replica, which can be lost too.
+- A later cycle may have spent that deposit. Repeating its leg would overdraw the account or create money, and keeping only its
+  other legs would split it. Its receipts may have funded any later cycle, on any ledger.
 
 ## Cost
 

@@ -28,7 +28,9 @@ func (a *Access) readSettledLegs(ctx context.Context, backup *Backup, number uin
 	if err != nil {
 		return err
 	}
-	read := func(ctx context.Context, shard *replica.Client) error { return readOutcomes(ctx, shard, position, visit) }
+	read := func(ctx context.Context, shard *replica.Client) error {
+		return readOutcomes(ctx, shard, position, visit)
+	}
 	return a.readWhileAnswering(ctx, config.RoleCoordinator, number, read)
 }
 
