@@ -3,6 +3,7 @@ package finder
 import (
 	"cmp"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/cervane/cervane/internal/netting/graph"
@@ -12,6 +13,8 @@ import (
 
 // The other searches read no amounts, so they take an account that the dust rule restricts for unfunded. Its
 // funds still serve every cycle that is not dust for it: one with a debt of at most graph.DustRatio times those funds.
+// They also serve dust cycles, but each debt only once for each bit length of the funds. Cash therefore takes every
+// cycle that it has not been through, and stops when it only circulates. See journal/bug-dust-waits.md.
 // After any change, a pass therefore looks for such cycles from each restricted account.
 const (
 	dustPassIntervalMS = 1_000
@@ -26,6 +29,8 @@ type dustPassState struct {
 	// accounts holds those whose dust record restricts funds below some amount, and queue the rest of the pass.
 	accounts map[graph.Account]struct{}
 	queue    []graph.Account
+	// usedLengths holds, for each debt, the bit lengths of the restricted funds that have paid it in a dust cycle.
+	usedLengths map[debt]uint64
 	// isStale is true if the view may have changed since the last pass began.
 	isStale                    bool
 	nextPassAtMS, nextStepAtMS int64
@@ -39,6 +44,13 @@ func (s *dustPassState) getPendingCount() int {
 	return len(s.queue)
 }
 
+// forgetRoute lets dust take route again, after a refusal.
+func (s *dustPassState) forgetRoute(route *Route) {
+	for hopIndex := range int(route.HopCount) {
+		delete(s.usedLengths, route.getDebt(hopIndex))
+	}
+}
+
 // continueDustPass runs the next searches of the pass, or of a new one.
 func (f *Finder) continueDustPass() {
 	state := &f.dustPass
@@ -47,6 +59,7 @@ func (f *Finder) continueDustPass() {
 	}
 	if len(state.queue) == 0 && f.nowMS >= state.nextPassAtMS {
 		state.isStale, state.nextPassAtMS = false, f.nowMS+dustPassIntervalMS
+		maps.DeleteFunc(state.usedLengths, func(owed debt, _ uint64) bool { return f.getDebtAmount(owed) == 0 })
 		state.queue = slices.SortedFunc(maps.Keys(state.accounts), func(left, right graph.Account) int {
 			return cmp.Or(cmp.Compare(left.Participant, right.Participant), cmp.Compare(left.Ledger, right.Ledger))
 		})
@@ -70,8 +83,8 @@ type dustState struct {
 	needsSmallDebt bool
 }
 
-// dustSearch finds a cycle that is not dust for payer. Of the other restricted accounts it uses only those with
-// at least the same funds, for which that cycle is no dust either.
+// dustSearch finds a cycle that the funds of payer serve. Of the other restricted accounts it uses only those with
+// at least the same funds, which then do not limit it.
 type dustSearch struct {
 	finder  *Finder
 	payer   graph.Account
@@ -103,9 +116,13 @@ func (s *dustSearch) findCycle() bool {
 	return false
 }
 
+// isSmall reports whether owed lets the funds serve a cycle.
 func (s *dustSearch) isSmall(owed debt) bool {
-	return !graph.IsDust(s.funds, s.finder.getDebtAmount(owed))
+	return s.finder.dustPass.usedLengths[owed]&s.getLengthBit() == 0 ||
+		!graph.IsDust(s.funds, s.finder.getDebtAmount(owed))
 }
+
+func (s *dustSearch) getLengthBit() uint64 { return 1 << bits.Len64(uint64(s.funds)) }
 
 // getFundingLedgers returns the ledgers on which the participant of account can be paid, if it pays from account.
 func (s *dustSearch) getFundingLedgers(account graph.Account) graph.LedgerSet {
@@ -215,6 +232,11 @@ func (s *dustSearch) startCycle() {
 	amount := debtLimit
 	for hopIndex := range cashHops.listHops() {
 		amount = min(amount, f.getUnrestrictedCash(s.route.getDebt(hopIndex).getPayer()))
+	}
+	if _, isProbe := f.assessRisk(&s.route); !isProbe && graph.IsDust(s.funds, debtLimit) {
+		for hopIndex := range int(s.route.HopCount) {
+			f.dustPass.usedLengths[s.route.getDebt(hopIndex)] |= s.getLengthBit()
+		}
 	}
 	f.startCycle(&s.route, amount, debtLimit)
 	f.dustPass.isStale = true

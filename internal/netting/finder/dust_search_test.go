@@ -83,13 +83,40 @@ func TestCirculatingDustStopsUnderAnEscrowCap(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCashBelowTheDustRatioIsNetted(t *testing.T) {
-	f, _ := newDustFixture(t)
-	id := f.postFunded(3, "b", "a", largeDebt)
+func TestCashBelowTheDustRatioTakesANewCycle(t *testing.T) {
+	for _, isRefusedOnce := range []bool{false, true} {
+		f, _ := newDustFixture(t)
+		id := f.postFunded(3, "b", "a", largeDebt)
+		if isRefusedOnce {
+			for step := 0; len(f.queued) == 0 && step < 100; step++ {
+				f.runStep()
+			}
+			for _, submission := range f.queued {
+				f.refuseAttempt(f.startAttempt(submission, 0), 0, pb.RefusalReason_REFUSAL_REASON_CONTENTION)
+			}
+			f.queued = nil
+		}
+		f.runUntilIdle()
+		if actual := f.getOpenAmount(3, id); actual != largeDebt-96 {
+			t.Errorf("open amount=%d with is_refused_once=%t, expected %d", actual, isRefusedOnce, largeDebt-96)
+		}
+	}
+}
+
+// A finder that was never idle would take 200 cycles, and one for each minor unit of larger debts.
+func TestKnownIssueCirculatingCashClearsItsDebts(t *testing.T) {
+	f := newFixture(t, newConfig())
+	var id string
+	for ledgerID := uint32(1); ledgerID <= 2; ledgerID++ {
+		partner := fmt.Sprint("partner", ledgerID)
+		id = f.postObligation(ledgerID, "a", partner, 9_600)
+		f.postFunded(3-ledgerID, partner, "a", 9_600)
+	}
+	f.depositFunds(1, "a", 96)
 	f.runUntilIdle()
 	var err error
-	if f.getOpenAmount(3, id) == largeDebt {
-		err = fmt.Errorf("nothing of amount=%d is settled, although the payer has 96 free minor units", largeDebt)
+	if amount := f.getOpenAmount(2, id); amount > 0 {
+		err = fmt.Errorf("open amount=%d, although a has 96 free minor units for a fundable cycle", amount)
 	}
-	knownissue.ExpectFailure(t, "nothing of amount", err)
+	knownissue.ExpectFailure(t, "although a has 96", err)
 }

@@ -128,7 +128,7 @@ func New(config Config) *Finder {
 		lockWindows:        newLockWindowTable(),
 		rejections:         newRejectionTable(),
 		ineligible:         ineligibleTable{reserved: map[reservedKey]eligibility{}},
-		dustPass:           dustPassState{accounts: map[graph.Account]struct{}{}},
+		dustPass:           dustPassState{accounts: map[graph.Account]struct{}{}, usedLengths: map[debt]uint64{}},
 		sweeps:             sweepState{costRatio: firstCostRatio, hubDegree: pairgraph.HubDegree},
 		window:             windowState{queues: make([]compact.Queue[int32], len(config.Ledgers))},
 	}
