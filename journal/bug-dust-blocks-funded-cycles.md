@@ -19,8 +19,7 @@ and now searches through each small debt with the restricted balances that suffi
 plans in 10.9 CPU seconds instead of 5.1, and finishes in 8.6 instead of 1.0, with the same value and latencies. A book
 without restricted accounts pays nothing. A small cap now yields as many cycles as the debt needs.
 
-**Left.** A cycle that is dust still waits for a transfer or a posting of its payer, because one minor unit could otherwise
-circulate for 10^12 cycles (`TestKnownIssueCashBelowTheDustRatioIsNetted`). The new search stops after 100,000 arcs.
+**Left.** For cycles that are dust, see [bug-dust-waits.md](bug-dust-waits.md). The new search stops after 100,000 arcs.
 The advice still restricts a whole account.
 
 **Tests.** `TestDustRuleBlocksNoCycleThatCashCovers`, `TestDustRuleBlocksNoCycleThatADepositOfAnotherPayerFunds`,

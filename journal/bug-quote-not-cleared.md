@@ -22,7 +22,7 @@ arrive. No deposit has fallen short of it. A truncated answer has quotes that ho
 **Rejected by reasoning.** The least of several dry runs is still a sample. A finder that follows the quoted plan would lose it
 in a takeover, and let a member choose others' cycles. Without the timing argument, the bound is 0 in any large connected book.
 
-**Cost.** Quotes are lower, most of all for a dealer with many long cycles; [funding-advice.md](../docs/funding-advice.md) has the
-figures. `FundingOption` has one more field, and the copy of the graph one more byte for each account.
+**Cost.** Quotes are lower: on a `tiered` book of 38,000 debts, a median of 0.89 of what cleared for 200 firms, and 0.38 to 0.83
+for the five busiest. `FundingOption` has one more field, and the copy of the graph one more byte for each account.
 
 **Tests.** `TestDepositClearsAtLeastItsQuoteOnRandomBooks`, `TestAdviceNamesNoDepositForAnAccountWithTheLeastCap`.

@@ -1,0 +1,94 @@
+package ledger_test
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/storage/memory"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// postAll posts buildCommand(index) for each index from first to end, and keeps no history.
+func (f *fixture) postAll(first, end int, buildCommand func(index int) *pb.PostCommand) {
+	const batchSize = 1_000
+	for ; first < end; first += batchSize {
+		var posts []any
+		for index := first; index < min(first+batchSize, end); index++ {
+			posts = append(posts, buildCommand(index))
+		}
+		f.history = memory.NewHistory()
+		f.applyEntry(buildRequest(posts))
+	}
+}
+
+func measureHeapBytes() int64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return int64(statistics.HeapAlloc)
+}
+
+// Each debt has a pair of its own, among 1,000 accounts.
+func TestOpenObligationTakesItsDocumentedMemory(t *testing.T) {
+	const openCount = 100_000
+	testCases := map[string]struct {
+		template *pb.PostCommand
+		maxBytes int64
+	}{
+		"plain": {&pb.PostCommand{Id: "invoice-"}, 250},
+		"largest": {&pb.PostCommand{
+			Id: strings.Repeat("i", swap.MaxIDBytes-6), CounterpartyId: strings.Repeat("c", swap.MaxIDBytes),
+			Reference: strings.Repeat("r", wire.MaxReferenceBytes), ValueDate: 30_000,
+		}, 1_300},
+	}
+	for name, testCase := range testCases {
+		f, template := newFixture(t), testCase.template
+		buildCommand := func(index int) *pb.PostCommand {
+			return &pb.PostCommand{
+				Debtor: fmt.Sprint("d", index%500), Creditor: fmt.Sprint("c", index/500), Amount: 1,
+				Id: fmt.Sprintf("%s%06d", template.Id, index), CounterpartyId: template.CounterpartyId,
+				Reference: template.Reference, ValueDate: template.ValueDate,
+			}
+		}
+		f.postAll(0, openCount, buildCommand)
+		initialBytes := measureHeapBytes()
+		f.postAll(openCount, 2*openCount, buildCommand)
+		actualBytes := (measureHeapBytes() - initialBytes) / openCount
+		t.Logf("%s: %d bytes", name, actualBytes)
+		if count := f.ledger.GetStatus().OpenObligationCount; count != 2*openCount || actualBytes > testCase.maxBytes {
+			t.Errorf("%s: open_obligation_count=%d with %d bytes each, expected %d with at most %d",
+				name, count, actualBytes, 2*openCount, testCase.maxBytes)
+		}
+	}
+}
+
+// Netting takes none of the debts, as if no finder ran.
+func TestPostsBeyondTheLimitAreRefusedWithoutEffect(t *testing.T) {
+	const openDebtLimit, excessCount = 1_000_000, 100_000
+	f := newFixture(t)
+	buildCommand := func(index int) *pb.PostCommand {
+		// The excess would also open accounts.
+		creditor := fmt.Sprint("c", max(index-openDebtLimit+1, 0))
+		return &pb.PostCommand{Debtor: "alice", Id: fmt.Sprint(index), Creditor: creditor, Amount: 1}
+	}
+	f.postAll(0, openDebtLimit+1_000, buildCommand)
+	initialBytes := measureHeapBytes()
+	f.postAll(openDebtLimit, openDebtLimit+excessCount, buildCommand)
+	growthBytes := measureHeapBytes() - initialBytes
+	if count := f.ledger.GetStatus().OpenObligationCount; count != openDebtLimit || growthBytes > 8*excessCount {
+		t.Errorf("open_obligation_count=%d and %d more bytes, expected %d and no growth", count, growthBytes, openDebtLimit)
+	}
+	excess := buildCommand(openDebtLimit)
+	if err := f.executeAs(machine.RoleGateway, excess).Error; err.GetCode() != pb.ErrorCode_ERROR_CODE_OVERLOADED ||
+		!err.Retryable {
+		t.Errorf("the excess has error=%v, expected a retryable OVERLOADED", err)
+	}
+	f.requireAccepted(&pb.CancelObligationCommand{RequestId: "r", Debtor: "alice", Id: "0"})
+	f.requireAccepted(excess)
+}
