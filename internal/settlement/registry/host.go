@@ -2,10 +2,8 @@ package registry
 
 import (
 	"bufio"
-	"encoding/binary"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -78,12 +76,7 @@ func (h *Host) Query(request machine.Request) machine.Continuation {
 func (h *Host) Snapshot() func(writer io.Writer) error {
 	encodeRegistry, writePrimary := h.registry.captureSnapshot(), h.primary.Snapshot()
 	return func(writer io.Writer) error {
-		section := encodeRegistry()
-		if len(section) > math.MaxUint32 {
-			return fmt.Errorf("the registry snapshot has %d bytes, expected at most %d", len(section), math.MaxUint32)
-		}
-		header := binary.BigEndian.AppendUint32([]byte{marker}, uint32(len(section)))
-		if _, err := writer.Write(append(header, section...)); err != nil {
+		if err := writeSection(writer, encodeRegistry(), maxPartBytes); err != nil {
 			return err
 		}
 		return writePrimary(writer)
@@ -95,12 +88,11 @@ func (h *Host) Restore(reader io.Reader) error {
 	buffered, restored := bufio.NewReader(reader), &state{}
 	// A read error recurs when the primary machine reads.
 	if header, _ := buffered.Peek(sectionHeaderSize); len(header) == sectionHeaderSize && header[0] == marker {
-		section := make([]byte, sectionHeaderSize+int(binary.BigEndian.Uint32(header[1:])))
-		_, err := io.ReadFull(buffered, section)
+		section, err := readSection(buffered, maxPartBytes)
 		if err != nil {
 			return fmt.Errorf("read registry snapshot: %w", err)
 		}
-		restored, err = decodeSnapshot(section[sectionHeaderSize:])
+		restored, err = decodeSnapshot(section)
 		if err != nil {
 			return err
 		}
