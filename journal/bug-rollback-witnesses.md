@@ -10,7 +10,7 @@ came back.
 | The members' own machines kept nothing | The [voting record](bug-two-members-stop.md) holds the time and term of the last commit, before any reply. A rollback without a reboot needs no witness |
 | Only the next two ledgers were asked | Every node is asked |
 | A shard was known only to the processes that it had replied to | Subscribers keep the time of their last record, and a shard's commands carry its time to the ledgers |
-| A witness that was silent for 2 s was never asked again | It is asked each second until it answers |
+| A witness that was silent for 2 s was never asked again | It is asked each second until it answers, also after further restarts |
 
 By the time that a late witness answers, the group has later entries, so "no log reaches this time" shows nothing. But a member knows the two
 consecutive entries around its restart, and no commit that survives has a time between theirs. A witness keeps the last time before each
@@ -27,8 +27,9 @@ follow. `cluster accept-loss` ends that refusal too.
 
 ## What is left short of that
 
-A member keeps the interval of its restart only in memory. If every member that asked restarts again before the witness returns, the loss
-goes unnoticed. A process that has only answered or asked a query is no witness, and a ledger keeps a shard's time only in memory.
+A member keeps 16 unchecked starts, and a witness 1,024 gaps, because both must be bounded. A member stores a start just after its first entry,
+so a crash of every member in between loses it. A process that has only asked a query is no witness, and a ledger keeps a shard's time only
+in memory: to store it would add a field to every entry of every ledger.
 
 ## Cost
 

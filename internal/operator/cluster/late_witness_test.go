@@ -14,6 +14,11 @@ import (
 )
 
 func TestRollbackIsNoticedByAWitnessThatReturnsLater(t *testing.T) {
+	t.Run("in the same run", func(t *testing.T) { rollBackWithoutWitnesses(t, false) })
+	t.Run("after another restart", func(t *testing.T) { rollBackWithoutWitnesses(t, true) })
+}
+
+func rollBackWithoutWitnesses(t *testing.T, restartsAgain bool) {
 	started := clustertest.Start(t, "ledger_count=2", "finder_count=0")
 	api, copies := started.NewOperatorClient(), t.TempDir()
 	release := killNodes(started, firstLedgerIDs)
@@ -33,6 +38,10 @@ func TestRollbackIsNoticedByAWitnessThatReturnsLater(t *testing.T) {
 	}
 	release()
 	require.NoError(t, started.WaitUntilReady(t.Context(), firstLedgerIDs...))
+	if restartsAgain {
+		killNodes(started, firstLedgerIDs)()
+		require.NoError(t, started.WaitUntilReady(t.Context(), firstLedgerIDs...))
+	}
 
 	releaseWitnesses()
 	clustertest.WaitUntil(t, func() error {

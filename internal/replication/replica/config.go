@@ -138,6 +138,8 @@ type Config struct {
 	// QueryWitnesses, which may be nil, returns what nodes outside the group know of it. Its duration is bounded.
 	// The member keeps asking the silent ones.
 	QueryWitnesses func(ctx context.Context) (report *pb.WitnessReport, silent []Witness)
+	// ListWitnesses returns a new list of every witness. It is set if QueryWitnesses is.
+	ListWitnesses func() []Witness
 	// OnSenderTime, which may be nil, precedes the commands of another group. It receives a time that that group has
 	// committed.
 	OnSenderTime func(group string, timeMS int64)

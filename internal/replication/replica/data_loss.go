@@ -6,53 +6,28 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// lateWitnessInterval separates the questions to a witness that was silent at the start.
-const lateWitnessInterval = time.Second
-
-// startWitnessQuery answers core.Output.NeedsWitnessReport. The caller holds coreMutex.
-func (n *Node) startWitnessQuery() {
-	n.cancelWitnessQuery()
-	ctx, cancel := context.WithCancel(n.ctx)
-	n.cancelWitnessQuery = cancel
-	n.workers.Go(func() { n.queryWitnesses(ctx) })
-}
-
-func (n *Node) queryWitnesses(ctx context.Context) {
-	report, silent := n.config.QueryWitnesses(ctx)
+// queryWitnesses answers core.Output.NeedsWitnessReport.
+func (n *Node) queryWitnesses() {
+	report, silent := n.config.QueryWitnesses(n.ctx)
 	if n.config.Permit == PermitRestore {
 		// The groups of a backup capture their snapshots at different times.
 		report.CommittedTimeMs, report.CommittedTerm, silent = 0, 0, nil
 	}
-	for _, witness := range silent {
-		n.workers.Go(func() { n.awaitLateWitness(ctx, witness) })
-	}
 	n.markerMutex.Lock()
 	defer n.markerMutex.Unlock()
-	stored := n.readMarker()
+	marker := n.readMarker()
+	stored := core.GetCommitBound(marker)
 	if merged := stored.Merge(core.GetCommitBound(report)); merged != stored {
-		n.replaceMarker(merged)
+		n.replaceMarker(merged, marker.UncheckedGaps...)
 	}
-	n.driveCore(func(now core.Instant) { n.core.ReceiveWitnessReport(now, report) })
-}
-
-// awaitLateWitness asks witness until it answers, and stops the member if it knows a commit that the group has lost.
-func (n *Node) awaitLateWitness(ctx context.Context, witness Witness) {
-	for isPossible := true; isPossible && wait.SleepUntilMultiple(ctx, lateWitnessInterval); {
-		var query *pb.WitnessQuery
-		n.driveCore(func(now core.Instant) { query, isPossible = n.core.GetLateWitnessQuery(now) })
-		if query == nil {
-			continue
-		}
-		if report, err := witness(ctx, query); err == nil && !report.GetIsReplaying() {
-			n.driveCore(func(core.Instant) { n.core.ReceiveLateWitnessReport(report) })
-			return
-		}
-	}
+	n.driveCore(func(now core.Instant) {
+		n.silentWitnesses = silent
+		n.core.ReceiveWitnessReport(now, report)
+	})
 }
 
 // AcceptDataLoss implements the group service.

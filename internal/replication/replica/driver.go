@@ -48,8 +48,9 @@ func (n *Node) driveCore(input func(now core.Instant)) bool {
 		n.peers[transfer.To].startTransfer(transfer)
 	}
 	if output.NeedsWitnessReport {
-		n.startWitnessQuery()
+		n.workers.Go(n.queryWitnesses)
 	}
+	n.observeRestartGap(now)
 
 	// A timer that fires too early is harmless, and cheaper than a reset for each message.
 	if deadline := n.core.GetDeadline(); deadline < n.timerDeadline || n.timerDeadline <= now.Monotonic {

@@ -9,7 +9,8 @@ import (
 )
 
 // markerSuffix names a file beside the data directory, which records that the group has existed, and so ends the
-// member's Permit. It also keeps the last report of the witnesses, which may restart and forget.
+// member's Permit. It also keeps the last report of the witnesses, which may restart and forget, and the
+// starts that some have not checked.
 const markerSuffix = ".initialized"
 
 var markerFormat = disk.Format{Name: "cervane-marker", Version: 1}
@@ -25,14 +26,14 @@ func (n *Node) hasMarker() bool {
 	return err == nil
 }
 
-// readMarker returns a zero bound for a marker that is absent, damaged, or empty like that of release 0.3.0.
-func (n *Node) readMarker() core.CommitBound {
+// readMarker returns an empty report for a marker that is absent, damaged, or empty like that of release 0.3.0.
+func (n *Node) readMarker() *pb.WitnessReport {
 	directory, name := n.locateMarker()
 	report := &pb.WitnessReport{}
 	if _, err := directory.ReadMessage(name, markerFormat, report); err != nil {
-		return core.CommitBound{}
+		return &pb.WitnessReport{}
 	}
-	return core.GetCommitBound(report)
+	return report
 }
 
 func (n *Node) writeMarker() {
@@ -45,9 +46,11 @@ func (n *Node) writeMarker() {
 
 // replaceMarker only logs a failure: the next start tries again, and the peers' markers serve meanwhile. The caller
 // holds markerMutex, unless every worker has ended.
-func (n *Node) replaceMarker(committed core.CommitBound) {
+func (n *Node) replaceMarker(committed core.CommitBound, uncheckedGaps ...*pb.RestartGap) {
+	report := committed.BuildReport()
+	report.UncheckedGaps = uncheckedGaps
 	directory, name := n.locateMarker()
-	err := directory.WriteMessage(name, markerFormat, committed.BuildReport())
+	err := directory.WriteMessage(name, markerFormat, report)
 	if err != nil {
 		n.config.Logger.Warn("cannot record that the group is initialized",
 			"path", directory.GetPath(name), "error", err)

@@ -57,8 +57,9 @@ type Node struct {
 	generationSum uint32
 	// records is nil if the member keeps no voting record. coreMutex guards it.
 	records *recordFile
-	// cancelWitnessQuery ends the questions to the silent witnesses of the last query. coreMutex guards it.
-	cancelWitnessQuery context.CancelFunc
+	// silentWitnesses are those of the last query, until their check begins. coreMutex guards it.
+	silentWitnesses []Witness
+	newGapChecks    *queue[*gapCheck]
 
 	// markerMutex serializes the writes of the marker.
 	markerMutex   sync.Mutex
@@ -88,8 +89,7 @@ func Start(config Config) (*Node, error) {
 		writes:            newQueue[core.Write](),
 		tasks:             newQueue[core.Task](),
 		snapshotDue:       make(chan struct{}, 1),
-
-		cancelWitnessQuery: func() {},
+		newGapChecks:      newQueue[*gapCheck](),
 	}
 	if n.hasMarker() {
 		n.config.Permit = PermitNone
@@ -113,6 +113,10 @@ func Start(config Config) (*Node, error) {
 	n.metrics = newMetrics(n)
 	for _, link := range n.peers {
 		n.workers.Go(link.sendMessages)
+	}
+	if config.QueryWitnesses != nil {
+		gaps := n.readMarker().UncheckedGaps
+		n.workers.Go(func() { n.runGapChecks(gaps) })
 	}
 	n.workers.Go(n.runTimer)
 	n.workers.Go(n.runWrites)
@@ -146,7 +150,8 @@ func (n *Node) openStorage() (err error) {
 	}
 	if err == nil {
 		coreConfig := config.buildCoreConfig()
-		coreConfig.HasServedBefore, coreConfig.Committed = config.Permit != PermitGenesis, n.readMarker()
+		coreConfig.HasServedBefore = config.Permit != PermitGenesis
+		coreConfig.Committed = core.GetCommitBound(n.readMarker())
 		if n.records != nil {
 			coreConfig.VotingRecord = new(n.records.stored)
 		}

@@ -165,6 +165,7 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 		Successors:     e.successors,
 		RecordPath:     GetRecordPath(e.Cluster.ID, e.ID, e.node.Generation),
 		QueryWitnesses: e.queryWitnesses,
+		ListWitnesses:  e.listLateWitnesses,
 		OnSenderTime: func(group string, timeMS int64) {
 			e.witness.observeCommit(group, core.CommitBound{TimeMS: timeMS})
 		},

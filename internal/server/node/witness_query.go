@@ -121,6 +121,16 @@ func (e *Environment) queryWitnessGroup(ctx context.Context, ids []config.NodeID
 	calls.Wait()
 }
 
+// listLateWitnesses implements replica.Config.ListWitnesses.
+func (e *Environment) listLateWitnesses() (witnesses []replica.Witness) {
+	for _, ids := range listWitnesses(e.network.GetCluster().Settings, e.ID) {
+		for _, id := range ids {
+			witnesses = append(witnesses, e.newLateWitness(id))
+		}
+	}
+	return witnesses
+}
+
 func (e *Environment) newLateWitness(id config.NodeID) replica.Witness {
 	return func(ctx context.Context, query *pb.WitnessQuery) (*pb.WitnessReport, error) {
 		connection := e.network.NewConnection(id)

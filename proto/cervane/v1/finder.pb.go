@@ -157,8 +157,8 @@ type FinderStatus struct {
 	// True if this finder holds the lease and submits cycles.
 	Active bool `protobuf:"varint,1,opt,name=active,proto3" json:"active,omitempty"`
 	// True if the finder is active, hears every ledger, has no cycle in flight and, as of the ledgers' cursors
-	// below, no fundable cycle of at most 8 hops remains. Cycles through a backed-off participant or through a
-	// paused ledger are not fundable.
+	// below, no fundable cycle of at most 8 hops remains. Cycles through a backed-off participant, a rejected debt or
+	// a paused ledger are not fundable.
 	Idle                bool                  `protobuf:"varint,2,opt,name=idle,proto3" json:"idle,omitempty"`
 	Ledgers             []*FinderLedgerStatus `protobuf:"bytes,3,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
 	ParticipantCount    uint64                `protobuf:"varint,4,opt,name=participant_count,json=participantCount,proto3" json:"participant_count,omitempty"`

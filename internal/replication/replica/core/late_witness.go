@@ -42,23 +42,20 @@ func (c *Core) observeRestartGap(entry *raftpb.Entry) {
 	}
 }
 
-// GetLateWitnessQuery returns the query for a witness that was silent during the survey. It is nil until the group
-// has logged an entry, and for good if isPossible is false.
-func (c *Core) GetLateWitnessQuery(now Instant) (query *pb.WitnessQuery, isPossible bool) {
+// GetRestartGap returns nil until the group has logged an entry since the member's start, and if no witness can show
+// a loss in that gap.
+func (c *Core) GetRestartGap(now Instant) *pb.RestartGap {
 	gap := c.restartGap
-	if gap.isUnknown || c.loss.isAccepted || gap.endMS != 0 && gap.startMS == 0 {
-		return nil, false
+	if gap.isUnknown || c.loss.isAccepted || gap.startMS == 0 || gap.endMS == 0 {
+		return nil
 	}
-	if gap.endMS == 0 {
-		return nil, true
-	}
-	age := now.Monotonic - gap.memberStartedAt
-	return &pb.WitnessQuery{RestartTimeMs: gap.endMS, RestartAgeMs: age.Milliseconds()}, true
+	memberStartMS := c.GetTimeMS(now) - (now.Monotonic - gap.memberStartedAt).Milliseconds()
+	return &pb.RestartGap{StartMs: gap.startMS, EndMs: gap.endMS, MemberStartMs: memberStartMS}
 }
 
-// ReceiveLateWitnessReport takes the answer to the result of GetLateWitnessQuery.
-func (c *Core) ReceiveLateWitnessReport(report *pb.WitnessReport) {
-	if timeMS := report.GetEarlierTimeMs(); c.restartGap.startMS < timeMS && timeMS < c.restartGap.endMS {
+// ReceiveLateWitnessReport takes a witness's answer about a result of GetRestartGap, which may be of an earlier run.
+func (c *Core) ReceiveLateWitnessReport(gap *pb.RestartGap, report *pb.WitnessReport) {
+	if timeMS := report.GetEarlierTimeMs(); gap.GetStartMs() < timeMS && timeMS < gap.GetEndMs() {
 		c.config.Logger.Error("a late witness knows a commit that the log lacks", "time_ms", timeMS)
 		c.stopAfterLostCommit()
 	}

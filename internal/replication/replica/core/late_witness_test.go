@@ -27,10 +27,11 @@ func TestLateWitnessStopsOnlyAGroupThatHasLostItsCommit(t *testing.T) {
 
 		g.allowsFailures = true
 		asker := g.members[0]
-		if query, _ := asker.core.GetLateWitnessQuery(g.getInstant()); query.GetRestartTimeMs() <= report.EarlierTimeMs {
-			t.Fatalf("query = %v, expected a restart_time_ms above %d", query, report.EarlierTimeMs)
+		gap := asker.core.GetRestartGap(g.getInstant())
+		if gap.GetEndMs() <= report.EarlierTimeMs {
+			t.Fatalf("gap = %v, expected an end_ms above %d", gap, report.EarlierTimeMs)
 		}
-		asker.core.ReceiveLateWitnessReport(report)
+		asker.core.ReceiveLateWitnessReport(gap, report)
 		g.runFor(testStep)
 		if asker.err != nil {
 			g.config.Committed = LostCommitBound
@@ -52,7 +53,8 @@ func TestSnapshotIsNoRestartGap(t *testing.T) {
 	entries, err := m.store.Log.Entries(m.core.last.index, m.core.last.index+1, maxAppendBytes)
 	g.requireNoError(err)
 	m.core.observeRestartGap(entries[0])
-	if query, isPossible := m.core.GetLateWitnessQuery(g.getInstant()); isPossible {
-		t.Errorf("GetLateWitnessQuery = %v and true after entries were skipped, expected false", query)
+	g.runFor(2 * time.Second)
+	if gap := m.core.GetRestartGap(g.getInstant()); gap != nil {
+		t.Errorf("gap = %v after entries were skipped, expected none", gap)
 	}
 }
