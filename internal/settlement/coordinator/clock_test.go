@@ -14,8 +14,9 @@ func TestLedgerOneDayAheadLengthensNoTimeout(t *testing.T) {
 		cluster.RunFor(5 * time.Second)
 
 		requireAdmission(t, cluster, "mixed", 1, 3, pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE)
-		if cycle := cluster.Shard.GetCycle("mixed"); cycle.Legs[cycle.GetBlockingLegIndex()].Ledger != 3 {
-			t.Errorf("cycle=%v, expected the blocking leg on ledger 3", cycle)
+		mixed := cluster.RequireOutcome("mixed", 10*time.Second, refused)
+		if mixed.Legs[mixed.GetBlockingLegIndex()].Ledger != 3 {
+			t.Errorf("cycle=%v, expected the blocking leg on ledger 3", mixed)
 		}
 		requireAdmission(t, cluster, "healthy", 1, 2, admitted)
 		cycle := cluster.RequireOutcome("healthy", time.Second, settled)

@@ -9,7 +9,8 @@ import (
 
 // A cancellation after the first timeout writes no marker, and the ledgers alone then give COORDINATOR_UNAVAILABLE. If
 // a ledger's outage has delayed it, the shard does what a gateway does with a derived refusal: it copies its own
-// reason to every reachable ledger, reads them again, and reports what they hold.
+// reason to every reachable ledger, reads them again, and reports what they hold. A cycle with distant
+// clocks gets its markers in the same way.
 
 const (
 	// maxRefusalCopies bounds the rounds, of pollIntervalMS each. A ledger before version 5 rejects every copy.
@@ -21,11 +22,12 @@ const (
 // copyLateRefusal reports whether the outcome that is derived from c.views must wait for markers.
 func (d *Driver) copyLateRefusal(c *cycle, derived *pb.Cycle) (isWaiting bool) {
 	if derived.Status != pb.CycleStatus_CYCLE_STATUS_REFUSED || c.refusalCopyCount == maxRefusalCopies ||
-		c.record.reason != pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE {
+		c.record.reason != pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE || c.markers.getRivalDigest() != 0 {
 		return false
 	}
 	abandon := &pb.AbandonCommand{
 		SubmissionId: c.record.terms.SubmissionID, Reason: c.record.reason, FirstTimeoutMs: c.record.terms.FirstTimeoutMS,
+		Digest: c.record.computeMarkerDigest(),
 	}
 	for _, ledger := range slices.Sorted(maps.Keys(c.views)) {
 		if c.views[ledger].Record.GetRefusal() == reasonNone {

@@ -31,10 +31,10 @@ type Record struct {
 	// blockingLeg and contendedLeg are leg indexes or wire.NoLeg.
 	blockingLeg, contendedLeg int8
 	// pairLegs name no obligations.
-	setOffLegs, pairLegs legSet
-	noWait, isOrdered    bool
-	isUnadmitted         bool
-	reason               pb.RefusalReason
+	setOffLegs, pairLegs           legSet
+	noWait, isOrdered              bool
+	isUnadmitted, hasDistantClocks bool
+	reason                         pb.RefusalReason
 	// idHash is the hash of the submission ID in this process.
 	idHash         uint32
 	awaitedLedgers wire.LedgerSet
@@ -129,7 +129,7 @@ func (e *recordRenderer) renderRecord(r *Record) *pb.CycleRecord {
 		Reservation: pb.ReservationStrategy_RESERVATION_STRATEGY_OPTIMISTIC, SubmittedAtMs: r.submittedAtMS,
 		Reason: r.reason, BlockingLegIndex: wire.BuildLegIndex(r.blockingLeg),
 		AwaitedLedgers: r.awaitedLedgers.ListLedgers(), ContendedLegIndex: wire.BuildLegIndex(r.contendedLeg),
-		Unadmitted: r.isUnadmitted,
+		Unadmitted: r.isUnadmitted, HasDistantClocks: r.hasDistantClocks,
 	}
 	if r.isOrdered {
 		e.message.Reservation = pb.ReservationStrategy_RESERVATION_STRATEGY_ORDERED
@@ -152,11 +152,12 @@ func convertRecord(message *pb.CycleRecord) (Record, error) {
 	}
 	record := Record{
 		sequence: message.Sequence, phase: message.Phase, reason: message.Reason, isUnadmitted: message.Unadmitted,
-		blockingLeg:  wire.ConvertLegIndex(message.BlockingLegIndex),
-		contendedLeg: wire.ConvertLegIndex(message.ContendedLegIndex),
-		setOffLegs:   legSet(wire.ListSetOffLegs(message.Legs)),
-		isOrdered:    message.Reservation != pb.ReservationStrategy_RESERVATION_STRATEGY_OPTIMISTIC,
-		terms:        wire.ConvertTerms(message.Terms), secret: wire.Hash(message.Secret),
+		hasDistantClocks: message.HasDistantClocks,
+		blockingLeg:      wire.ConvertLegIndex(message.BlockingLegIndex),
+		contendedLeg:     wire.ConvertLegIndex(message.ContendedLegIndex),
+		setOffLegs:       legSet(wire.ListSetOffLegs(message.Legs)),
+		isOrdered:        message.Reservation != pb.ReservationStrategy_RESERVATION_STRATEGY_OPTIMISTIC,
+		terms:            wire.ConvertTerms(message.Terms), secret: wire.Hash(message.Secret),
 		supersededHashlocks: slices.Concat(message.SupersededHashlocks...),
 		submittedAtMS:       message.SubmittedAtMs, awaitedLedgers: wire.NewLedgerSet(message.AwaitedLedgers...),
 	}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"maps"
 	"math/bits"
 
@@ -74,6 +75,13 @@ func (d *Driver) selectRevealLegs(c *cycle) legSet {
 
 // advanceAborted cancels the legs, reports the outcome and retires the cycle.
 func (d *Driver) advanceAborted(c *cycle) {
+	if c.record.hasDistantClocks {
+		// The timeouts of a cancellation would make a ledger retain its history for longer.
+		if !d.endUnreachableRefusal(c) {
+			d.deriveOutcome(c)
+		}
+		return
+	}
 	allLegs := c.allLegs
 	d.requestOnLedgers(c, taskCancel, allLegs)
 	isReleased := d.cancelSupersededAttempt(c) && c.answered[taskCancel] == allLegs
@@ -122,9 +130,13 @@ func (d *Driver) deriveOutcome(c *cycle) {
 		maps.DeleteFunc(c.views, func(ledger uint32, _ swap.LedgerView) bool {
 			return d.links[ledger].health.isUnavailable
 		})
-		if derived := swap.DeriveCycle(c.record.terms.SubmissionID, c.views); derived.GetStatus().IsFinal() &&
-			!d.copyLateRefusal(c, derived) {
-			d.proposeOutcome(c, derived.Status, derived.Reason)
+		derived := swap.DeriveCycle(c.record.terms.SubmissionID, c.views)
+		if c.record.hasDistantClocks {
+			reason := cmp.Or(derived.GetReason(), c.record.reason)
+			derived = &pb.Cycle{Status: pb.CycleStatus_CYCLE_STATUS_REFUSED, Reason: reason}
+		}
+		if derived.GetStatus().IsFinal() && !d.copyLateRefusal(c, derived) {
+			d.proposeDerivedOutcome(c, derived.Status, derived.Reason)
 			return
 		}
 	}

@@ -136,6 +136,7 @@ func (m *Machine) startCycle(submission *wire.Submission, refusal *pb.DerivedRef
 	case reason == reasonNone || !m.canWriteMarkers(timing):
 	case m.load.unadmittedCount < m.getUnadmittedLimit(reason):
 		record.phase, record.reason, record.isUnadmitted = phaseAborted, reason, true
+		record.hasDistantClocks = timing.clockSpreadMS > m.getMaxClockSpreadMS()
 	case m.entry.Version >= deferralVersion:
 		m.submittedCount--
 		return &pb.SubmissionResult{Error: errOverloaded}

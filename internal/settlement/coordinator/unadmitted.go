@@ -13,7 +13,7 @@ const (
 	// unadmittedVersion is the first version with such cycles.
 	unadmittedVersion = 4
 	// deferralVersion is the first version in which a submission beyond the limit of such cycles leaves its ID unused.
-	// Earlier ones refuse it without markers.
+	// Earlier ones refuse it without markers, and also one whose ledgers' clocks are far apart.
 	deferralVersion = 5
 	// maxUnadmittedCycles bounds the work that refusals add to an overload (S10).
 	maxUnadmittedCycles = 1_000
@@ -26,9 +26,9 @@ var errOverloaded = pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 	"the shard has its maximum of cycles that are being refused; submission_id stays unused")
 
 // canWriteMarkers reports whether a client's cycle that is refused at admission can become an unadmitted one.
-// The timeouts of a cycle whose clocks are far apart would make its ledgers retain their history for longer.
 func (m *Machine) canWriteMarkers(timing timing) bool {
-	return m.entry.Version >= unadmittedVersion && timing.clockSpreadMS <= m.getMaxClockSpreadMS()
+	return m.entry.Version >= deferralVersion ||
+		m.entry.Version >= unadmittedVersion && timing.clockSpreadMS <= m.getMaxClockSpreadMS()
 }
 
 // getUnadmittedLimit returns the number of unadmitted cycles below which another may start with reason.

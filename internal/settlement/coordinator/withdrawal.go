@@ -52,6 +52,14 @@ type markerDigests struct {
 	rival uint64
 }
 
+// getRivalDigest returns 0 if both submissions have markers: no gateway has reported either, and this one keeps the ID.
+func (m markerDigests) getRivalDigest() uint64 {
+	if m.hasOwn {
+		return 0
+	}
+	return m.rival
+}
+
 func (c *cycle) observeMarkerDigest(digest uint64) {
 	if digest == 0 {
 		return
@@ -70,7 +78,6 @@ func (r *Record) computeMarkerDigest() uint64 {
 }
 
 // endAbandonedCycle reads the markers of a client's cycle on its reachable ledgers, and then refuses or withdraws it.
-// If both this and another submission have markers, no gateway has reported either, and this one keeps the ID.
 func (d *Driver) endAbandonedCycle(c *cycle) {
 	reachable := c.allLegs &^ d.selectUnavailableLegs(c)
 	if !c.markers.isRequested {
@@ -85,11 +92,11 @@ func (d *Driver) endAbandonedCycle(c *cycle) {
 	if reachable&^c.answered[taskQuery] != 0 {
 		return
 	}
-	if c.markers.hasOwn {
-		c.markers.rival = 0
-	}
-	d.proposeDecision(c, proposal{
-		kind: proposalOutcome, status: pb.CycleStatus_CYCLE_STATUS_REFUSED, reason: swap.ReasonAbandoned,
-		rivalDigest: c.markers.rival,
-	})
+	d.proposeDerivedOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUSED, swap.ReasonAbandoned)
+}
+
+// proposeDerivedOutcome is proposeOutcome after a read of the markers, but withdraws a cycle that has met only a rival's.
+func (d *Driver) proposeDerivedOutcome(c *cycle, status pb.CycleStatus, reason pb.RefusalReason) {
+	d.proposeDecision(c,
+		proposal{kind: proposalOutcome, status: status, reason: reason, rivalDigest: c.markers.getRivalDigest()})
 }

@@ -2426,9 +2426,11 @@ type CycleRecord struct {
 	// Set if the current attempt waits for this leg alone, and then reserves the others at once.
 	ContendedLegIndex *uint32 `protobuf:"varint,13,opt,name=contended_leg_index,json=contendedLegIndex,proto3,oneof" json:"contended_leg_index,omitempty"`
 	// True if the shard refused the cycle at admission, so that it reserves nothing and only writes its markers.
-	Unadmitted    bool `protobuf:"varint,60,opt,name=unadmitted,proto3" json:"unadmitted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unadmitted bool `protobuf:"varint,60,opt,name=unadmitted,proto3" json:"unadmitted,omitempty"`
+	// With unadmitted: its ledgers' clocks are too far apart for its terms, which no ledger therefore gets.
+	HasDistantClocks bool `protobuf:"varint,61,opt,name=has_distant_clocks,json=hasDistantClocks,proto3" json:"has_distant_clocks,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CycleRecord) Reset() {
@@ -2555,6 +2557,13 @@ func (x *CycleRecord) GetContendedLegIndex() uint32 {
 func (x *CycleRecord) GetUnadmitted() bool {
 	if x != nil {
 		return x.Unadmitted
+	}
+	return false
+}
+
+func (x *CycleRecord) GetHasDistantClocks() bool {
+	if x != nil {
+		return x.HasDistantClocks
 	}
 	return false
 }
@@ -2919,7 +2928,7 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\fOutcomeCount\x12/\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x04R\x05count\"\x91\x05\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\"\xbf\x05\n" +
 	"\vCycleRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12,\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x16.cervane.v1.CyclePhaseR\x05phase\x12+\n" +
@@ -2937,7 +2946,8 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x13contended_leg_index\x18\r \x01(\rH\x01R\x11contendedLegIndex\x88\x01\x01\x12\x1e\n" +
 	"\n" +
 	"unadmitted\x18< \x01(\bR\n" +
-	"unadmittedB\x15\n" +
+	"unadmitted\x12,\n" +
+	"\x12has_distant_clocks\x18= \x01(\bR\x10hasDistantClocksB\x15\n" +
 	"\x13_blocking_leg_indexB\x16\n" +
 	"\x14_contended_leg_indexJ\x04\b\x0e\x10\x0f\"\xf2\x05\n" +
 	"\x13CoordinatorSnapshot\x12%\n" +

@@ -2184,6 +2184,18 @@ func (m *CycleRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasDistantClocks {
+		i--
+		if m.HasDistantClocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Unadmitted {
 		i--
 		if m.Unadmitted {
@@ -3373,6 +3385,9 @@ func (m *CycleRecord) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ContendedLegIndex))
 	}
 	if m.Unadmitted {
+		n += 3
+	}
+	if m.HasDistantClocks {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -9203,6 +9218,26 @@ func (m *CycleRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unadmitted = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDistantClocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDistantClocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
