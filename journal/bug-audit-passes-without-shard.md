@@ -12,7 +12,3 @@
 **Cost.** The audit cannot pass while a shard is down.
 
 **Test.** `TestDetachedAuditFailsWithoutAShard`.
-
-**Still open.** After a shard's long outage the audit fails `outcome_bound` although a gateway answered in time. That answer leaves
-no record, so the history equals one in which the gateways were down too and the bound was really missed. A fix needs the gateway to
-tell the shard when it answered. `TestKnownIssueAuditPassesAnOutcomeThatAGatewayGaveInTime` shows it.

@@ -11,10 +11,12 @@ if a timeout or a relay had ended the swap.
 **Fix.** A look-up that is ahead of the shard waits up to 1 s for it to log the outcome. From version 4 on, the claim of leg 0
 is indexed by its hashlock too; a settled cycle can be derived only if that ledger answers anyway.
 
-**Still open.** A shard that answers reads, but cannot log the outcome within that second, lists the cycle as in flight. Waiting
-longer would deny the outcome its bound, and lists do not read the ledgers.
+That wait was not enough for a shard that answers reads but cannot hear a ledger, or has just returned. So a list also reads the
+ledgers of the cycles that the shard has in flight. One with an outcome there is left out of a list of cycles in flight, and has
+that status in a list of all. A list of finished cycles has it once the shard has logged it.
 
-**Cost.** One index entry for each settled cycle.
+**Cost.** One index entry for each settled cycle. A page with cycles in flight queries their ledgers, waits 1 s for one that is
+down, and can be shorter than its limit.
 
 **Tests.** `TestListAgreesWithAnEarlierLookUp`, `TestSettledCycleIsFoundByItsCycleIDWithoutTheShard` and
-`TestKnownIssueListAgreesWithALookUpWhileTheShardMissesTheOutcome` in `internal/settlement/outcome`.
+`TestListAgreesWithALookUpWhileTheShardMissesTheOutcome` in `internal/settlement/outcome`.

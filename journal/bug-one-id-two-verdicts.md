@@ -27,6 +27,21 @@ reachable ledgers, and so a commit delay; without any, it takes 2 s.
 **Tests.** `markers_test.go`, `reasons_test.go` and `stale_conditions_test.go` in `internal/settlement/outcome`, and
 `TestTasksOfRetiredCyclesDoNotAccumulate` in `internal/settlement/coordinator`.
 
+## Refusals that wrote no marker
+
+Version 4 wrote markers for at most 1,000 refusals at admission at a time, and for none whose ledgers' clocks were minutes apart.
+The others could get a second reason. From version 5 on, every refusal of a client's cycle has its markers first:
+
+- The limit is `max_in_flight_cycles`, since such a cycle costs less than an admitted one. It stays 1,000 for `OVERLOAD`.
+- Beyond it the answer is the error `OVERLOADED`, and the ID stays unused. A gateway passes that on only for a request that it
+  has sent once, and otherwise repeats the submission.
+- With distant clocks the shard sends `Abandon` commands. The timeouts of a cancellation would lengthen a ledger's retention.
+
+**Cost.** An overload gives some errors where it gave refusals. A refusal for distant clocks takes about a second.
+
+**Tests.** `TestEveryRefusalOfABurstKeepsItsReasonWithoutTheShard`, `TestOverloadOfAResentSubmissionIsNotTheAnswer` and
+`distant_clocks_test.go` in `internal/settlement/outcome`.
+
 ## What no protocol can fix
 
 Every submission must get an outcome within its bound, also while its shard and other ledgers are down.
@@ -41,11 +56,6 @@ whenever the shard and any one ledger are down.
 **Two reasons.** Let the shard reach only ledger 2 of a cycle, and the gateway only ledger 1. In E1 the shard refuses the cycle
 for its own reason, reports that, and dies. In E2 it never got the cycle. The gateway sees the same, and must refuse in E2, so it
 gives its own reason in E1. Both answers are `REFUSED`.
-
-## What is left by choice
-
-At most 1,000 refusals at admission write markers at a time, and none does if its ledgers' clocks are minutes apart. Markers for
-all would add an unbounded load to an overloaded cluster. The others can get a second reason while the shard is down.
 
 `TestKnownIssueReuseIsDetectedWithoutAnyGroupOfTheFirstUse` and `TestKnownIssueRefusalHasOneReasonWithoutASharedLedger` show
 the two impossible cases.

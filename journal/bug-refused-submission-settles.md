@@ -18,11 +18,7 @@ of its ID with another amount was `REFUSED` too, and the original then got `ID_C
 - After 5 s without the shard, a gateway no longer sends it new submissions. Such a request waited in the connection's queue,
   and reached the returning shard before the refusal of the ID's first use.
 
-**Still open.** An independent test cut one gateway off from a running shard. For about a second after that gateway's refusal, the
-shard admits a reuse of the ID through another gateway. The marker stops the reuse, so no money moves, but the shard stores the
-reuse's content, and the original gets `ID_CONFLICT` from then on. No fix has been tried. The shard would have to compare the
-marker's digest, and withdraw a cycle that it has admitted. A gateway that checked the ledgers before each such answer would
-leave the reuse in the lists. `TestKnownIssueReuseDoesNotOvertakeARefusal` shows the bug.
+A reuse that reaches a running shard before the refusal is [withdrawn](bug-reuse-overtakes-refusal.md).
 
 **Cost.** One look-up of a used ID for each client's swap, and one query a second for each gateway, ledger and shard. A marker
 that 0.3.0 wrote, and that its gateway never logged, still expires with its history.

@@ -1,0 +1,27 @@
+# A reuse took the ID of a refused submission
+
+**Found by** an independent test that cut one gateway off from a running shard.
+
+**Symptom.** That gateway refused a submission. A reuse of the ID through another gateway, within about a second, was `REFUSED`
+instead of `ID_CONFLICT`, and the original got `ID_CONFLICT` from then on. No money moved.
+
+**Cause.** The shard hears of a gateway's refusal a second or two later. Until then it admitted the reuse, met the marker, and
+logged the reuse's content under the ID, because nothing compared the marker's digest.
+
+**Fix.** From version 5 on, the shard reads the markers before it reports `COORDINATOR_UNAVAILABLE` for a client's cycle. If they
+have only another digest, it withdraws the cycle: there is no outcome, and the used ID holds that digest. Only the refused content
+can then have an outcome under it. The same race had four more paths:
+
+| Path | Rule |
+|---|---|
+| The original is repeated while the reuse is in flight. | A conflict with a cycle that is not revealed is provisional. The gateway repeats the submission until it is final. |
+| The refusal reaches the shard while the reuse is in flight. | The shard tells the gateway to send it again. It used to be dropped. |
+| A gateway that reached no group hands the shard a refusal of the reuse. | Such a refusal is unmarked, and goes through the ledgers like one at admission. |
+| The shard fails after it has admitted the reuse. | A gateway ignores the attempts that a marker of other content has stopped. |
+
+**What is left.** The shard reads only the ledgers of the reuse. If it reaches none that the gateway has marked, the reuse keeps
+the ID. Closing that would make every admission wait for all ledgers; see the [proof](bug-one-id-two-verdicts.md) for a gateway.
+
+**Cost.** One query of each ledger for such a refusal. `ID_CONFLICT` for a cycle in flight comes with that cycle's reveal or outcome.
+
+**Tests.** `withdrawal_test.go` in `internal/settlement/outcome`.
