@@ -5,6 +5,7 @@ import (
 	"maps"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -27,7 +28,7 @@ func (s *Shard) Restart() {
 }
 
 // SaveState returns a function that kills the shard and takes it back to its
-// present state, as if every replica were given an old disk.
+// present state, as if every replica were rebooted with an old disk.
 func (s *Shard) SaveState() (rollBack func()) {
 	w, m := s.cluster.world, s.member
 	disk, saved, state := cloneDisk(m.disk, 100), *m.group.reference, coordinator.NewMachine(1)
@@ -37,7 +38,7 @@ func (s *Shard) SaveState() (rollBack func()) {
 	saved.stateMachine, saved.history, saved.leaderByTerm = state, saved.history.Clone(), maps.Clone(saved.leaderByTerm)
 	return func() {
 		s.Kill()
-		m.disk, *m.group.reference = disk, saved
+		m.disk, m.votingRecord, *m.group.reference = disk, core.VotingRecord{}, saved
 		w.rules.forgetDecisions()
 		for _, record := range state.BeginChanges(nil).Records {
 			w.rules.observeRecord(record.BuildMessage())
