@@ -16,6 +16,7 @@ repeats all of them in order.
 **Cost.** `LockRecord` has `earlier_miss_ages_ms`, in bytes of an account that were padding. History is unchanged.
 
 **Left.** A miss without a stored time counts only for its own ledger, which can shorten a back-off after a restart. That takes
-misses from before version 5, or more than five on one ledger with hours between them.
+misses from before version 5, or more than five on one ledger with hours between them
+(`TestKnownIssueRestartKeepsABackOffFromMissesOfManyHours`).
 
 **Tests.** `TestConfigurationAfterAMissedProbeEndsNoBackOff`, `TestRestartKeepsABackOffFromSeveralLedgers`.

@@ -3,7 +3,7 @@
 **Found by** the project's own test that deposits quotes on random books: 0.10 to 2.46 times the quote cleared.
 
 **Cause.** The quote was one dry run. The finder takes equally short cycles in another order, which decides whether a deposit
-returns to its account, and the run saw other firms' funds as the middle of a range. It also ignored the least escrow cap.
+returns to its account, and the run saw other firms' funds as the middle of a range. It also ignored escrow caps.
 
 **Fix.** `cleared` is now a lower bound for every order (`advice/quote.go`), and the dry run is `estimated_cleared`. The finder
 stops when the deposit is spent, or when each cycle through its account has an exhausted debt or account. If only the member's
@@ -16,8 +16,9 @@ their range. The quote is the largest of these, and at most the deposit:
 | The widest cycle, if the member is on every cycle that its debts lead to | There is none. |
 | All mutual debts, plus the widest cycle apart from them, with funds and caps rounded down to three binary digits | On an idle finder, other cycles need the first receipts. Cycles of two hops go first. |
 
-The third bound is an argument about timing, not a proof: a dealer's cycles start over many steps, during which receipts
-arrive. No deposit has fallen short of it. A truncated answer has quotes that hold, and says that deposits may be missing.
+A capped account counts for at most 64 cycles. The third bound is an argument about timing, not a proof:
+a dealer's cycles start over many steps, during which receipts arrive.
+No deposit has fallen short of it. A truncated answer has quotes that hold, and says that deposits may be missing.
 
 **Rejected by reasoning.** The least of several dry runs is still a sample. A finder that follows the quoted plan would lose it
 in a takeover, and let a member choose others' cycles. Without the timing argument, the bound is 0 in any large connected book.

@@ -16,7 +16,8 @@ not missed. The first window is 16 cycles for each second.
 operator resumes it. A new finder starts a busy agent slowly: 8,000 cycles with locks of 700 ms drain in 10.6 s instead of under 6 s.
 
 **Left.** Each newly rejected debt costs three back-offs, and so does each takeover, because only the active finder remembers
-the debts. The withheld debt is the agent's own, also if it objects to the party that pays it. The cycles in flight when an
+the debts (`TestKnownIssueRejectedDebtStaysWithheldAfterARestart`).
+The withheld debt is the agent's own, also if it objects to the party that pays it. The cycles in flight when an
 agent or its gateway stops are still refused.
 
 **Tests.** `TestRejectionOfOneCycleBlocksNoOtherCycle`, `TestRejectedDebtIsExplainedAndOfferedAgain`, and the slow agent of

@@ -18,6 +18,8 @@ const (
 	VisibleBitCount = 3
 	// maxAcyclicScanCount bounds the proof that no other cycle exists.
 	maxAcyclicScanCount = 10_000
+	// An escrow cap divides a payment among cycles in sequence. A quote counts at most maxCappedCycleCount of those.
+	maxCappedCycleCount = 64
 	// Each search for a wider cycle asks for 1/widthStepDivisor more.
 	widthStepDivisor = 16
 )
@@ -61,7 +63,8 @@ func (b *Book) newQuoter(request *Request, account graph.Account, maxDeposit int
 
 // getQuote returns the least that deposit clears.
 func (q quoter) getQuote(deposit int64) int64 {
-	return max(min(deposit, q.exclusiveWidth), min(getFirstRoundFunds(deposit, q.escrowCap), q.firstRoundWidth))
+	return max(min(limitByCap(deposit, q.escrowCap), q.exclusiveWidth),
+		min(getFirstRoundFunds(deposit, q.escrowCap), q.firstRoundWidth))
 }
 
 // roundToVisibleBits rounds funds down to VisibleBitCount binary digits.
@@ -78,6 +81,14 @@ func getFirstRoundFunds(funds, escrowCap int64) int64 {
 	return roundToVisibleBits(funds)
 }
 
+// limitByCap returns the part of funds that maxCappedCycleCount cycles take. escrowCap is 0 if there is none.
+func limitByCap(funds, escrowCap int64) int64 {
+	if visibleCap := roundToVisibleBits(escrowCap); escrowCap > 0 && visibleCap <= funds/maxCappedCycleCount {
+		return visibleCap * maxCappedCycleCount
+	}
+	return funds
+}
+
 // getMinFunds returns what cycles can certainly take from the account of another participant.
 func (s *widthSearch) getMinFunds(account graph.Account) int64 {
 	b := s.book
@@ -87,9 +98,9 @@ func (s *widthSearch) getMinFunds(account graph.Account) int64 {
 	case s.isFirstRound:
 		return getFirstRoundFunds(state.funds, b.escrowCaps[account])
 	case b.isRounded[b.problem.GetAccountIndex(account)]:
-		return roundToVisibleBits(state.funds)
+		return limitByCap(roundToVisibleBits(state.funds), b.escrowCaps[account])
 	default:
-		return state.funds
+		return limitByCap(state.funds, b.escrowCaps[account])
 	}
 }
 

@@ -20,8 +20,9 @@ func TestDepositClearsItsWholeQuoteUnderAnEscrowCap(t *testing.T) {
 	f.postFunded(2, "b", "a", 10_000_000)
 	f.runUntilIdle()
 	option := f.computeOptions(f.copyBook(), "a")[0]
-	if actual := f.followOption("a", option); actual != option.Cleared || actual != 10_000_000 {
-		t.Errorf("cleared=%d after option=%+v, expected 10000000", actual, option)
+	if actual := f.followOption("a", option); actual != option.Estimated || actual != 10_000_000 ||
+		option.Cleared != 520_000 {
+		t.Errorf("cleared=%d after option=%+v, expected 10000000, and a quote of 64 rounded caps", actual, option)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 func newSelfLockingFixture(t *testing.T) *fixture {
@@ -88,6 +89,19 @@ func TestRestartKeepsABackOffFromSeveralLedgers(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The first miss on ledger 1 is not among its last five, and those are too far apart to raise the count.
+func TestKnownIssueRestartKeepsABackOffFromMissesOfManyHours(t *testing.T) {
+	f := newSelfLockingFixture(t)
+	f.missLocks(true, 1)
+	f.missLocks(true, 2)
+	for range 5 {
+		f.nowMS += time.Hour.Milliseconds()
+		f.missLocks(true, 1)
+	}
+	f.restartFinder()
+	knownissue.ExpectFailure(t, "expected 20s", f.checkBackOff(20*time.Second))
 }
 
 func TestFinderThatDoesNotHearALedgerIsNotIdle(t *testing.T) {
