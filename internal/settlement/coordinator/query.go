@@ -58,7 +58,7 @@ func (m *Machine) prepareQuery(request machine.Request, result *pb.CoordinatorQu
 }
 
 func (m *Machine) prepareUnfinishedQuery(query *pb.CoordinatorStatusQuery) queryStep {
-	if query.GetUnfinishedPrefix() == "" {
+	if query.GetSubmittedUntilMs() == 0 {
 		return nil
 	}
 	records := m.records.captureView()

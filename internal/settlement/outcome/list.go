@@ -3,49 +3,103 @@ package outcome
 import (
 	"context"
 	"slices"
+	"time"
 
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// lateCycleMargin, before a cycle's first timeout, covers the distance between a gateway's clock and a ledger's.
+const lateCycleMargin = 10 * time.Second
 
 // CompleteList gives each cycle that shard has listed as in flight the outcome that its ledgers prove, because a
 // look-up may have reported that already. It omits a cycle that the shard withdraws instead, and modifies cycles.
 func (r *Resolver) CompleteList(ctx context.Context, shard int, cycles []*pb.Cycle) []*pb.Cycle {
-	var inFlight []*pb.Cycle
-	var derivations []*derivation
-	var ledgers []uint32
+	var inFlight, ended []*pb.Cycle
 	for _, cycle := range cycles {
 		if isInFlight(cycle) {
-			next := &derivation{submissionID: cycle.SubmissionId, ledgers: listLedgers(cycle)}
-			inFlight, derivations = append(inFlight, cycle), append(derivations, next)
-			ledgers = append(ledgers, next.ledgers...)
+			inFlight = append(inFlight, cycle)
 		}
+	}
+	for index, derived := range r.deriveListed(ctx, shard, inFlight) {
+		if cycle := inFlight[index]; derived.cycle.GetStatus().IsFinal() {
+			adoptOutcome(cycle, derived.cycle)
+			cycle.LegStatuses, ended = nil, append(ended, cycle)
+		}
+	}
+	// A list of finished cycles that follows should have these.
+	withdrawn := r.waitUntilLogged(ctx, shard, ended)
+	return slices.DeleteFunc(cycles, func(cycle *pb.Cycle) bool { return slices.Contains(withdrawn, cycle) })
+}
+
+// deriveListed returns a derivation for each of cycles.
+func (r *Resolver) deriveListed(ctx context.Context, shard int, cycles []*pb.Cycle) (derivations []*derivation) {
+	var late []*derivation
+	var ledgers []uint32
+	lateUntilMS := r.environment.GetTime().Add(lateCycleMargin).UnixMilli()
+	for _, cycle := range cycles {
+		next := &derivation{submissionID: cycle.SubmissionId, ledgers: listLedgers(cycle)}
+		derivations, ledgers = append(derivations, next), append(ledgers, next.ledgers...)
+		if cycle.FirstTimeoutMs <= lateUntilMS {
+			// An earlier refusal has a marker, and so its reason.
+			late = append(late, next)
+		}
+	}
+	for chunk := range slices.Chunk(late, maxIDsPerQuery) {
+		r.readAbortReasons(ctx, shard, chunk)
 	}
 	slices.Sort(ledgers)
 	round := newLedgerRound(slices.Compact(ledgers))
 	for chunk := range slices.Chunk(derivations, maxIDsPerQuery) {
-		r.readAbortReasons(ctx, shard, chunk)
 		r.deriveCycles(ctx, round, chunk)
 	}
-	var ended []*pb.Cycle
-	var endedIDs []string
-	for index, cycle := range inFlight {
-		if derived := derivations[index].cycle; derived.GetStatus().IsFinal() {
-			adoptOutcome(cycle, derived)
-			cycle.LegStatuses = nil
-			ended, endedIDs = append(ended, cycle), append(endedIDs, cycle.SubmissionId)
-		}
-	}
-	if len(ended) == 0 {
-		return cycles
-	}
-	// A list of finished cycles that follows should have these.
-	for index, logged := range r.waitUntilLogged(ctx, shard, endedIDs) {
-		switch position := slices.Index(cycles, ended[index]); {
-		case isReplaced(ended[index], logged):
-			cycles = slices.Delete(cycles, position, position+1)
-		case logged.Status.IsFinal():
-			cycles[position] = logged
-		}
-	}
-	return cycles
+	return derivations
 }
+
+// waitUntilLogged gives shard probeTimeout to end cycles, which it had in flight and whose outcomes the
+// ledgers prove. It returns those that the shard has withdrawn.
+func (r *Resolver) waitUntilLogged(ctx context.Context, shard int, cycles []*pb.Cycle) (withdrawn []*pb.Cycle) {
+	if len(cycles) == 0 {
+		return nil
+	}
+	// This query reads no history, unlike one for the outcomes.
+	status, isAwaited := &pb.CoordinatorStatusQuery{}, map[string]bool{}
+	for _, cycle := range cycles {
+		status.SubmittedUntilMs, isAwaited[cycle.SubmissionId] = max(status.SubmittedUntilMs, cycle.SubmittedAtMs), true
+	}
+	if len(cycles) == 1 {
+		status.UnfinishedPrefix = cycles[0].SubmissionId
+	}
+	query := &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Status{Status: status}}
+	deadline := r.environment.GetTime().Add(probeTimeout)
+	for interval := logPollInterval; ; interval *= 2 {
+		unfinishedIDs := r.environment.QueryShard(ctx, shard, query, probeTimeout).GetUnfinishedIds()
+		remaining := deadline.Sub(r.environment.GetTime())
+		if remaining <= 0 || !slices.ContainsFunc(unfinishedIDs, func(id string) bool { return isAwaited[id] }) {
+			return r.selectWithdrawn(ctx, shard, cycles)
+		}
+		r.environment.Sleep(ctx, min(interval, remaining))
+	}
+}
+
+func (r *Resolver) selectWithdrawn(ctx context.Context, shard int, cycles []*pb.Cycle) (withdrawn []*pb.Cycle) {
+	var abandoned []*pb.Cycle
+	query := &pb.CyclesQuery{}
+	for _, cycle := range cycles {
+		if cycle.Reason == swap.ReasonAbandoned {
+			abandoned, query.SubmissionIds = append(abandoned, cycle), append(query.SubmissionIds, cycle.SubmissionId)
+		}
+	}
+	if len(abandoned) == 0 {
+		return nil
+	}
+	for index, logged := range r.queryCycles(ctx, shard, query, probeTimeout) {
+		cycleID := abandoned[index].CycleId
+		if logged.CycleId != cycleID && !slices.Contains(logged.SupersededCycleIds, cycleID) {
+			withdrawn = append(withdrawn, abandoned[index])
+		}
+	}
+	return withdrawn
+}
+
+func isInFlight(cycle *pb.Cycle) bool { return isKnown(cycle) && !cycle.Status.IsFinal() }

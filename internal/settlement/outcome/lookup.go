@@ -93,8 +93,7 @@ func (r *Resolver) completeCycle(ctx context.Context, shard int, cycle *pb.Cycle
 	isLogged := cycle.Status.IsFinal()
 	cycle = r.addLegStatuses(ctx, cycle)
 	if !isLogged && cycle.Status.IsFinal() {
-		logged := r.waitUntilLogged(ctx, shard, []string{cycle.SubmissionId})
-		if len(logged) > 0 && isReplaced(cycle, logged[0]) {
+		if len(r.waitUntilLogged(ctx, shard, []*pb.Cycle{cycle})) > 0 {
 			return nil
 		}
 	} else if len(cycle.UnconfirmedLedgers) > 0 && r.isRetired(ctx, shard, cycle.CycleId) {
@@ -102,27 +101,6 @@ func (r *Resolver) completeCycle(ctx context.Context, shard int, cycle *pb.Cycle
 	}
 	return cycle
 }
-
-// isReplaced reports whether the shard has withdrawn cycle, given its later answer for that ID.
-func isReplaced(cycle, logged *pb.Cycle) bool {
-	return cycle.Reason == swap.ReasonAbandoned && logged.CycleId != cycle.CycleId &&
-		!slices.Contains(logged.SupersededCycleIds, cycle.CycleId)
-}
-
-// waitUntilLogged gives shard probeTimeout to end the cycles of submissionIDs. It returns the last answer, or nil.
-func (r *Resolver) waitUntilLogged(ctx context.Context, shard int, submissionIDs []string) []*pb.Cycle {
-	query, deadline := &pb.CyclesQuery{SubmissionIds: submissionIDs}, r.environment.GetTime().Add(probeTimeout)
-	for interval := logPollInterval; ; interval *= 2 {
-		cycles := r.queryCycles(ctx, shard, query, probeTimeout)
-		remaining := deadline.Sub(r.environment.GetTime())
-		if remaining <= 0 || !slices.ContainsFunc(cycles, isInFlight) {
-			return cycles
-		}
-		r.environment.Sleep(ctx, min(interval, remaining))
-	}
-}
-
-func isInFlight(cycle *pb.Cycle) bool { return isKnown(cycle) && !cycle.Status.IsFinal() }
 
 // isRetired reports whether shard says that no ledger holds an escrow of a cycle whose outcome it has logged.
 func (r *Resolver) isRetired(ctx context.Context, shard int, cycleID string) bool {

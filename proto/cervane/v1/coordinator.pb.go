@@ -1457,9 +1457,9 @@ func (*CoordinatorQuery_UndecidedUntilDate) isCoordinatorQuery_Kind() {}
 
 type CoordinatorStatusQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If set, the answer has the unfinished_ids that start with it.
+	// Limits unfinished_ids to those that start with it.
 	UnfinishedPrefix string `protobuf:"bytes,1,opt,name=unfinished_prefix,json=unfinishedPrefix,proto3" json:"unfinished_prefix,omitempty"`
-	// Leaves out those of cycles that the shard has admitted after this time.
+	// If set, the answer has the unfinished_ids of the cycles that the shard has admitted by this time.
 	SubmittedUntilMs int64 `protobuf:"varint,2,opt,name=submitted_until_ms,json=submittedUntilMs,proto3" json:"submitted_until_ms,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -2093,7 +2093,7 @@ type CoordinatorQueryResult struct {
 	IsCancelling *bool `protobuf:"varint,62,opt,name=is_cancelling,json=isCancelling,proto3,oneof" json:"is_cancelling,omitempty"`
 	// With day: the greatest CoordinatorRequest.open_day_start_ms.
 	OpenDayStartMs int64 `protobuf:"varint,63,opt,name=open_day_start_ms,json=openDayStartMs,proto3" json:"open_day_start_ms,omitempty"`
-	// For CoordinatorStatusQuery.unfinished_prefix: the submission IDs of the cycles without an outcome.
+	// For CoordinatorStatusQuery.submitted_until_ms: the submission IDs of the cycles without an outcome.
 	UnfinishedIds []string `protobuf:"bytes,64,rep,name=unfinished_ids,json=unfinishedIds,proto3" json:"unfinished_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
