@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,7 +32,9 @@ type backupJob struct {
 	api      *client.Client
 	manifest *Manifest
 	// groups has the order of manifest.Groups: the ledgers, then the shards.
-	groups      []*replica.Client
+	groups []*replica.Client
+	// exporters has the same order. Their connections are separate, so that no query waits behind a transfer.
+	exporters   []*replica.Client
 	ledgerCount int
 }
 
@@ -56,10 +59,14 @@ func (a *Access) CreateBackup(ctx context.Context, directory string, maxPause ti
 		return nil, err
 	}
 	defer job.api.Close()
+	transfers := a.openConnections()
+	defer transfers.Close()
 	for _, id := range listGroups(a.Config.Settings) {
-		group := a.NewGroupClient(id.Role, id.Group)
+		group, exporter := a.NewGroupClient(id.Role, id.Group), transfers.NewGroupClient(id.Role, id.Group)
 		defer group.Close()
-		job.groups = append(job.groups, group)
+		defer exporter.Close()
+		exporter.Connect()
+		job.groups, job.exporters = append(job.groups, group), append(job.exporters, exporter)
 	}
 	return job.manifest, atomicfile.CreateDirectory(directory, config.ClusterFileName, func(staging string) error {
 		if err := job.exportSnapshots(ctx, staging, maxPause); err != nil {
@@ -86,11 +93,17 @@ func (j *backupJob) exportSnapshots(ctx context.Context, directory string, maxPa
 		return err
 	}
 
-	var exports errgroup.Group
+	exports, isConsistent := &errgroup.Group{}, false
 	pauseTime := time.Now()
 	err := j.leasePause(ctx, maxPause)
-	if err == nil {
-		err = j.captureSnapshots(ctx, directory, &exports)
+	for err == nil && !isConsistent {
+		attemptContext, cancelAttempt := context.WithCancel(ctx)
+		defer cancelAttempt()
+		if isConsistent, err = j.captureSnapshots(attemptContext, directory, exports); err == nil && !isConsistent {
+			cancelAttempt()
+			// The next attempt replaces these files, whatever has become of them.
+			_, exports = exports.Wait(), &errgroup.Group{}
+		}
 	}
 	pauseTimer.Stop()
 	if err != nil {
@@ -124,14 +137,21 @@ func (j *backupJob) leasePause(ctx context.Context, duration time.Duration) erro
 }
 
 // captureSnapshots returns when every snapshot is fixed; exports then still transfers them.
-func (j *backupJob) captureSnapshots(ctx context.Context, directory string, exports *errgroup.Group) error {
+// isConsistent is false if they must be captured again, because the result of readEpochs has changed meanwhile.
+func (j *backupJob) captureSnapshots(
+	ctx context.Context, directory string, exports *errgroup.Group,
+) (isConsistent bool, err error) {
 	before, err := j.waitUntilDrained(ctx)
 	if err != nil {
-		return err
+		return false, err
+	}
+	epochsBefore, err := j.readEpochs(ctx)
+	if err != nil {
+		return false, err
 	}
 	j.manifest.CapturedAt = time.Now().UTC()
 	var captures sync.WaitGroup
-	for index, group := range j.groups {
+	for index, group := range j.exporters {
 		captures.Add(1)
 		exports.Go(func() error {
 			onCaptured := sync.OnceFunc(captures.Done)
@@ -142,16 +162,17 @@ func (j *backupJob) captureSnapshots(ctx context.Context, directory string, expo
 	captures.Wait()
 	after, err := j.getLedgerStatuses(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
 	for index, status := range after {
 		if !status.Paused || countOpenLegs(status) > 0 || status.ClaimedLegCount != before[index].ClaimedLegCount {
-			return fmt.Errorf("ledger %d was resumed during the backup", status.Ledger)
+			return false, fmt.Errorf("ledger %d was resumed during the backup", status.Ledger)
 		}
 		entry := &j.manifest.Groups[index]
 		entry.Cursor, entry.EventCursor = before[index].Cursor, before[index].EventCursor
 	}
-	return nil
+	epochsAfter, err := j.readEpochs(ctx)
+	return slices.Equal(epochsBefore, epochsAfter), err
 }
 
 func (j *backupJob) waitUntilDrained(ctx context.Context) ([]*pb.LedgerStatus, error) {
@@ -215,11 +236,12 @@ func countOpenLegs(status *pb.LedgerStatus) uint64 {
 func exportSnapshot(
 	ctx context.Context, group *replica.Client, directory string, entry *GroupSnapshot, onCaptured func(),
 ) error {
-	file, err := os.OpenFile(entry.getPath(directory), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := os.OpenFile(entry.getPath(directory), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
 	digest := sha256.New()
+	entry.Bytes = 0
 	err = group.ExportSnapshot(ctx, io.MultiWriter(file, digest, writeObserver(func(byteCount int) {
 		entry.Bytes += int64(byteCount)
 		onCaptured()

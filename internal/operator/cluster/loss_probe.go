@@ -9,7 +9,6 @@ import (
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
-	"github.com/cervane/cervane/internal/server/transport"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -28,8 +27,7 @@ func (a *Access) readWhileAnswering(
 	ctx context.Context, role config.Role, number uint32, read func(context.Context, *replica.Client) error,
 ) error {
 	// The probes have connections of their own, so that they do not queue behind the data.
-	prober := *a
-	prober.network = transport.NewNetwork(a.Config, a.credentials, nil)
+	prober := a.openConnections()
 	defer prober.Close()
 	probed, query := prober.NewGroupClient(role, number), pb.Encode(&pb.CoordinatorQuery{
 		Kind: &pb.CoordinatorQuery_UndecidedUntilDate{},

@@ -171,7 +171,8 @@ func buildAdvance(day *pb.LedgerDay, phase pb.DayPhase) *pb.LedgerDay {
 func (c *Closer) cutOffLaterLedgers(ctx context.Context, p progress) *pb.Error {
 	states := p.calendar.States
 	for _, day := range p.unclosed {
-		for index := int(day.LedgerCount); day.Phase < pb.DayFenced && index < len(states); index++ {
+		isFenced := states[0].FindDay(day.Date).GetPhase() >= pb.DayFenced
+		for index := int(day.LedgerCount); !isFenced && index < len(states); index++ {
 			if states[index].FindDay(day.Date).GetPhase() >= pb.DayCutOff {
 				continue
 			}

@@ -128,6 +128,11 @@ func (c *Calendar) mergeDay(date uint32) *pb.LedgerDay {
 		}
 		merged.Phase = min(merged.Phase, c.States[index].FindDay(date).GetPhase())
 	}
+	// A fence follows every cut-off, except in a backup of release 0.3.0, whose ledgers are from different moments.
+	isFenced := func(state *pb.DayState) bool { return state.FindDay(date).GetPhase() >= pb.DayFenced }
+	if merged.Phase < pb.DayCutOff && slices.ContainsFunc(c.States, isFenced) {
+		merged.IsReapplied = true
+	}
 	return merged
 }
 

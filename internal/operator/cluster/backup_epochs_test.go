@@ -1,0 +1,72 @@
+package cluster_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func TestBackupCapturesAgainAfterCutOffOrRemoval(t *testing.T) {
+	started := clustertest.Start(t, append(slices.Clone(minimalProfile), "shard_count=2")...)
+	api, ctx := started.NewOperatorClient(), t.Context()
+	depositFunds(t, api, "alice", "deposit")
+	// Each change returns a cursor of ledger 1 that the backup must then hold.
+	changes := map[string]func() uint64{
+		"cut-off": func() (cursor uint64) {
+			clustertest.WaitUntil(t, func() error {
+				day, err := api.CloseDay(ctx, &pb.CloseDayRequest{Date: closedDate})
+				if err != nil || day.Phase < pb.DayCutOff {
+					return fmt.Errorf("CloseDay = {%v}, %w; expected a cut-off", day, err)
+				}
+				cursor = day.Ledgers[0].CutOffCursor
+				return nil
+			})
+			return cursor
+		},
+		"removal": func() uint64 {
+			result, err := api.Withdraw(ctx, newFundsRequest("alice", "withdrawal", 1000))
+			requireNoError(t, err)
+			requireNoError(t, dropResult(api.RemoveMember(ctx, &pb.RemoveMemberRequest{Participant: "alice"})))
+			return result.Cursor
+		},
+	}
+	for _, name := range []string{"removal", "cut-off"} {
+		_, resumeShard := started.InjectFault(fault.Fault{Action: fault.ActionPause, Target: "coordinator/2"})
+		var (
+			backup   errgroup.Group
+			manifest *cluster.Manifest
+		)
+		directory := t.TempDir()
+		backup.Go(func() (err error) {
+			manifest, err = started.CreateBackup(ctx, directory, clustertest.WaitTimeout)
+			return err
+		})
+		clustertest.WaitUntil(t, func() error {
+			paths, _ := filepath.Glob(filepath.Join(directory, "*", "ledger-1.snapshot"))
+			for _, path := range paths {
+				if content, _ := os.ReadFile(path); len(content) > 0 {
+					return nil
+				}
+			}
+			return fmt.Errorf("directory=%s has no snapshot of ledger 1", directory)
+		})
+		cursor := changes[name]()
+		resumeShard()
+		requireNoError(t, backup.Wait())
+		if actual := manifest.Groups[0].Cursor; actual < cursor {
+			t.Errorf("after a %s, the backup has cursor=%d, expected at least %d", name, actual, cursor)
+		}
+		opened, err := cluster.OpenBackup(directory)
+		requireNoError(t, err)
+		requireNoError(t, dropResult(opened.Restore(ctx, t.TempDir(), cluster.Deployment{})))
+	}
+}
