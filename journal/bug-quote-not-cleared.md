@@ -18,7 +18,8 @@ their range. The quote is the largest of these, and at most the deposit:
 
 A capped account counts for at most 64 cycles. The third bound is an argument about timing, not a proof:
 a dealer's cycles start over many steps, during which receipts arrive.
-No deposit has fallen short of it. A truncated answer has quotes that hold, and says that deposits may be missing.
+A book built for it broke the first version, with a dealer whose lock window delayed its cycles. The bound is therefore
+not used if the dry run could fill such a window. A truncated answer has quotes that hold, and says that deposits may be missing.
 
 **Rejected by reasoning.** The least of several dry runs is still a sample. A finder that follows the quoted plan would lose it
 in a takeover, and let a member choose others' cycles. Without the timing argument, the bound is 0 in any large connected book.
@@ -26,4 +27,5 @@ in a takeover, and let a member choose others' cycles. Without the timing argume
 **Cost.** Quotes are lower: on a `tiered` book of 38,000 debts, a median of 0.89 of what cleared for 200 firms, and 0.38 to 0.83
 for the five busiest. `FundingOption` has one more field, and the copy of the graph one more byte for each account.
 
-**Tests.** `TestDepositClearsAtLeastItsQuoteOnRandomBooks`, `TestAdviceNamesNoDepositForAnAccountWithTheLeastCap`.
+**Tests.** `TestDepositClearsAtLeastItsQuoteOnRandomBooks`, `TestDealerClearsItsQuoteWhileReceiptsCompeteForCash`,
+`TestAdviceNamesNoDepositForAnAccountWithTheLeastCap`.

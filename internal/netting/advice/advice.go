@@ -106,7 +106,7 @@ func (b *Book) addOptions(result *Result, request *Request, account graph.Accoun
 			break
 		}
 	}
-	quotes := b.newQuoter(request, account, options[0].Deposit)
+	quotes := b.newQuoter(full, options[0].Deposit)
 	for _, option := range options {
 		option.Cleared = option.roundAmount(quotes.getQuote(option.Deposit))
 		option.Estimated = max(option.roundAmount(option.Estimated), option.Cleared)

@@ -18,6 +18,8 @@ type Snapshot struct {
 	IsRounded []bool
 	// EscrowCaps holds those that are not zero.
 	EscrowCaps map[graph.Account]int64
+	// SelfLocking holds the accounts without a mandate.
+	SelfLocking map[graph.Account]bool
 }
 
 // accountState is the free funds of an account, and what limits their use.
@@ -42,9 +44,10 @@ type Book struct {
 	searcher *graph.Searcher
 	// dustyAccounts holds the accounts that have a dust record. The funds of any other equal its cash in network.
 	dustyAccounts map[graph.Account]accountState
-	// isRounded and escrowCaps are those of the snapshot.
-	isRounded  []bool
-	escrowCaps map[graph.Account]int64
+	// isRounded, escrowCaps and selfLocking are those of the snapshot.
+	isRounded   []bool
+	escrowCaps  map[graph.Account]int64
+	selfLocking map[graph.Account]bool
 	// hubSearch is set during the request of a hub.
 	hubSearch *hubSearch
 	// changes is the undo log.
@@ -55,7 +58,8 @@ type Book struct {
 func NewBook(snapshot *Snapshot) *Book {
 	problem := &snapshot.Problem
 	b := &Book{problem: problem, network: problem.NewNetwork(), dustyAccounts: map[graph.Account]accountState{}}
-	b.searcher, b.isRounded, b.escrowCaps = graph.NewSearcher(b.network), snapshot.IsRounded, snapshot.EscrowCaps
+	b.searcher = graph.NewSearcher(b.network)
+	b.isRounded, b.escrowCaps, b.selfLocking = snapshot.IsRounded, snapshot.EscrowCaps, snapshot.SelfLocking
 	for _, edge := range problem.Edges {
 		b.network.AddEdge(edge)
 	}

@@ -45,13 +45,15 @@ type dryRun struct {
 	paidEdges []paidEdge
 	funded    graph.Account
 	minFunds  int64
+	// lockCounts holds, for each participant without a mandate, the number of those cycles that it has to lock.
+	lockCounts map[int32]int
 }
 
 func (b *Book) newDryRun(request *Request) *dryRun {
 	if b.hubSearch != nil {
 		b.hubSearch.resetDeadEnds()
 	}
-	return &dryRun{book: b, request: request}
+	return &dryRun{book: b, request: request, lockCounts: map[int32]int{}}
 }
 
 // creditAccount adds amount to the funds of account, and queues it if it had no cash.
@@ -120,6 +122,16 @@ func (r *dryRun) isTruncated() bool {
 	return r.scanCount >= runScanLimit
 }
 
+// mayFillLockWindow reports whether some cycles of the account funded may have to wait for others to be locked.
+func (r *dryRun) mayFillLockWindow() bool {
+	for _, count := range r.lockCounts {
+		if count > MinLockWindow {
+			return true
+		}
+	}
+	return false
+}
+
 // payCycles pays the cycles that start with edge or, if that is compact.None, with any debt of account.
 func (r *dryRun) payCycles(account graph.Account, edge int32, scanLimit int) {
 	query := graph.Query{
@@ -142,6 +154,11 @@ func (r *dryRun) payCycle(cycle *graph.Cycle) {
 	r.scanCount += hopScanCount * len(edges)
 	if network.GetEdge(edges[0]).GetPayerAccount() == r.funded {
 		r.paidEdges = append(r.paidEdges, paidEdge{edges[0], len(edges)})
+		for _, index := range edges {
+			if payer := network.GetEdge(index).GetPayerAccount(); r.book.selfLocking[payer] {
+				r.lockCounts[payer.Participant]++
+			}
+		}
 	}
 	for hopIndex, index := range edges {
 		edge := network.GetEdge(index)

@@ -16,6 +16,8 @@ import (
 const (
 	// VisibleBitCount is the number of binary digits of another account's funds that advice may depend on.
 	VisibleBitCount = 3
+	// MinLockWindow is the number of cycles that may always await the locks of one participant.
+	MinLockWindow = 8
 	// maxAcyclicScanCount bounds the proof that no other cycle exists.
 	maxAcyclicScanCount = 10_000
 	// An escrow cap divides a payment among cycles in sequence. A quote counts at most maxCappedCycleCount of those.
@@ -39,8 +41,10 @@ type quoter struct {
 	escrowCap                       int64
 }
 
-func (b *Book) newQuoter(request *Request, account graph.Account, maxDeposit int64) quoter {
+// newQuoter takes the dry run of the largest deposit.
+func (b *Book) newQuoter(full *dryRun, maxDeposit int64) quoter {
 	defer b.undoChanges(len(b.changes))
+	request, account := full.request, full.funded
 	b.setAccount(account, accountState{funds: maxDeposit})
 	exclusive := widthSearch{book: b, account: account, ledgers: request.CycleLedgers[account.Ledger]}
 	firstRound := exclusive
@@ -49,7 +53,7 @@ func (b *Book) newQuoter(request *Request, account graph.Account, maxDeposit int
 	if q.exclusiveWidth < maxDeposit && b.hasOnlyCyclesThrough(account.Participant) {
 		q.exclusiveWidth = max(q.exclusiveWidth, exclusive.findMaxWidth())
 	}
-	if q.exclusiveWidth < maxDeposit {
+	if q.exclusiveWidth < maxDeposit && !full.mayFillLockWindow() {
 		// The finder takes the cycles of two hops first, and they share nothing with one another.
 		maxWidth, mutualWidth := firstRound.findMaxWidth(), firstRound.sumMutualWidths()
 		q.firstRoundWidth = maxWidth

@@ -29,7 +29,7 @@ func (f *Finder) NewCopier(participantCount, debtCount int) *Copier {
 			Edges: make([]graph.Edge, 0, debtCount+debtCount/8), Cash: make([]int64, participantCount*ledgerCount),
 		},
 		Dust: map[graph.Account]graph.DustRecord{}, EscrowCaps: map[graph.Account]int64{},
-		IsRounded: make([]bool, participantCount*ledgerCount),
+		IsRounded: make([]bool, participantCount*ledgerCount), SelfLocking: map[graph.Account]bool{},
 	}}
 }
 
@@ -68,6 +68,9 @@ func (c *Copier) copyAccount(account graph.Account) {
 		funds = 0
 	} else if limits.escrowCap > 0 {
 		c.Snapshot.EscrowCaps[account] = limits.escrowCap
+	}
+	if c.finder.participants.selfLocking[account.Participant].Contains(account.Ledger) {
+		c.Snapshot.SelfLocking[account] = true
 	}
 	if !record.coversDebts(funds) {
 		c.Snapshot.IsRounded[index] = true

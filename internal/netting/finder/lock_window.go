@@ -1,6 +1,7 @@
 package finder
 
 import (
+	"github.com/cervane/cervane/internal/netting/advice"
 	"github.com/cervane/cervane/internal/netting/graph"
 	"github.com/cervane/cervane/internal/settlement/swap"
 )
@@ -13,7 +14,7 @@ const (
 	// A window starts with firstLockRate cycles for each second of Config.LockTimeout.
 	firstLockRate = 16
 	// minLockWindow also follows a miss.
-	minLockWindow = 8
+	minLockWindow = advice.MinLockWindow
 	// The target for a lock's time in the agent's queue is this share of the time that is available for it.
 	targetQueueShare = 1.0 / 3
 	// A lock without such time adds maxWindowGrowth cycles. One at the timeout removes twice as many.
