@@ -111,7 +111,7 @@ func (d *Driver) ReadFinalState(ctx context.Context) error {
 		return errors.Join(d.rereadHistory(ctx, ledger), d.readLedgerState(ctx, ledger))
 	})
 	cycles := &pb.ListCyclesRequest{Selection: pb.CycleSelection_CYCLE_SELECTION_FINISHED, Limit: 10_000}
-	return errors.Join(err, readPages(ctx, s, s.ListCycles, cycles, &cycles.PageToken))
+	return errors.Join(err, readPages(ctx, s, s.ListCycles, cycles, &cycles.PageToken), d.readLateOutcomes(ctx))
 }
 
 func (d *Driver) rereadHistory(ctx context.Context, ledger uint32) error {

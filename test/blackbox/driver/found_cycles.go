@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -17,6 +18,8 @@ const (
 	// maxConcurrentPolls covers the cycles that a dead shard leaves in flight within seconds, at about 1 s a call.
 	maxConcurrentPolls = 256
 	outcomePollTimeout = 5 * time.Second
+	// lateOutcomeMS is below the bound of 30 s after the final timeout by more than the distance of the clocks.
+	lateOutcomeMS = 15_000
 )
 
 // foundCycles holds the finder's cycles that have a leg on some ledger, but no known outcome.
@@ -26,6 +29,8 @@ type foundCycles struct {
 	pollTimes map[string]time.Time
 	// finishedIDs is needed because the events of a leg can arrive after the outcome.
 	finishedIDs map[string]bool
+	// lateIDs has the cycles whose shard has logged the outcome long after the final timeout.
+	lateIDs []string
 }
 
 func newFoundCycles() *foundCycles {
@@ -53,6 +58,34 @@ func (c *foundCycles) observeOutcome(id string) {
 	defer c.mutex.Unlock()
 	c.finishedIDs[id] = true
 	delete(c.pollTimes, id)
+}
+
+func (c *foundCycles) observeStreamedOutcome(cycle *pb.Cycle) {
+	c.observeOutcome(cycle.SubmissionId)
+	finalTimeoutMS := cycle.FirstTimeoutMs + int64(len(cycle.Legs)-1)*cycle.StaggerMs
+	if strings.HasPrefix(cycle.SubmissionId, record.FinderPrefix) && cycle.FirstTimeoutMs != 0 &&
+		cycle.FinishedAtMs > finalTimeoutMS+lateOutcomeMS {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.lateIDs = append(c.lateIDs, cycle.SubmissionId)
+	}
+}
+
+// readLateOutcomes records when the finder had each outcome that its shard has streamed late.
+func (d *Driver) readLateOutcomes(ctx context.Context) error {
+	d.foundCycles.mutex.Lock()
+	ids := slices.Clone(d.foundCycles.lateIDs)
+	d.foundCycles.mutex.Unlock()
+	var reads errgroup.Group
+	reads.SetLimit(maxConcurrentPolls)
+	for _, id := range ids {
+		reads.Go(func() error {
+			_, err := recordCall(ctx, d.operator, record.LateOutcome, d.operator.GetCycle,
+				&pb.GetCycleRequest{SubmissionId: id})
+			return err
+		})
+	}
+	return reads.Wait()
 }
 
 func (c *foundCycles) listDue() (ids []string) {

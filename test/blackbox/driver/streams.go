@@ -65,7 +65,7 @@ func (d *Driver) followCycles(shard uint32) {
 			func(response *pb.StreamCyclesResponse) error {
 				d.recorder.Append(record.Entry{Label: record.CycleStream, Method: "StreamCycles", Response: response})
 				for _, cycle := range response.Cycles {
-					d.foundCycles.observeOutcome(cycle.SubmissionId)
+					d.foundCycles.observeStreamedOutcome(cycle)
 					if cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED {
 						d.settledCount.Add(1)
 					}

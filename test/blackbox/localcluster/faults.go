@@ -30,7 +30,7 @@ const (
 	killAction    = "sigkill"
 	stopAction    = "sigstop"
 	wipeAction    = "remove_data_directory"
-	restartAction = "sigkill_everything"
+	restartAction = record.RestartAction
 )
 
 // The three sequences run concurrently, so their faults overlap. Only replicaFaults loses data, and only in a group

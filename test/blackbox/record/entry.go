@@ -21,6 +21,7 @@ const (
 	ConflictingSubmit Label = "conflicting-submit" // A finished submission's ID with other fields.
 	Call              Label = "call"               // Any other permitted call while the cluster is under load.
 	FinalRead         Label = "final-read"         // A read after the cluster became quiescent.
+	LateOutcome       Label = "late-outcome"       // GetCycle of a found cycle that its shard has streamed late.
 	LedgerStream      Label = "ledger-stream"      // One LedgerEventBatch, received during the run.
 	LedgerReread      Label = "ledger-reread"      // One LedgerEventBatch, read from genesis after the last restart.
 	CycleStream       Label = "cycle-stream"       // One StreamCyclesResponse.
@@ -35,6 +36,9 @@ const (
 
 // FinderPrefix starts the submission ID of each cycle of the finder.
 const FinderPrefix = "finder/"
+
+// RestartAction is that of a Fault which kills and restarts every process.
+const RestartAction = "sigkill_everything"
 
 // ManualMarker is in the name of each participant that has no mandate and whose LockLeg calls are all recorded.
 const ManualMarker = "manual-"

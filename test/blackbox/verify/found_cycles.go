@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/blackbox/record"
 )
 
 // shardProgress is the position in one shard's stream, with its silences.
@@ -31,18 +32,24 @@ func (v *verifier) checkFinderCycle(shard *shardProgress, cycle *pb.Cycle) {
 	v.expectCondition(FinderCycles, isChain, "cycle {%v} is not a closed chain of 2 to 8 distinct payers", cycle)
 
 	deadlineMS := cycle.SubmittedAtMs + v.getOutcomeBoundMS(len(cycle.Legs), cycle.StaggerMs) - gatewayAllowanceMS
-	delayMS, polledAt := cycle.FinishedAtMs-deadlineMS, v.getSubmission(cycle.SubmissionId).polledAt
+	submission := v.getSubmission(cycle.SubmissionId)
+	delayMS, polledAt := cycle.FinishedAtMs-deadlineMS, submission.polledAt
+	ledgerDeadlineMS := cycle.FirstTimeoutMs + int64(len(cycle.Legs)-1)*cycle.StaggerMs + releaseBoundMS
+	// A shard that is down logs the outcome when it returns. It must have been silent for as long as it is late,
+	// and until shortly before the outcome: an earlier silence does not explain why a healthy shard waited.
+	wasSilent := isExplainedByOutage(shard.silences.groupOutages, deadlineMS, cycle.FinishedAtMs) &&
+		delayMS <= sumOverlapsMS(shard.silences.groupOutages, interval{cycle.SubmittedAtMs, cycle.FinishedAtMs})
 	isInTime := true
 	switch {
 	case delayMS <= 0:
-	// A shard that is down logs the outcome when it returns. It must have been silent for as long as it is late,
-	// and until shortly before the outcome: an earlier silence does not explain why a healthy shard waited.
-	case polledAt != 0 && polledAt.Milliseconds()+shard.clockOffsetMS <= deadlineMS &&
-		delayMS <= sumOverlapsMS(shard.silences.groupOutages, interval{cycle.SubmittedAtMs, cycle.FinishedAtMs}) &&
-		isExplainedByOutage(shard.silences.groupOutages, deadlineMS, cycle.FinishedAtMs):
+	case wasSilent && polledAt != 0 && polledAt.Milliseconds()+shard.clockOffsetMS <= deadlineMS:
 		v.Coverage["cycles: finder outcome streamed late, but given by GetCycle in time"]++
-	case isExplainedByOutage(shard.outages.groupOutages, deadlineMS, cycle.FinishedAtMs):
-		v.Coverage["cycles: finder outcome streamed late, while its shard was silent"]++
+	case wasSilent && submission.answeredAtMS != 0 && submission.answeredAtMS <= ledgerDeadlineMS:
+		v.Coverage["cycles: finder outcome streamed late, but recorded on a ledger in time"]++
+	case isExplainedByOutage(shard.outages.groupOutages, deadlineMS, cycle.FinishedAtMs) &&
+		len(submission.attempts) == 0 &&
+		v.mayHaveLostFinder(interval{cycle.SubmittedAtMs - shard.clockOffsetMS, deadlineMS - shard.clockOffsetMS}):
+		v.Coverage["exception: found cycles without a leg, whose shard and finder failed"]++
 	default:
 		isInTime = slices.ContainsFunc(cycle.Legs, func(leg *pb.Leg) bool {
 			return isExplainedByOutage(v.getLedger(leg.Ledger).groupOutages, deadlineMS, cycle.FinishedAtMs)
@@ -51,4 +58,14 @@ func (v *verifier) checkFinderCycle(shard *shardProgress, cycle *pb.Cycle) {
 	v.expectCondition(OutcomeBound, isInTime,
 		"submission=%s finished %d ms after the bound, which is %s into the run; GetCycle gave it at %s (0s is never)",
 		cycle.SubmissionId, delayMS, time.Duration(deadlineMS-shard.clockOffsetMS)*time.Millisecond, polledAt)
+}
+
+// mayHaveLostFinder reports whether a fault has hit the finders during period, on the client's clock.
+// Faults that the run has not injected itself are unknown.
+func (v *verifier) mayHaveLostFinder(period interval) bool {
+	return len(v.faults) == 0 || slices.ContainsFunc(v.faults, func(entry *record.Entry) bool {
+		fault := entry.Request.(*pb.InjectFaultRequest)
+		return (fault.Target == "finder" || fault.Target == "all" && fault.Action == record.RestartAction) &&
+			entry.Start.Milliseconds() <= period.endMS && entry.End.Milliseconds() >= period.startMS
+	})
 }

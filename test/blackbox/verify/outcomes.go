@@ -23,6 +23,8 @@ type submission struct {
 	isRequested, isStreamed bool
 	// polledAt is the end of the first GetCycle that gave the outcome, or 0.
 	polledAt time.Duration
+	// answeredAtMS is the ledger time at which the outcome was given without the shard, or 0.
+	answeredAtMS int64
 }
 
 func (v *verifier) getSubmission(id string) *submission {

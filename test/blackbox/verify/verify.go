@@ -30,7 +30,7 @@ type verifier struct {
 	statements        map[accountKey]*statementProgress
 	subscriberCursors map[accountKey]uint64
 	shards            map[uint32]*shardProgress
-	reads             []*record.Entry
+	reads, faults     []*record.Entry
 	// commonSilences has those of all ledgers' streams together.
 	commonSilences outageDetector
 }
@@ -48,7 +48,8 @@ func newVerifier() *verifier {
 func VerifyRecord(source record.Source) (*Report, error) {
 	v := newVerifier()
 	isHistory := func(label record.Label) bool {
-		return label == record.Run || label == record.LedgerStream || label == record.Write
+		return label == record.Run || label == record.LedgerStream || label == record.Write ||
+			label == record.LateOutcome || label == record.Fault
 	}
 	if err := source(isHistory, v.addToHistory); err != nil {
 		return nil, err
@@ -71,7 +72,12 @@ func VerifyRecord(source record.Source) (*Report, error) {
 }
 
 func (v *verifier) addToHistory(entry *record.Entry) {
+	if entry.Label == record.Fault {
+		v.faults = append(v.faults, entry)
+	}
 	switch response := entry.Response.(type) {
+	case *pb.Cycle:
+		v.getSubmission(response.GetSubmissionId()).answeredAtMS = response.GetAnsweredAtMs()
 	case *pb.Network:
 		v.runPrefix, v.network = entry.Caller, response
 	case *pb.LedgerEventBatch:
@@ -94,7 +100,7 @@ func (v *verifier) checkEntry(entry *record.Entry) {
 		v.checkSubmitReply(entry)
 	case record.ConflictingSubmit:
 		v.checkConflictingSubmit(entry)
-	case record.Call, record.FinalRead:
+	case record.Call, record.FinalRead, record.LateOutcome:
 		v.checkCall(entry)
 	case record.LedgerReread:
 		v.checkRereadBatch(entry.Response.(*pb.LedgerEventBatch))
