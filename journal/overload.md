@@ -53,6 +53,16 @@ more late. The guess was that the driver, which derived each late abort's outcom
 derives only after new answers, but the earlier code also ended 32,000 cycles within 3 s of a 10 s outage. In those profiles the
 largest cost was the audit's own `GetCycle` polls, half of ledger 1's CPU, and the failed run's audit was 26 s behind.
 
+That run's commit, rate and liquidity were not recorded. Two runs of the seed on 5638340, the last commit with the earlier derivation,
+had no late outcome. Each took 40 s of traffic on 8 pinned cores of a machine with a load average of 30 to 70, with both kills of every process:
+
+| Flags | Settled | Refused or refunded | Audit behind by |
+|---|---|---|---|
+| `--rate 1200 --liquidity 0.1` | 181,284 | 8,145 | 12.7 s |
+| `--rate 4000 --liquidity 0.02` | 1,178,459 | 92,589 | 15.4 s |
+
+Three runs of the seed on release 0.3.0 had none either. So the cause is unknown, the guess is unconfirmed, and no test shows the bug.
+
 ## Watcher lag at the required load
 
 With 20 s of watcher lag and failing leaders, one run at 2,000 chains/s refused 87,617 cycles as overload. The limit for a lagging
