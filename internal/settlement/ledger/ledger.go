@@ -227,7 +227,7 @@ func (l *Ledger) applyCommandMessages(request machine.Request) (results []*pb.Le
 }
 
 func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *pb.LedgerResult {
-	if !isAllowed(caller, command) {
+	if !isAllowed(caller, command) && !l.isOutcomeCommandAllowed(caller, command) {
 		return newRejection(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "role=%d may not send %T", caller, command.Kind)
 	}
 	switch kind := command.Kind.(type) {
@@ -268,6 +268,8 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 		return l.abandonSubmission(kind.Abandon)
 	case *pb.LedgerCommand_ConfirmRefusals:
 		return l.confirmRefusals(kind.ConfirmRefusals)
+	case *pb.LedgerCommand_RecordAnswers:
+		return l.recordAnswers(kind.RecordAnswers)
 	case *pb.LedgerCommand_Lock:
 		return l.describeResult(l.applyLockMessage(kind.Lock, caller == machine.RoleGateway))
 	case *pb.LedgerCommand_Claim:

@@ -209,7 +209,10 @@ func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQue
 			}
 			ids, result.Submissions = append(ids, id), append(result.Submissions, nil)
 		}
-		return readEndedSubmissions(&view.Lookup, ids, result.Submissions)
+		if err := readEndedSubmissions(&view.Lookup, ids, result.Submissions); err != nil || !query.WithAnswerTimes {
+			return err
+		}
+		return addAnswerTimes(history, ids, result.Submissions)
 	}
 }
 

@@ -1,0 +1,61 @@
+package outcome_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/internal/lab/sim"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func killShardAfterLocks(cluster *sim.Cluster, submissionID string) {
+	cluster.RunUntilLegs(submissionID, 2, pb.LegLocked, time.Second)
+	cluster.Shard.Kill()
+}
+
+func TestLedgersRecordWhenAnOutcomeWasGivenWithoutTheShard(t *testing.T) {
+	for name, runOutage := range map[string]func(cluster *sim.Cluster) (submissionID string){
+		"submission": func(cluster *sim.Cluster) string {
+			g := newGateway(t, cluster)
+			g.startSubmissions(preparePair(cluster, "cycle", 1, 2))
+			killShardAfterLocks(cluster, "cycle")
+			g.isShardUnreachable = true
+			g.runFor(pairBound)
+			return "cycle"
+		},
+		"look-up": func(cluster *sim.Cluster) string {
+			cluster.Submit(preparePair(cluster, "cycle", 1, 2))
+			killShardAfterLocks(cluster, "cycle")
+			cluster.RunFor(pairBound - 5*time.Second)
+			newIsolatedGateway(t, cluster).lookUpCycle("cycle")
+			return "cycle"
+		},
+		"finder": func(cluster *sim.Cluster) string {
+			f := newFinder(t, cluster)
+			f.submitFoundCycle()
+			killShardAfterLocks(cluster, foundID)
+			f.isShardUnreachable = true
+			f.runFor(pairBound)
+			return foundID
+		},
+		"nobody": func(cluster *sim.Cluster) string {
+			cluster.Submit(preparePair(cluster, "cycle", 1, 2))
+			killShardAfterLocks(cluster, "cycle")
+			cluster.RunFor(pairBound + time.Second)
+			newIsolatedGateway(t, cluster).lookUpCycle("cycle")
+			return "cycle"
+		},
+	} {
+		cluster := sim.NewCluster(t)
+		id := runOutage(cluster)
+		cluster.RunFor(10 * time.Second)
+		cluster.Shard.Restart()
+		cluster.RunFor(5 * time.Second)
+		cycle := newGateway(t, cluster).lookUpCycle(id)
+		boundMS := cycle.FirstTimeoutMs + cycle.StaggerMs + swap.ReleaseBoundMS
+		if cycle.FinishedAtMs <= boundMS || cycle.AnsweredAtMs > boundMS || (cycle.AnsweredAtMs == 0) != (name == "nobody") {
+			t.Errorf("recipient=%q gave cycle={%v} with bound_ms=%d", name, cycle, boundMS)
+		}
+	}
+}
