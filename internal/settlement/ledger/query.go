@@ -190,7 +190,7 @@ func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQue
 			findEnded = l.startHashlockLookup(wire.Hash(query.Hashlock))
 		}
 	}
-	result.Submissions = make([]*pb.SubmissionRecord, len(ids))
+	result.Submissions, result.LossAcceptedBeforeMs = make([]*pb.SubmissionRecord, len(ids)), l.lossAcceptedBeforeMS
 	reader := l.newSwapReader()
 	for index, id := range ids {
 		if open := l.swaps.findSubmission(id, compact.HashString(id)); open != nil {

@@ -102,6 +102,10 @@ func TestLedgerExcludesNothingForASwapFromBeforeAnAcceptedLoss(t *testing.T) {
 	f.expectExcluded(terms, 1, 2)
 	applyAfterLoss(startMS + 1)
 	f.expectExcluded(terms)
+	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Submissions{Submissions: &pb.SubmissionsQuery{}}}
+	if timeMS := f.executeQuery(query).LossAcceptedBeforeMs; timeMS != startMS+1 {
+		t.Errorf("loss_accepted_before_ms=%d, expected %d", timeMS, startMS+1)
+	}
 	f.restartLedger()
 	f.expectExcluded(terms)
 }

@@ -56,6 +56,7 @@ func (r *Resolver) readSubmissions(ctx context.Context, round *ledgerRound, quer
 			if len(result.GetSubmissions()) == len(views) {
 				views[index][ledgers[ledgerIndex]] = swap.LedgerView{
 					TimeMS: result.TimeMs, Record: result.Submissions[index], CompleteFromMS: result.CompleteFromMs,
+					LossAcceptedBeforeMS: result.LossAcceptedBeforeMs,
 				}
 			}
 		}

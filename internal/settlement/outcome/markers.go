@@ -155,7 +155,7 @@ func (d *derivation) addMarkerCommands(commands map[uint32][]*pb.LedgerCommand) 
 		}
 		abandon.Reason, abandon.FirstTimeoutMs = d.cycle.Reason, d.cycle.FirstTimeoutMs
 		if !isKnownByMarkerOnly(d.cycle) {
-			ledgers = listLedgers(d.cycle)
+			ledgers = slices.DeleteFunc(listLedgers(d.cycle), d.mayRefundWrongly)
 		}
 	case d.submission == nil || d.isUsed || d.isContested || status.IsFinal():
 		return false

@@ -26,6 +26,8 @@ type LedgerView struct {
 	Record *pb.SubmissionRecord
 	// CompleteFromMS is the earliest first timeout of a cycle of which nothing has expired.
 	CompleteFromMS int64
+	// LossAcceptedBeforeMS is that of pb.LedgerQueryResult.
+	LossAcceptedBeforeMS int64
 }
 
 // attempt joins the ledgers' records of one swap.

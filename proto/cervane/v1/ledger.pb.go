@@ -4077,8 +4077,10 @@ type LedgerQueryResult struct {
 	// The position after unlogged_refusals. It is absent if there is nothing to confirm.
 	RefusalPosition *RefusalPosition `protobuf:"bytes,63,opt,name=refusal_position,json=refusalPosition,proto3" json:"refusal_position,omitempty"`
 	HeldSwaps       *HeldSwapsAnswer `protobuf:"bytes,130,opt,name=held_swaps,json=heldSwaps,proto3" json:"held_swaps,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With submissions: a wall time after which the operator has accepted no loss of the ledger's data.
+	LossAcceptedBeforeMs int64 `protobuf:"varint,131,opt,name=loss_accepted_before_ms,json=lossAcceptedBeforeMs,proto3" json:"loss_accepted_before_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *LedgerQueryResult) Reset() {
@@ -4298,6 +4300,13 @@ func (x *LedgerQueryResult) GetHeldSwaps() *HeldSwapsAnswer {
 		return x.HeldSwaps
 	}
 	return nil
+}
+
+func (x *LedgerQueryResult) GetLossAcceptedBeforeMs() int64 {
+	if x != nil {
+		return x.LossAcceptedBeforeMs
+	}
+	return 0
 }
 
 type LedgerStatus struct {
@@ -5101,8 +5110,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xf8\n" +
-	"\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xb0\v\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -5133,7 +5141,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x11unlogged_refusals\x18> \x03(\v2\x1a.cervane.v1.DerivedRefusalR\x10unloggedRefusals\x12F\n" +
 	"\x10refusal_position\x18? \x01(\v2\x1b.cervane.v1.RefusalPositionR\x0frefusalPosition\x12;\n" +
 	"\n" +
-	"held_swaps\x18\x82\x01 \x01(\v2\x1b.cervane.v1.HeldSwapsAnswerR\theldSwaps\"\xb6\b\n" +
+	"held_swaps\x18\x82\x01 \x01(\v2\x1b.cervane.v1.HeldSwapsAnswerR\theldSwaps\x126\n" +
+	"\x17loss_accepted_before_ms\x18\x83\x01 \x01(\x03R\x14lossAcceptedBeforeMs\"\xb6\b\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +

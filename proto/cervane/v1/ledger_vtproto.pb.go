@@ -3805,6 +3805,13 @@ func (m *LedgerQueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LossAcceptedBeforeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossAcceptedBeforeMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.HeldSwaps != nil {
 		size, err := m.HeldSwaps.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6343,6 +6350,9 @@ func (m *LedgerQueryResult) SizeVT() (n int) {
 	if m.HeldSwaps != nil {
 		l = m.HeldSwaps.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LossAcceptedBeforeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LossAcceptedBeforeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16354,6 +16364,25 @@ func (m *LedgerQueryResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossAcceptedBeforeMs", wireType)
+			}
+			m.LossAcceptedBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossAcceptedBeforeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
