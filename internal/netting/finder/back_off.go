@@ -220,7 +220,7 @@ func (f *Finder) finishProbe(participant int32, number uint64) {
 func (f *Finder) describeBackOffs(status *pb.FinderStatus) {
 	var names []string
 	for participant := range f.backOffs.records {
-		if f.getBackOffLedgers(participant) != 0 {
+		if f.getBackOffLedgers(participant) != 0 || f.rejections.hasWithheldDebt(participant) {
 			names = append(names, f.getName(participant))
 		}
 	}

@@ -54,6 +54,10 @@ func (t *rejectionTable) isWithheld(owed debt) bool {
 	return t.debts[owed] != nil && t.debts[owed].isWithheld
 }
 
+func (t *rejectionTable) hasWithheldDebt(debtor int32) bool {
+	return slices.ContainsFunc(t.byDebtor[debtor], func(missed *missedDebt) bool { return missed.isWithheld })
+}
+
 func (t *rejectionTable) isProbeMissed(owed debt) bool {
 	return t.debts[owed] != nil && t.debts[owed].isProbeMissed
 }

@@ -95,6 +95,9 @@ func TestRejectedDebtIsExplainedAndOfferedAgain(t *testing.T) {
 			for _, explainedID := range []string{id, f.postObligation(1, "rejected", "member", 5)} {
 				f.expectCause(1, explainedID, pb.OpenCause_OPEN_CAUSE_PARTICIPANT_NOT_RESPONDING, "member")
 			}
+			if actual := f.finder.GetStatus().BackedOffParticipants; !slices.Equal(actual, []string{"member"}) {
+				t.Errorf("backed_off_participants=%v, expected [member]", actual)
+			}
 			releaseDebt(f)
 			f.expectSettledWithin(3*time.Second, 1, id)
 		})

@@ -166,7 +166,7 @@ type FinderStatus struct {
 	InFlightCycleCount  uint64                `protobuf:"varint,6,opt,name=in_flight_cycle_count,json=inFlightCycleCount,proto3" json:"in_flight_cycle_count,omitempty"`
 	// Debtor-creditor pairs that wait for a search.
 	PendingSearchCount uint64 `protobuf:"varint,7,opt,name=pending_search_count,json=pendingSearchCount,proto3" json:"pending_search_count,omitempty"`
-	// Participants that are left out because they did not lock their legs in time.
+	// Participants that are left out, or have a debt that is, because they did not lock their legs in time.
 	BackedOffParticipantCount uint64 `protobuf:"varint,8,opt,name=backed_off_participant_count,json=backedOffParticipantCount,proto3" json:"backed_off_participant_count,omitempty"`
 	// Totals since the process started.
 	SubmittedCycleCount uint64 `protobuf:"varint,9,opt,name=submitted_cycle_count,json=submittedCycleCount,proto3" json:"submitted_cycle_count,omitempty"`
