@@ -159,8 +159,8 @@ func (g *gateway) QueryLedger(
 		w.ledgers[ledger-1].queryLinearizable(g.caller, pb.Encode(query), done)
 	})
 	if response == nil {
-		// The collection of refusals derives no outcome, so its failures excuse nothing.
-		if query.GetUnloggedRefusals() == 0 {
+		// The collection of refusals and a finder's reading of a clock derive no outcome, so they excuse nothing.
+		if query.GetUnloggedRefusals() == 0 && (query.GetSubmissions() == nil || query.GetSubmissions().SizeVT() > 0) {
 			w.rules.observeSilentLedger()
 		}
 		return nil
@@ -184,11 +184,14 @@ func (g *gateway) ExecuteOnLedger(
 	_ context.Context, ledger uint32, commands []*pb.LedgerCommand, timeout time.Duration,
 ) {
 	w := g.world
-	w.statistics["gateway markers"] += len(commands)
+	isMarking := commands[0].GetRecordAnswers() == nil
+	if isMarking {
+		w.statistics["gateway markers"] += len(commands)
+	}
 	response := g.awaitResponse(timeout, func(done func([]byte)) {
 		w.ledgers[ledger-1].submitCommand(g.caller, pb.Encode(&pb.LedgerRequest{Commands: commands}), true, done)
 	})
-	if response == nil {
+	if response == nil && isMarking {
 		w.rules.observeSilentLedger()
 	}
 }

@@ -7,8 +7,7 @@ import (
 	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
-	"github.com/cervane/cervane/internal/settlement/swap"
-	"github.com/cervane/cervane/internal/settlement/wire"
+	"github.com/cervane/cervane/internal/settlement/outcome"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -127,6 +126,7 @@ type finderRole struct {
 	caller
 	finder  *finder.Finder
 	heardAt map[uint32]time.Duration
+	tracker *outcome.FoundTracker
 }
 
 func startFinder(p *process) {
@@ -137,6 +137,7 @@ func startFinder(p *process) {
 		finder:  finder.New(w.settings.BuildFinderConfig(fmt.Sprintf("%d-%d", p.index, incarnation))),
 		heardAt: map[uint32]time.Duration{},
 	}
+	r.tracker = w.startFoundTracker(r.caller)
 	isCurrent := func() bool { return p.incarnation == incarnation && !w.isDraining }
 	for index := range w.ledgers {
 		r.followLedger(uint32(index+1), isCurrent)
@@ -186,36 +187,16 @@ func (r *finderRole) planCycles() {
 	}
 	for _, cycle := range r.finder.Plan(w.now.Milliseconds()) {
 		w.statistics["finder submissions"]++
-		submission := r.finder.BuildSubmission(cycle)
-		w.submitCycle(r.caller, submission, func(result *pb.SubmissionResult) {
-			switch {
-			case result.GetError() != nil && !result.GetError().GetRetryable():
+		submission := r.finder.BuildSubmission(cycle, r.tracker.ListDeadlines()...)
+		r.submitCycle(submission, func(result *pb.SubmissionResult) {
+			if result.GetError() != nil && !result.GetError().GetRetryable() {
 				w.failRun("finder", "shard rejects submission_id=%s: %v",
 					submission.GetSubmissionId(), result.GetError())
-			case result == nil:
-				r.finder.ApplyRefusals([]finder.Refusal{{Number: cycle.Number}})
-			default:
-				r.finder.ApplyRefusals(finder.AppendResultRefusal(nil, cycle.Number, result))
 			}
+			r.finder.ApplyRefusals(finder.AppendResultRefusal(nil, cycle.Number, result))
 		})
 	}
 	if job := r.finder.TakeJob(); job != nil {
 		r.runAfter(w.drawDuration(0, 200*time.Millisecond), func() { job.Run(r.finder.ApplyJobResult) })
 	}
-}
-
-// submitCycle gives done the shard's result, or nil if none arrived.
-func (w *world) submitCycle(client caller, submission *pb.CycleSubmission, done func(*pb.SubmissionResult)) {
-	shard := w.shards[swap.GetShard(submission.GetSubmissionId(), len(w.shards))-1]
-	request := &pb.CoordinatorRequest{SubmissionBatch: wire.EncodeSubmissions(submission)}
-	shard.submitCommand(client, pb.Encode(request), false, func(encoded []byte) {
-		switch response := decodeMessage[pb.CoordinatorResponse](w, encoded); {
-		case encoded == nil:
-			done(nil)
-		case response.GetError() != nil:
-			done(&pb.SubmissionResult{Error: response.GetError()})
-		default:
-			done(expandResults(response, 1)[0])
-		}
-	})
 }

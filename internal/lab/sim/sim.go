@@ -12,6 +12,7 @@ import (
 	"io"
 	"log/slog"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/cervane/cervane/internal/operator/audit"
@@ -66,7 +67,7 @@ func runScript(seed uint64, trace io.Writer, script func(w *world)) (result Resu
 		}}))
 	}
 	defer func() {
-		for _, g := range w.gateways {
+		for _, g := range slices.Concat(w.gateways, w.finderEnvironments) {
 			g.stopTasks()
 		}
 		w.statistics["simulated seconds"] = int(w.now / time.Second)

@@ -60,6 +60,8 @@ type world struct {
 	healedAt time.Duration
 	// reachesHorizon is true if the retention is as short as the settings permit.
 	reachesHorizon bool
+	// finderEnvironments has that of each incarnation of a finder.
+	finderEnvironments []*gateway
 	// hasLongShardOutage is true once the coordinators have been stopped past the retention.
 	hasLongShardOutage bool
 	// isDraining stops new cycles.
