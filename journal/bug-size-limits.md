@@ -48,10 +48,13 @@ the result of reading the code for every such limit. The sizes are computed unle
 | Partial cursor: 16 bits | 2,097,152 items, or else 65,535 parts |
 | Page: 4 MiB | 3 MiB and one item |
 
-## Remaining limits
+## Limits that were closed later
 
-- A record is read whole. A query that needs more than the gateway's 5 s for that is `UNAVAILABLE`: a statement with over a million events of its
-  account in one entry, or a participant's stream with about ten million. The streams of a ledger and of a shard
-  have no such timeout.
-- The offset of an outcome in its record has 32 bits. Passing it takes 60,000 cycles with 512 allocations of 128-byte IDs, ending in one entry.
-- The registry passes 4 GiB only with over a million names whose characters expand tenfold under normalization.
+| Limit | Fix | Test |
+|---|---|---|
+| A record is read whole, and the gateway ended a query after 5 s. A statement with over a million events of its account in one entry, or a participant's stream with about ten million, stayed `UNAVAILABLE` | Such a read goes on, for up to the replica's minute, while the ledger answers a status query every 5 s. A ledger that fails in the meantime is reported up to 6 s after that | `TestLongReadLastsWhileItsLedgerAnswers` |
+| The offset of an outcome in its record has 32 bits | A reader that finds another outcome there searches the record | `TestWrappedOffsetYieldsTheRequestedOutcome` |
+| The registry's section of a snapshot had a 32-bit size, which a million names that expand under normalization could pass | It is written in parts of that size. A smaller one has the same bytes as before | `TestSectionOfAnySizeIsReadBack` |
+
+These fixes are tested at a small scale only. At the rate above, a minute covers about twelve million events of one account in
+one entry. A debtor has at most a million open debts on a ledger, but a creditor can have up to 25 million. That many in one entry were not tried.

@@ -80,7 +80,12 @@ type queryResult interface {
 func (g *group) runQuery(ctx context.Context, query pb.Marshaler, result queryResult) *pb.Error {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	release, err := g.limits.admitQuery(ctx, query)
+	return g.runLimitedQuery(ctx, ctx, query, result)
+}
+
+// runLimitedQuery waits for the caller's turn until admissionCtx ends, and for the answer until ctx ends.
+func (g *group) runLimitedQuery(admissionCtx, ctx context.Context, query pb.Marshaler, result queryResult) *pb.Error {
+	release, err := g.limits.admitQuery(admissionCtx, query)
 	if err != nil {
 		return g.convertError(err)
 	}
@@ -135,6 +140,9 @@ func (l *ledgerGroup) executeQuery(ctx context.Context, query *pb.LedgerQuery) (
 		query = newStatusQuery(afterAllRevocations)
 	}
 	result := &pb.LedgerQueryResult{}
+	if isLongRead(query) {
+		return result, l.runLongRead(ctx, query, result)
+	}
 	return result, l.runQuery(ctx, query, result)
 }
 
