@@ -109,10 +109,12 @@ func TestFinderMarksNoCycleWhoseHistoryHasExpired(t *testing.T) {
 	cluster.RunFor(2 * time.Minute)
 	expireLedgerHistory(cluster)
 	f.isShardUnreachable = true
-	f.runFor(2 * time.Second)
-	if cycle := cluster.DeriveCycle(foundID); cycle != nil {
-		t.Errorf("the ledgers have cycle={%v}, expected nothing", cycle)
+	f.beforeCall = func(message any) {
+		if commands, isWrite := message.([]*pb.LedgerCommand); isWrite {
+			t.Fatalf("the finder has sent commands=%v, expected none", commands)
+		}
 	}
+	f.runFor(2 * time.Second)
 }
 
 func TestFinderForgetsAFinishedCycle(t *testing.T) {

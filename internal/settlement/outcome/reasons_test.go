@@ -129,3 +129,11 @@ func TestOverloadOfAResentSubmissionIsNotTheAnswer(t *testing.T) {
 		t.Errorf("answer=%s, expected %s", actual, answerSettled)
 	}
 }
+
+func TestKnownIssueReuseOnUnmarkedLedgersDoesNotOvertakeARefusal(t *testing.T) {
+	cluster, original := prepareRefusal(t, 3, 4)
+	cluster.Submit(preparePair(cluster, "cycle", 3, 4))
+	cluster.RunFor(5 * time.Second)
+	repeated := newGateway(t, cluster).submitCycle(original)
+	knownissue.ExpectFailure(t, "has answer="+answerConflict, compareAnswers(answerAbandoned, repeated))
+}
