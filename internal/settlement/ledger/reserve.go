@@ -86,12 +86,26 @@ func (l *Ledger) checkNewLeg(state *swapState, target *leg, isResolved bool) pb.
 	switch refusal := l.swaps.getSubmission(state).refusal; {
 	case refusal != noRefusal:
 		return refusal
-	case state.isCancelled || l.timeMS >= state.leaseUntilMS:
+	case state.isCancelled || l.timeMS >= state.leaseUntilMS || l.mayHaveMissedLockReport(state):
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
 	case !isResolved:
 		return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
 	}
 	return l.checkLeg(state, target, l.findQueue(target.payer).getQueuedCash())
+}
+
+// missedReportVersion is the first version that refuses a leg for mayHaveMissedLockReport.
+const missedReportVersion = 5
+
+// mayHaveMissedLockReport reports whether the relay from another ledger of the cycle has passed the first timeout. Its
+// lock report was dropped if the swap was unknown then, so a leg that locked now would prove REFUSED and REFUNDED (S6).
+func (l *Ledger) mayHaveMissedLockReport(state *swapState) bool {
+	for _, ledger := range state.getLedgers() {
+		if uint32(ledger) != l.config.ID && l.peers[ledger].watermarkMS >= state.firstTimeoutMS {
+			return state.refundGuard && l.version >= missedReportVersion
+		}
+	}
+	return false
 }
 
 // checkLeg finds the pair of a resolved leg, and returns why the leg cannot be granted
