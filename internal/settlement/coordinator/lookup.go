@@ -70,8 +70,27 @@ func (m *Machine) prepareCyclesQuery(query *pb.CyclesQuery) (queryStep, *pb.Erro
 			}
 			result.Cycles[index] = cmp.Or(cycle, unknown)
 		}
-		return nil
+		if query.WithDigests {
+			result.SubmissionDigests, err = listMarkerDigests(history, query.SubmissionIds)
+		}
+		return err
 	}, nil
+}
+
+// listMarkerDigests returns the digest of the submission that each client's ID is used or reserved for, or 0.
+func listMarkerDigests(history machine.HistoryReader, submissionIDs []string) ([]uint64, error) {
+	digests := make([]uint64, len(submissionIDs))
+	for index, submissionID := range submissionIDs {
+		used, _, err := history.GetID(getIDKey(submissionID))
+		if err != nil {
+			return nil, err
+		}
+		digests[index] = used.Digest
+		if used.Verdict != verdictReserved {
+			digests[index] = wire.BuildMarkerDigest(used.Digest, used.Verdict&verdictNoWait != 0)
+		}
+	}
+	return digests, nil
 }
 
 // listOutcomeCursors returns the cursor of the record with each client's outcome, or 0.

@@ -93,15 +93,19 @@ func (t *Tracker) listDueWaiters() (due []*waiter, hasRefusals bool) {
 func (t *Tracker) checkWithShard(ctx context.Context, waiters []*waiter) (expired []*waiter) {
 	hasFailed := false
 	for _, chunk := range t.chunkForShard(ctx, waiters) {
-		var cycles []*pb.Cycle
+		var result *pb.CoordinatorQueryResult
 		if !hasFailed {
-			query := &pb.CyclesQuery{SubmissionIds: listIDs(chunk), WithAbortReasons: true}
-			cycles = t.queryCycles(ctx, t.config.Shard, query, queryTimeout)
-			hasFailed = cycles == nil
+			query := &pb.CyclesQuery{SubmissionIds: listIDs(chunk), WithAbortReasons: true, WithDigests: true}
+			wrapped := &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Cycles{Cycles: query}}
+			result = t.environment.QueryShard(ctx, t.config.Shard, wrapped, queryTimeout)
+			hasFailed = result.GetCycles() == nil
 		}
+		cycles, digests := result.GetCycles(), result.GetSubmissionDigests()
 		var unknown []*waiter
 		for index, pending := range chunk {
 			switch isRecent := t.getAge(pending) < 2*shardTimeout; {
+			case index < len(digests) && digests[index] != 0 && digests[index] != pending.computeDigest():
+				t.answerConflict(pending)
 			case index < len(cycles) && t.hasRival(pending, cycles[index]):
 				// Only the answer to a submission tells whether the conflict is final.
 				t.updateWaiter(pending, &pb.Cycle{})

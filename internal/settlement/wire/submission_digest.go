@@ -27,8 +27,13 @@ func (s *Submission) ComputeDigest() uint64 {
 
 // ComputeMarkerDigest returns pb.AbandonCommand.digest, which covers what a shard compares. It is stored, and is not 0.
 func (s *Submission) ComputeMarkerDigest() uint64 {
-	if s.NoWait {
-		return ^s.ComputeDigest() | 1
+	return BuildMarkerDigest(s.ComputeDigest(), s.NoWait)
+}
+
+// BuildMarkerDigest is ComputeMarkerDigest for a result of ComputeDigest.
+func BuildMarkerDigest(digest uint64, noWait bool) uint64 {
+	if noWait {
+		return ^digest | 1
 	}
-	return s.ComputeDigest() | 1
+	return digest | 1
 }

@@ -1524,8 +1524,10 @@ type CyclesQuery struct {
 	CancellingOnly bool `protobuf:"varint,61,opt,name=cancelling_only,json=cancellingOnly,proto3" json:"cancelling_only,omitempty"`
 	// Gives an aborted cycle without an outcome the reason of its ABORT.
 	WithAbortReasons bool `protobuf:"varint,62,opt,name=with_abort_reasons,json=withAbortReasons,proto3" json:"with_abort_reasons,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Fills submission_digests.
+	WithDigests   bool `protobuf:"varint,63,opt,name=with_digests,json=withDigests,proto3" json:"with_digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CyclesQuery) Reset() {
@@ -1596,6 +1598,13 @@ func (x *CyclesQuery) GetCancellingOnly() bool {
 func (x *CyclesQuery) GetWithAbortReasons() bool {
 	if x != nil {
 		return x.WithAbortReasons
+	}
+	return false
+}
+
+func (x *CyclesQuery) GetWithDigests() bool {
+	if x != nil {
+		return x.WithDigests
 	}
 	return false
 }
@@ -2095,8 +2104,10 @@ type CoordinatorQueryResult struct {
 	OpenDayStartMs int64 `protobuf:"varint,63,opt,name=open_day_start_ms,json=openDayStartMs,proto3" json:"open_day_start_ms,omitempty"`
 	// For CoordinatorStatusQuery.submitted_until_ms: the submission IDs of the cycles without an outcome.
 	UnfinishedIds []string `protobuf:"bytes,64,rep,name=unfinished_ids,json=unfinishedIds,proto3" json:"unfinished_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For CyclesQuery.with_digests: the AbandonCommand.digest of the submission that holds each ID for good, or 0.
+	SubmissionDigests []uint64 `protobuf:"fixed64,65,rep,packed,name=submission_digests,json=submissionDigests,proto3" json:"submission_digests,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CoordinatorQueryResult) Reset() {
@@ -2202,6 +2213,13 @@ func (x *CoordinatorQueryResult) GetOpenDayStartMs() int64 {
 func (x *CoordinatorQueryResult) GetUnfinishedIds() []string {
 	if x != nil {
 		return x.UnfinishedIds
+	}
+	return nil
+}
+
+func (x *CoordinatorQueryResult) GetSubmissionDigests() []uint64 {
+	if x != nil {
+		return x.SubmissionDigests
 	}
 	return nil
 }
@@ -2848,7 +2866,7 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x04kind\"s\n" +
 	"\x16CoordinatorStatusQuery\x12+\n" +
 	"\x11unfinished_prefix\x18\x01 \x01(\tR\x10unfinishedPrefix\x12,\n" +
-	"\x12submitted_until_ms\x18\x02 \x01(\x03R\x10submittedUntilMs\"\xea\x01\n" +
+	"\x12submitted_until_ms\x18\x02 \x01(\x03R\x10submittedUntilMs\"\x8d\x02\n" +
 	"\vCyclesQuery\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x19\n" +
 	"\bcycle_id\x18\x02 \x01(\tR\acycleId\x12\x1f\n" +
@@ -2856,7 +2874,8 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"withActors\x12!\n" +
 	"\fcursors_only\x18< \x01(\bR\vcursorsOnly\x12'\n" +
 	"\x0fcancelling_only\x18= \x01(\bR\x0ecancellingOnly\x12,\n" +
-	"\x12with_abort_reasons\x18> \x01(\bR\x10withAbortReasons\"\xbf\x01\n" +
+	"\x12with_abort_reasons\x18> \x01(\bR\x10withAbortReasons\x12!\n" +
+	"\fwith_digests\x18? \x01(\bR\vwithDigests\"\xbf\x01\n" +
 	"\x13InFlightCyclesQuery\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12/\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x12\x14\n" +
@@ -2896,7 +2915,7 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xe7\x03\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\x96\x04\n" +
 	"\x16CoordinatorQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -2908,7 +2927,8 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x12submission_cursors\x18= \x03(\x04R\x11submissionCursors\x12(\n" +
 	"\ris_cancelling\x18> \x01(\bH\x00R\fisCancelling\x88\x01\x01\x12)\n" +
 	"\x11open_day_start_ms\x18? \x01(\x03R\x0eopenDayStartMs\x12%\n" +
-	"\x0eunfinished_ids\x18@ \x03(\tR\runfinishedIdsB\x10\n" +
+	"\x0eunfinished_ids\x18@ \x03(\tR\runfinishedIds\x12-\n" +
+	"\x12submission_digests\x18A \x03(\x06R\x11submissionDigestsB\x10\n" +
 	"\x0e_is_cancelling\"\xa5\x04\n" +
 	"\x11CoordinatorStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +

@@ -1391,6 +1391,18 @@ func (m *CyclesQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithDigests {
+		i--
+		if m.WithDigests {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.WithAbortReasons {
 		i--
 		if m.WithAbortReasons {
@@ -1877,6 +1889,17 @@ func (m *CoordinatorQueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SubmissionDigests) > 0 {
+		for iNdEx := len(m.SubmissionDigests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SubmissionDigests[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SubmissionDigests)*8))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x8a
 	}
 	if len(m.UnfinishedIds) > 0 {
 		for iNdEx := len(m.UnfinishedIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -3035,6 +3058,9 @@ func (m *CyclesQuery) SizeVT() (n int) {
 	if m.WithAbortReasons {
 		n += 3
 	}
+	if m.WithDigests {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3252,6 +3278,9 @@ func (m *CoordinatorQueryResult) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.SubmissionDigests) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SubmissionDigests)*8)) + len(m.SubmissionDigests)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6897,6 +6926,26 @@ func (m *CyclesQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WithAbortReasons = bool(v != 0)
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithDigests", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithDigests = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8344,6 +8393,58 @@ func (m *CoordinatorQueryResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnfinishedIds = append(m.UnfinishedIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 65:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SubmissionDigests = append(m.SubmissionDigests, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SubmissionDigests) == 0 {
+					m.SubmissionDigests = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SubmissionDigests = append(m.SubmissionDigests, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubmissionDigests", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
