@@ -44,6 +44,7 @@ func (r *run) finishAudit(ctx context.Context) (*live.Result, error) {
 	for _, outage := range r.faults.listOutages() {
 		r.auditor.ObserveOutage(outage)
 	}
+	r.faults.visitLostLedgers(r.auditor.ObserveLostLedger)
 	if r.recording != nil {
 		if err := r.recording.StopOutcomes(ctx, r.client); err != nil {
 			return nil, err

@@ -109,6 +109,21 @@ func (h faultHistory) listOutages() []audit.Outage {
 	return outages
 }
 
+// visitLostLedgers visits each ledger of which one fault has wiped every replica.
+func (h faultHistory) visitLostLedgers(visit func(ledger uint32, cause string)) {
+	for _, record := range h.records {
+		wipedCounts := map[uint32]int{}
+		for _, node := range record.Nodes {
+			if record.Action != fault.ActionWipe || node.Role != config.RoleLedger {
+				continue
+			}
+			if wipedCounts[node.Group]++; wipedCounts[node.Group] == h.settings.ReplicaCount {
+				visit(node.Group, record.String())
+			}
+		}
+	}
+}
+
 // getEffectEndMS allows for a ledger's clock, which never runs backwards: after
 // a jump forward it stays ahead until the true time has caught up.
 func getEffectEndMS(record fault.Record) int64 {

@@ -1,0 +1,15 @@
+# A replay passed although a ledger was destroyed
+
+**Found by** an independent test of the clients and tools.
+
+**Symptom.** After a `wipe` of every replica of a ledger, `cervane replay` exited with 0 and reported `durability` as kept.
+
+**Cause.** A wiped group stays fenced, so the replay declared an endless outage, which excuses a ledger that cannot be read. Its check
+for lost history needed an answer from that ledger.
+
+**Fix.** The replay tells the audit of each ledger that one fault has wiped whole, which fails `acknowledged_write`. A wiped shard still
+passes: the five promises are then checked on the ledgers alone, as for a shard that never returns.
+
+**Cost.** None.
+
+**Test.** `TestReplayFailsAfterAWholeLedgerIsWiped`.
