@@ -15,9 +15,11 @@ const copyStepCount = 16_384
 
 // Copier copies the graph for funding advice in parts, between which the finder may change.
 type Copier struct {
-	Snapshot   advice.Snapshot
-	finder     *Finder
-	nextDebtor int32
+	Snapshot advice.Snapshot
+	// unreachableLedgers holds those that were not loaded or not reachable for some part.
+	unreachableLedgers graph.LedgerSet
+	finder             *Finder
+	nextDebtor         int32
 }
 
 // NewCopier allocates a snapshot of the size that GetGraphSize has returned. It may be called on any goroutine.
@@ -42,6 +44,11 @@ func (f *Finder) GetGraphSize() (participantCount, debtCount int) {
 func (c *Copier) CopyPart() (isComplete bool) {
 	f, problem := c.finder, &c.Snapshot.Problem
 	defer f.ignoreLockWindows()()
+	for index := range f.ledgers {
+		if ledger := &f.ledgers[index]; !ledger.isLoaded || !ledger.isReachable() {
+			c.unreachableLedgers |= graph.Ledger(index).AsSet()
+		}
+	}
 	isUnknown := func(edge graph.Edge) bool { return int(edge.Creditor) >= problem.ParticipantCount }
 	for readCount := 0; readCount < copyStepCount && int(c.nextDebtor) < problem.ParticipantCount; c.nextDebtor++ {
 		start := len(problem.Edges)
@@ -57,6 +64,14 @@ func (c *Copier) CopyPart() (isComplete bool) {
 		}
 	}
 	return int(c.nextDebtor) == problem.ParticipantCount
+}
+
+// ListUnreachableLedgers returns the IDs of the ledgers whose debts the snapshot lacks because of an outage.
+func (c *Copier) ListUnreachableLedgers() (ledgerIDs []uint32) {
+	for ledger := range c.unreachableLedgers.ListLedgers() {
+		ledgerIDs = append(ledgerIDs, getLedgerID(ledger))
+	}
+	return ledgerIDs
 }
 
 // copyAccount copies the middle of the range to which exposure.go rounds funds for a participant that has

@@ -66,6 +66,8 @@ type ledgerState struct {
 	refusedUntilMS int64
 }
 
+func (s *ledgerState) isReachable() bool { return !s.isUnreachable && s.refusedUntilMS == 0 }
+
 // Finder is the cycle finder.
 type Finder struct {
 	congestion congestionState
@@ -176,7 +178,7 @@ func (f *Finder) GetStatus() *pb.FinderStatus {
 	}
 	status.Idle = f.isActive && status.InFlightCycleCount == 0 && status.PendingSearchCount == 0 && !f.batch.hasJob()
 	for index, ledger := range f.ledgers {
-		isReachable := !ledger.isUnreachable && ledger.refusedUntilMS == 0
+		isReachable := ledger.isReachable()
 		status.Idle = status.Idle && ledger.isLoaded && isReachable
 		status.OpenObligationCount += ledger.openObligationCount
 		status.Ledgers = append(status.Ledgers, &pb.FinderLedgerStatus{
@@ -191,7 +193,7 @@ func (f *Finder) GetStatus() *pb.FinderStatus {
 // updateUsable recomputes whether ledger accepts new cycles.
 func (f *Finder) updateUsable(ledger graph.Ledger) {
 	state := &f.ledgers[ledger]
-	isUsable := state.isLoaded && !state.isPaused && !state.isUnreachable && state.refusedUntilMS == 0
+	isUsable := state.isLoaded && !state.isPaused && state.isReachable()
 	if isUsable == f.usableLedgers.Contains(ledger) {
 		return
 	}

@@ -31,10 +31,14 @@ func newAdviceCommand() *cobra.Command {
 }
 
 func writeAdvice(s *session, writer io.Writer, advice *pb.FundingAdvice) {
-	if len(advice.Options) == 0 {
-		fmt.Fprintln(writer, "No deposit was found that lets a cycle clear more debts.")
-	} else {
+	if len(advice.UnreachableLedgers) > 0 {
+		fmt.Fprintf(writer, "Incomplete: ledgers %v do not answer, so the cycles through them are left out.\n",
+			advice.UnreachableLedgers)
+	}
+	if len(advice.Options) > 0 {
 		writeCells(writer, "LEDGER", "CURRENCY", "DEPOSIT", "CLEARS AT LEAST", "ESTIMATE")
+	} else if len(advice.UnreachableLedgers) == 0 {
+		fmt.Fprintln(writer, "No deposit was found that lets a cycle clear more debts.")
 	}
 	for _, option := range advice.Options {
 		writeCells(writer, option.Ledger, s.getCurrency(option.Ledger), s.formatAmount(option.Ledger, option.Deposit),

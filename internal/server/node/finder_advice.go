@@ -33,10 +33,11 @@ type advisor struct {
 	book atomic.Pointer[timedBook]
 }
 
-// timedBook is a book, and the time at which its copy started.
+// timedBook is a book, the time at which its copy started, and the ledgers that it lacks.
 type timedBook struct {
 	*advice.Book
-	startTime time.Time
+	startTime          time.Time
+	unreachableLedgers []uint32
 }
 
 func newAdvisor() *advisor {
@@ -80,11 +81,14 @@ func (v *finderView) computeAdvice(
 	var request *advice.Request
 	err = v.executeInput(ctx, func() { request = v.core.BuildAdviceRequest(participant) })
 	if err != nil || request == nil {
-		return &pb.FundingAdvice{}, 0, err
+		return &pb.FundingAdvice{UnreachableLedgers: book.unreachableLedgers}, 0, err
 	}
 	startTime := time.Now()
 	result := book.ComputeAdvice(request)
-	response = &pb.FundingAdvice{Truncated: result.IsTruncated, AgeMs: time.Since(book.startTime).Milliseconds()}
+	response = &pb.FundingAdvice{
+		Truncated: result.IsTruncated, AgeMs: time.Since(book.startTime).Milliseconds(),
+		UnreachableLedgers: book.unreachableLedgers,
+	}
 	for _, option := range result.Options {
 		response.Options = append(response.Options, &pb.FundingOption{
 			Ledger: uint32(option.Ledger) + 1, Deposit: option.Deposit, Cleared: option.Cleared,
@@ -112,7 +116,7 @@ func (v *finderView) copyBook(ctx context.Context) (*timedBook, error) {
 			return nil, err
 		}
 	}
-	book.Book = advice.NewBook(&copier.Snapshot)
+	book.Book, book.unreachableLedgers = advice.NewBook(&copier.Snapshot), copier.ListUnreachableLedgers()
 	v.advisor.book.Store(book)
 	time.AfterFunc(bookReuseRatio*copyTime, func() { v.advisor.book.Store(nil) })
 	return book, nil

@@ -722,9 +722,11 @@ type FundingAdvice struct {
 	// True if the computation reached its work limit. The quotes hold, but deposits may be missing.
 	Truncated bool `protobuf:"varint,2,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	// The age of the copy of the debts. The advice does not reflect cycles that have started since.
-	AgeMs         int64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AgeMs int64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// The ledgers that the finder did not reach. The advice leaves out every cycle through them.
+	UnreachableLedgers []uint32 `protobuf:"varint,4,rep,packed,name=unreachable_ledgers,json=unreachableLedgers,proto3" json:"unreachable_ledgers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FundingAdvice) Reset() {
@@ -776,6 +778,13 @@ func (x *FundingAdvice) GetAgeMs() int64 {
 		return x.AgeMs
 	}
 	return 0
+}
+
+func (x *FundingAdvice) GetUnreachableLedgers() []uint32 {
+	if x != nil {
+		return x.UnreachableLedgers
+	}
+	return nil
 }
 
 type FundingOption struct {
@@ -903,11 +912,12 @@ const file_cervane_v1_finder_proto_rawDesc = "" +
 	"\tshortfall\x18\x06 \x01(\x03R\tshortfall\x12$\n" +
 	"\x0emay_lack_funds\x18d \x01(\bR\fmayLackFunds\";\n" +
 	"\x17GetFundingAdviceRequest\x12 \n" +
-	"\vparticipant\x18\x01 \x01(\tR\vparticipant\"y\n" +
+	"\vparticipant\x18\x01 \x01(\tR\vparticipant\"\xaa\x01\n" +
 	"\rFundingAdvice\x123\n" +
 	"\aoptions\x18\x01 \x03(\v2\x19.cervane.v1.FundingOptionR\aoptions\x12\x1c\n" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\x88\x01\n" +
+	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12/\n" +
+	"\x13unreachable_ledgers\x18\x04 \x03(\rR\x12unreachableLedgers\"\x88\x01\n" +
 	"\rFundingOption\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x18\n" +
 	"\adeposit\x18\x02 \x01(\x03R\adeposit\x12\x18\n" +

@@ -31,7 +31,7 @@ export function createAdviceSection(participant) {
   return async () => {
     const timeMs = Date.now();
     if (!latest || timeMs - latest.timeMs >= ADVICE_INTERVAL_MS) {
-      // The advice leaves out the cycles through an unreachable ledger, and does not name it.
+      // The advice leaves out the cycles through an unreachable ledger, which the gateway notices before the finder.
       const [advice, {unreachableLedgers}] = await Promise.all([
         callApi('GetFundingAdvice', {participant}), callApi('ListAccounts', {participant, allowPartial: true})]);
       latest = {advice, coverage: {unreachableLedgers}, timeMs};
