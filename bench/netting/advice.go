@@ -85,7 +85,8 @@ func printAdviceSummary(durations []time.Duration, ratios []float64, truncatedCo
 			return math.Abs(ratio-1) > tolerance
 		}))
 	}
-	fmt.Printf("  options=%d within_10%%=%d within_25%%=%d actual/estimate: min=%.2f p5=%.2f p50=%.2f p95=%.2f max=%.2f\n",
+	fmt.Printf("  options=%d within_10%%=%d within_25%%=%d "+
+		"actual/estimate: min=%.2f p5=%.2f p50=%.2f p95=%.2f max=%.2f\n",
 		len(ratios), countWithin(0.1), countWithin(0.25), ratios[0], ratios[len(ratios)/20], ratios[len(ratios)/2],
 		ratios[len(ratios)*19/20], ratios[len(ratios)-1])
 }

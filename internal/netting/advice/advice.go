@@ -82,7 +82,8 @@ func (b *Book) addOptions(result *Result, request *Request, account graph.Accoun
 	if full.cleared == 0 || deposit <= 0 {
 		return
 	}
-	options, referenceEstimate := []Option{{Ledger: account.Ledger, Deposit: deposit, Estimated: full.cleared}}, full.cleared
+	options := []Option{{Ledger: account.Ledger, Deposit: deposit, Estimated: full.cleared}}
+	referenceEstimate := full.cleared
 	// Whether a smaller deposit returns to its account can depend on which of two equally short cycles takes it.
 	// It is therefore also tried with those in reverse order, and estimated with the lower result.
 	reversed := full.paidEdges

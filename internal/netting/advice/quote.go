@@ -117,7 +117,7 @@ func (s *widthSearch) listFirstEdges(visit func(index int32, edge graph.Edge)) {
 	}
 }
 
-// sumMutualWidths adds up the cycles of two hops. Unless isFirstRound, it leaves out a creditor that owes a third party.
+// sumMutualWidths adds up the cycles of two hops. Unless isFirstRound, it skips a creditor that owes a third party.
 func (s *widthSearch) sumMutualWidths() (sum int64) {
 	s.listFirstEdges(func(_ int32, first graph.Edge) {
 		var width int64
@@ -154,7 +154,9 @@ func (s *widthSearch) removeMutualCycles() {
 // findMaxWidth returns the amount of about the widest cycle, or of the widest one found within runScanLimit.
 func (s *widthSearch) findMaxWidth() (maxWidth int64) {
 	network := s.book.network
-	query := graph.Query{Payer: s.account, Edge: compact.None, Ledgers: s.ledgers, MinAmount: 1, ScanLimit: runScanLimit}
+	query := graph.Query{
+		Payer: s.account, Edge: compact.None, Ledgers: s.ledgers, MinAmount: 1, ScanLimit: runScanLimit,
+	}
 	for query.MinAmount <= network.GetCash(s.account) && query.ScanLimit > 0 {
 		found := s.book.searcher.FindCycle(query)
 		if found.Outcome != graph.OutcomeFound {

@@ -30,8 +30,9 @@ func TestDealerClearsItsQuoteWhileReceiptsCompeteForCash(t *testing.T) {
 			isThrottled := isSelfLocking && partnerCount > 6
 			if actual := f.followOption("dealer", option); actual < option.Cleared ||
 				!isThrottled && option.Cleared < option.Deposit*3/4 {
-				t.Errorf("cleared=%d after %+v with partner_count=%d and self_locking=%t, expected at least the quote, "+
-					"and most of the deposit quoted unless a lock window fills", actual, option, partnerCount, isSelfLocking)
+				t.Errorf("cleared=%d after %+v with partner_count=%d and self_locking=%t, "+
+					"expected at least the quote, and a high one unless a lock window fills",
+					actual, option, partnerCount, isSelfLocking)
 			}
 		}
 	}

@@ -57,7 +57,8 @@ func (r *overloadRun) postDebts(first, end int, isCancelled bool) {
 			}
 			encoder.AddObligation(&change)
 			if isCancelled {
-				change.Action, change.NettableChange = pb.ObligationAction_OBLIGATION_ACTION_CANCELLED, -change.NettableChange
+				change.Action = pb.ObligationAction_OBLIGATION_ACTION_CANCELLED
+				change.NettableChange = -change.NettableChange
 				encoder.AddObligation(&change)
 			}
 		}

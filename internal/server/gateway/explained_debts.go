@@ -27,7 +27,8 @@ func (g *Gateway) readPairRemainder(ctx context.Context, hop *pb.ExplainedHop) i
 	}
 	query := &pb.PositionsQuery{Participant: hop.Payer, ByCounterparty: true, PageToken: []byte(hop.Payee), Limit: 1}
 	result, err := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Positions{Positions: query}})
-	if err != nil || len(result.CounterpartyPositions) == 0 || result.CounterpartyPositions[0].Counterparty != hop.Payee {
+	if err != nil || len(result.CounterpartyPositions) == 0 ||
+		result.CounterpartyPositions[0].Counterparty != hop.Payee {
 		return 0
 	}
 	payable := result.CounterpartyPositions[0].Payable

@@ -12,7 +12,8 @@ import (
 func TestLockRecordKeepsEarlierMissesFromVersion5(t *testing.T) {
 	for version, expected := range map[uint8][]uint32{4: nil, 5: {5_005, 10_009, 15_012, 20_014}} {
 		f := newFixture(t)
-		f.executeInVersion(version, &pb.TransferCommand{RequestId: "d", Payer: swap.Issuer, Payee: "alice", Amount: 100})
+		f.executeInVersion(version,
+			&pb.TransferCommand{RequestId: "d", Payer: swap.Issuer, Payee: "alice", Amount: 100})
 		f.executeInVersion(version, buildPost("x", 100, 0))
 		f.executeInVersion(version,
 			&pb.ConfigureAccountCommand{RequestId: "r", Participant: "alice", SelfLocking: new(true)})

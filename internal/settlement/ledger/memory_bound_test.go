@@ -82,7 +82,8 @@ func TestPostsBeyondTheLimitAreRefusedWithoutEffect(t *testing.T) {
 	f.postAll(openDebtLimit, openDebtLimit+excessCount, buildCommand)
 	growthBytes := measureHeapBytes() - initialBytes
 	if count := f.ledger.GetStatus().OpenObligationCount; count != openDebtLimit || growthBytes > 8*excessCount {
-		t.Errorf("open_obligation_count=%d and %d more bytes, expected %d and no growth", count, growthBytes, openDebtLimit)
+		t.Errorf("open_obligation_count=%d and %d more bytes, expected %d and no growth",
+			count, growthBytes, openDebtLimit)
 	}
 	excess := buildCommand(openDebtLimit)
 	if err := f.executeAs(machine.RoleGateway, excess).Error; err.GetCode() != pb.ErrorCode_ERROR_CODE_OVERLOADED ||
