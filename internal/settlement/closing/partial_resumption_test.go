@@ -1,8 +1,11 @@
 package closing_test
 
 import (
+	"bytes"
 	"testing"
 
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/settlement/ledger"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -53,4 +56,18 @@ func TestCloseInBackupPaysOnLedgersThatAreResumedTogether(t *testing.T) {
 	f.applyText(2, `set_paused {request_id: "resumed"}`)
 	f.requireFirstPhase("after every ledger was resumed", pb.DayClosed)
 	f.requireStatements("0 +100 -100rent 0", "0 +100 100")
+}
+
+func TestSecondRestoreAwaitsItsOwnReapplication(t *testing.T) {
+	f := newRestoredClose(t)
+	f.applyText(1, `day {end_reapplication: true}`)
+	var backup bytes.Buffer
+	require.NoError(t, f.ledgers[0].Snapshot()(&backup))
+	f.ledgers[0] = ledger.New(ledger.Config{ID: 1, LedgerCount: 3, ClusterID: "restored again"})
+	require.NoError(t, f.ledgers[0].Restore(&backup))
+	f.applyText(1, `set_paused {request_id: "resumed"}`)
+	f.advanceCloses()
+	f.timeMS += 60_000
+	f.applyText(1, `day {advance {}}`)
+	f.requireFirstPhase("before the second restore's lost writes are repeated", pb.DayBegun)
 }
