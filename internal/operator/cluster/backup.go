@@ -149,6 +149,11 @@ func (j *backupJob) captureSnapshots(
 	if err != nil {
 		return false, err
 	}
+	releaseShards, err := j.drainShards(ctx)
+	defer releaseShards()
+	if err != nil {
+		return false, err
+	}
 	j.manifest.CapturedAt = time.Now().UTC()
 	var captures sync.WaitGroup
 	for index, group := range j.exporters {
