@@ -52,6 +52,8 @@ type link struct {
 	calls []*Call
 	// refusalCopies holds the commands of copyLateRefusal that have yet to be sent.
 	refusalCopies []*pb.LedgerCommand
+	// digests holds those of addDigest that have yet to be sent.
+	digests []*pb.RecordDigestsCommand
 }
 
 // appendCalls appends what may be sent to target now. An unavailable ledger
@@ -66,6 +68,7 @@ func (d *Driver) appendCalls(calls []*Call, target *link) []*Call {
 		queue.retried = d.resumeTasks(target, kind, queue.retried)
 		queue.deferred = d.resumeTasks(target, kind, queue.deferred)
 		queue.closeCall()
+		calls = append(calls, target.takeDigestCalls()...)
 		for _, call := range queue.closedCalls {
 			call.Ledger, call.deadlineMS = target.ledger, d.nowMS+CallTimeoutMS+target.commitDelayMS
 		}

@@ -92,6 +92,7 @@ func (t task) isNeeded() bool {
 
 // appendCommand adds the command of t to batch.
 func (d *Driver) appendCommand(batch []byte, t task) []byte {
+	d.addDigest(t)
 	record, legIndex := &t.cycle.record, t.legs.getFirst()
 	command := wire.Command{Terms: record.terms, LegIndex: uint8(legIndex)}
 	switch t.kind {

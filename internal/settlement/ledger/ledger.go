@@ -268,6 +268,8 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 		return l.abandonSubmission(kind.Abandon)
 	case *pb.LedgerCommand_ConfirmRefusals:
 		return l.confirmRefusals(kind.ConfirmRefusals)
+	case *pb.LedgerCommand_RecordDigests:
+		return l.recordDigests(kind.RecordDigests)
 	case *pb.LedgerCommand_RecordAnswers:
 		return l.recordAnswers(kind.RecordAnswers)
 	case *pb.LedgerCommand_Lock:

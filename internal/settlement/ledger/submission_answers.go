@@ -23,7 +23,8 @@ func (l *Ledger) isOutcomeCommandAllowed(caller machine.Role, command *pb.Ledger
 	abandon := command.GetAbandon()
 	switch caller {
 	case machine.RoleCoordinator:
-		return l.version >= lateRefusalVersion && abandon != nil
+		return l.version >= lateRefusalVersion && abandon != nil ||
+			l.version >= submissionDigestVersion && command.GetRecordDigests() != nil
 	case machine.RoleFinder:
 		return l.version >= answerTimeVersion && command.GetRecordAnswers() != nil ||
 			l.version >= swap.FoundDeadlineVersion && isFinderID(abandon.GetSubmissionId()) && abandon.FirstTimeoutMs == 0

@@ -46,7 +46,7 @@ func readEndedSubmissions(lookup *journal.Lookup, ids []string, records []*pb.Su
 			return err
 		}
 	}
-	return nil
+	return addSubmissionDigests(lookup.Source, ids, records)
 }
 
 // addUsedID completes a record, which may be nil, with what the used ID of a client's submission tells.

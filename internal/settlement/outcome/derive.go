@@ -103,6 +103,9 @@ func (d *derivation) observeViews(views ledgerViews) {
 	}
 	lacksAttempts := cycle == nil || isKnownByMarkerOnly(cycle)
 	switch {
+	case !lacksAttempts && d.hasOtherContent(views):
+		d.cycle, d.views, d.isUsed, d.isConflict, d.marker = nil, views, true, true, nil
+		return
 	case !lacksAttempts:
 		d.isUsed, d.isConflict, d.marker = false, false, nil
 	case len(d.cycle.GetLegs()) > 0 && d.cycle.Status.IsFinal():
@@ -123,6 +126,17 @@ func (d *derivation) observeViews(views ledgerViews) {
 	if cycle.GetStatus().IsFinal() || !d.cycle.GetStatus().IsFinal() {
 		d.cycle, d.views = cycle, views
 	}
+}
+
+// hasOtherContent reports whether the attempts in views are known to be of another submission than the waiter's.
+// matchesSubmission cannot tell that from a leg that no view has, or from no_wait.
+func (d *derivation) hasOtherContent(views ledgerViews) bool {
+	for _, view := range views {
+		if digest := view.Record.GetSubmissionDigest(); d.submission != nil && digest != 0 && digest != d.digest {
+			return true
+		}
+	}
+	return false
 }
 
 func hasExpiredCycle(views ledgerViews) bool {

@@ -96,7 +96,7 @@ func (d *derivation) hasWithdrawnAttempt(cycle *pb.Cycle, views ledgerViews) boo
 		// The caller of a look-up by ID knows no content. It needs the legs if some ledger may hold an escrow.
 		return isStopped && d.ledgers == nil && !isAnyAdmitted
 	}
-	return isStopped && (d.hasRivalMarker(views) || !matchesSubmission(cycle, d.submission))
+	return isStopped && (d.hasRivalMarker(views) || d.hasOtherContent(views) || !matchesSubmission(cycle, d.submission))
 }
 
 // removeAttempts returns a copy of views with only their markers.

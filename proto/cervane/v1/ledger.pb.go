@@ -170,6 +170,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_Relay
 	//	*LedgerCommand_ReleaseHeld
 	//	*LedgerCommand_Retain
+	//	*LedgerCommand_RecordDigests
 	Kind isLedgerCommand_Kind `protobuf_oneof:"kind"`
 	// Set by a gateway that the member registry or an earlier read has told to refuse a command with a request_id. The
 	// ledger makes it the final result unless the ID is used. It is not compared when request_id is reused.
@@ -406,6 +407,15 @@ func (x *LedgerCommand) GetRetain() *RetainCommand {
 	return nil
 }
 
+func (x *LedgerCommand) GetRecordDigests() *RecordDigestsCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_RecordDigests); ok {
+			return x.RecordDigests
+		}
+	}
+	return nil
+}
+
 func (x *LedgerCommand) GetRejection() *Error {
 	if x != nil {
 		return x.Rejection
@@ -515,6 +525,10 @@ type LedgerCommand_Retain struct {
 	Retain *RetainCommand `protobuf:"bytes,40,opt,name=retain,proto3,oneof"`
 }
 
+type LedgerCommand_RecordDigests struct {
+	RecordDigests *RecordDigestsCommand `protobuf:"bytes,63,opt,name=record_digests,json=recordDigests,proto3,oneof"`
+}
+
 func (*LedgerCommand_Post) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Amend) isLedgerCommand_Kind() {}
@@ -556,6 +570,8 @@ func (*LedgerCommand_Relay) isLedgerCommand_Kind() {}
 func (*LedgerCommand_ReleaseHeld) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Retain) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_RecordDigests) isLedgerCommand_Kind() {}
 
 // Reapplication is not compared when request_id is reused.
 type Reapplication struct {
@@ -1799,6 +1815,60 @@ func (x *RecordAnswersCommand) GetSubmissionIds() []string {
 	return nil
 }
 
+// RecordDigestsCommand precedes the swap commands of clients' cycles, whose terms do not identify their submissions.
+type RecordDigestsCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SubmissionIds []string               `protobuf:"bytes,1,rep,name=submission_ids,json=submissionIds,proto3" json:"submission_ids,omitempty"`
+	// One AbandonCommand.digest for each ID.
+	Digests       []uint64 `protobuf:"fixed64,2,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordDigestsCommand) Reset() {
+	*x = RecordDigestsCommand{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordDigestsCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordDigestsCommand) ProtoMessage() {}
+
+func (x *RecordDigestsCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordDigestsCommand.ProtoReflect.Descriptor instead.
+func (*RecordDigestsCommand) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RecordDigestsCommand) GetSubmissionIds() []string {
+	if x != nil {
+		return x.SubmissionIds
+	}
+	return nil
+}
+
+func (x *RecordDigestsCommand) GetDigests() []uint64 {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
 // RefusalPosition is a position in the refusals that one ledger keeps for one shard.
 type RefusalPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1811,7 +1881,7 @@ type RefusalPosition struct {
 
 func (x *RefusalPosition) Reset() {
 	*x = RefusalPosition{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1893,7 @@ func (x *RefusalPosition) String() string {
 func (*RefusalPosition) ProtoMessage() {}
 
 func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1906,7 @@ func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalPosition.ProtoReflect.Descriptor instead.
 func (*RefusalPosition) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RefusalPosition) GetShard() uint32 {
@@ -1864,7 +1934,7 @@ type RefusalQueueRecord struct {
 
 func (x *RefusalQueueRecord) Reset() {
 	*x = RefusalQueueRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1946,7 @@ func (x *RefusalQueueRecord) String() string {
 func (*RefusalQueueRecord) ProtoMessage() {}
 
 func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1959,7 @@ func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalQueueRecord.ProtoReflect.Descriptor instead.
 func (*RefusalQueueRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RefusalQueueRecord) GetAddedCount() uint64 {
@@ -1921,7 +1991,7 @@ type RetainCommand struct {
 
 func (x *RetainCommand) Reset() {
 	*x = RetainCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2003,7 @@ func (x *RetainCommand) String() string {
 func (*RetainCommand) ProtoMessage() {}
 
 func (x *RetainCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2016,7 @@ func (x *RetainCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainCommand.ProtoReflect.Descriptor instead.
 func (*RetainCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RetainCommand) GetShard() uint32 {
@@ -1991,7 +2061,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2073,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2086,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LockCommand) GetHashlock() []byte {
@@ -2063,7 +2133,7 @@ type ClaimCommand struct {
 
 func (x *ClaimCommand) Reset() {
 	*x = ClaimCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2145,7 @@ func (x *ClaimCommand) String() string {
 func (*ClaimCommand) ProtoMessage() {}
 
 func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2158,7 @@ func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommand.ProtoReflect.Descriptor instead.
 func (*ClaimCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ClaimCommand) GetSecret() []byte {
@@ -2135,7 +2205,7 @@ type RelayCommand struct {
 
 func (x *RelayCommand) Reset() {
 	*x = RelayCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2217,7 @@ func (x *RelayCommand) String() string {
 func (*RelayCommand) ProtoMessage() {}
 
 func (x *RelayCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2230,7 @@ func (x *RelayCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCommand.ProtoReflect.Descriptor instead.
 func (*RelayCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RelayCommand) GetSourceLedger() uint32 {
@@ -2212,7 +2282,7 @@ type ReleaseHeldCommand struct {
 
 func (x *ReleaseHeldCommand) Reset() {
 	*x = ReleaseHeldCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2294,7 @@ func (x *ReleaseHeldCommand) String() string {
 func (*ReleaseHeldCommand) ProtoMessage() {}
 
 func (x *ReleaseHeldCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2307,7 @@ func (x *ReleaseHeldCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHeldCommand.ProtoReflect.Descriptor instead.
 func (*ReleaseHeldCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReleaseHeldCommand) GetSecrets() [][]byte {
@@ -2288,7 +2358,7 @@ type LedgerQuery struct {
 
 func (x *LedgerQuery) Reset() {
 	*x = LedgerQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2370,7 @@ func (x *LedgerQuery) String() string {
 func (*LedgerQuery) ProtoMessage() {}
 
 func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2383,7 @@ func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQuery.ProtoReflect.Descriptor instead.
 func (*LedgerQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LedgerQuery) GetKind() isLedgerQuery_Kind {
@@ -2706,7 +2776,7 @@ type HeldSwapsQuery struct {
 
 func (x *HeldSwapsQuery) Reset() {
 	*x = HeldSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2788,7 @@ func (x *HeldSwapsQuery) String() string {
 func (*HeldSwapsQuery) ProtoMessage() {}
 
 func (x *HeldSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2801,7 @@ func (x *HeldSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwapsQuery.ProtoReflect.Descriptor instead.
 func (*HeldSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HeldSwapsQuery) GetSwaps() []*HeldSwap {
@@ -2761,7 +2831,7 @@ type HeldSwap struct {
 
 func (x *HeldSwap) Reset() {
 	*x = HeldSwap{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2843,7 @@ func (x *HeldSwap) String() string {
 func (*HeldSwap) ProtoMessage() {}
 
 func (x *HeldSwap) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2856,7 @@ func (x *HeldSwap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwap.ProtoReflect.Descriptor instead.
 func (*HeldSwap) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HeldSwap) GetHashlock() []byte {
@@ -2828,7 +2898,7 @@ type HeldSwapsAnswer struct {
 
 func (x *HeldSwapsAnswer) Reset() {
 	*x = HeldSwapsAnswer{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2840,7 +2910,7 @@ func (x *HeldSwapsAnswer) String() string {
 func (*HeldSwapsAnswer) ProtoMessage() {}
 
 func (x *HeldSwapsAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +2923,7 @@ func (x *HeldSwapsAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwapsAnswer.ProtoReflect.Descriptor instead.
 func (*HeldSwapsAnswer) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HeldSwapsAnswer) GetLedger() uint32 {
@@ -2883,7 +2953,7 @@ type SwapEvidence struct {
 
 func (x *SwapEvidence) Reset() {
 	*x = SwapEvidence{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +2965,7 @@ func (x *SwapEvidence) String() string {
 func (*SwapEvidence) ProtoMessage() {}
 
 func (x *SwapEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +2978,7 @@ func (x *SwapEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapEvidence.ProtoReflect.Descriptor instead.
 func (*SwapEvidence) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SwapEvidence) GetSecret() []byte {
@@ -2940,7 +3010,7 @@ type ForwardedQuery struct {
 
 func (x *ForwardedQuery) Reset() {
 	*x = ForwardedQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +3022,7 @@ func (x *ForwardedQuery) String() string {
 func (*ForwardedQuery) ProtoMessage() {}
 
 func (x *ForwardedQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3035,7 @@ func (x *ForwardedQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedQuery.ProtoReflect.Descriptor instead.
 func (*ForwardedQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ForwardedQuery) GetLedger() uint32 {
@@ -3007,7 +3077,7 @@ type LegProgressQuery struct {
 
 func (x *LegProgressQuery) Reset() {
 	*x = LegProgressQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3089,7 @@ func (x *LegProgressQuery) String() string {
 func (*LegProgressQuery) ProtoMessage() {}
 
 func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3102,7 @@ func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegProgressQuery.ProtoReflect.Descriptor instead.
 func (*LegProgressQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LegProgressQuery) GetHashlocks() []byte {
@@ -3053,7 +3123,7 @@ type LedgerStatusQuery struct {
 
 func (x *LedgerStatusQuery) Reset() {
 	*x = LedgerStatusQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3135,7 @@ func (x *LedgerStatusQuery) String() string {
 func (*LedgerStatusQuery) ProtoMessage() {}
 
 func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3148,7 @@ func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatusQuery.ProtoReflect.Descriptor instead.
 func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LedgerStatusQuery) GetAfterRevocationSequence() uint64 {
@@ -3098,7 +3168,7 @@ type PostsQuery struct {
 
 func (x *PostsQuery) Reset() {
 	*x = PostsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3180,7 @@ func (x *PostsQuery) String() string {
 func (*PostsQuery) ProtoMessage() {}
 
 func (x *PostsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3193,7 @@ func (x *PostsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostsQuery.ProtoReflect.Descriptor instead.
 func (*PostsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PostsQuery) GetPosts() []*PostCommand {
@@ -3143,7 +3213,7 @@ type DepositsQuery struct {
 
 func (x *DepositsQuery) Reset() {
 	*x = DepositsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3225,7 @@ func (x *DepositsQuery) String() string {
 func (*DepositsQuery) ProtoMessage() {}
 
 func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3238,7 @@ func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositsQuery.ProtoReflect.Descriptor instead.
 func (*DepositsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DepositsQuery) GetDeposits() []*TransferCommand {
@@ -3188,7 +3258,7 @@ type OpenStateQuery struct {
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3200,7 +3270,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3213,7 +3283,7 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *OpenStateQuery) GetAsDebtGraph() bool {
@@ -3235,7 +3305,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3317,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3330,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -3309,7 +3379,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3321,7 +3391,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3334,7 +3404,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -3424,7 +3494,7 @@ type ObligationKey struct {
 
 func (x *ObligationKey) Reset() {
 	*x = ObligationKey{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3436,7 +3506,7 @@ func (x *ObligationKey) String() string {
 func (*ObligationKey) ProtoMessage() {}
 
 func (x *ObligationKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3449,7 +3519,7 @@ func (x *ObligationKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKey.ProtoReflect.Descriptor instead.
 func (*ObligationKey) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ObligationKey) GetDebtor() string {
@@ -3475,7 +3545,7 @@ type ObligationKeysQuery struct {
 
 func (x *ObligationKeysQuery) Reset() {
 	*x = ObligationKeysQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3487,7 +3557,7 @@ func (x *ObligationKeysQuery) String() string {
 func (*ObligationKeysQuery) ProtoMessage() {}
 
 func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3500,7 +3570,7 @@ func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKeysQuery.ProtoReflect.Descriptor instead.
 func (*ObligationKeysQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ObligationKeysQuery) GetKeys() []*ObligationKey {
@@ -3525,7 +3595,7 @@ type SubmissionsQuery struct {
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3607,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3620,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -3594,7 +3664,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3606,7 +3676,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3619,7 +3689,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -3662,7 +3732,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3674,7 +3744,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3687,7 +3757,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -3725,7 +3795,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3737,7 +3807,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3750,7 +3820,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -3791,7 +3861,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3803,7 +3873,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3816,7 +3886,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -3864,7 +3934,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3876,7 +3946,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3889,7 +3959,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -3913,7 +3983,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3925,7 +3995,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3938,7 +4008,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -3983,7 +4053,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3995,7 +4065,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4008,7 +4078,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -4085,7 +4155,7 @@ type LedgerQueryResult struct {
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4097,7 +4167,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4110,7 +4180,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -4348,7 +4418,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4360,7 +4430,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4373,7 +4443,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -4549,14 +4619,16 @@ type SubmissionRecord struct {
 	// Only in the answer to a query: the ledger took part in a cycle with this ID, whose history has expired.
 	Expired bool `protobuf:"varint,61,opt,name=expired,proto3" json:"expired,omitempty"`
 	// Only in the answer to a query: the time of the first RecordAnswersCommand with this ID.
-	AnsweredAtMs  int64 `protobuf:"varint,62,opt,name=answered_at_ms,json=answeredAtMs,proto3" json:"answered_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AnsweredAtMs int64 `protobuf:"varint,62,opt,name=answered_at_ms,json=answeredAtMs,proto3" json:"answered_at_ms,omitempty"`
+	// Only in the answer to a query: the digest of the submission that swaps belong to, or 0 if that is unknown.
+	SubmissionDigest uint64 `protobuf:"fixed64,63,opt,name=submission_digest,json=submissionDigest,proto3" json:"submission_digest,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4568,7 +4640,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4581,7 +4653,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -4626,6 +4698,13 @@ func (x *SubmissionRecord) GetAnsweredAtMs() int64 {
 	return 0
 }
 
+func (x *SubmissionRecord) GetSubmissionDigest() uint64 {
+	if x != nil {
+		return x.SubmissionDigest
+	}
+	return 0
+}
+
 type SwapRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Terms     *SwapTerms             `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
@@ -4641,7 +4720,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4653,7 +4732,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4666,7 +4745,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -4720,7 +4799,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4732,7 +4811,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4745,7 +4824,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -4804,7 +4883,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xb1\v\n" +
+	"writeCount\"\xfc\v\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -4828,7 +4907,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x05claim\x18\v \x01(\v2\x18.cervane.v1.ClaimCommandH\x00R\x05claim\x120\n" +
 	"\x05relay\x18\r \x01(\v2\x18.cervane.v1.RelayCommandH\x00R\x05relay\x12D\n" +
 	"\frelease_held\x18\x82\x01 \x01(\v2\x1e.cervane.v1.ReleaseHeldCommandH\x00R\vreleaseHeld\x123\n" +
-	"\x06retain\x18( \x01(\v2\x19.cervane.v1.RetainCommandH\x00R\x06retain\x12/\n" +
+	"\x06retain\x18( \x01(\v2\x19.cervane.v1.RetainCommandH\x00R\x06retain\x12I\n" +
+	"\x0erecord_digests\x18? \x01(\v2 .cervane.v1.RecordDigestsCommandH\x00R\rrecordDigests\x12/\n" +
 	"\trejection\x18F \x01(\v2\x11.cervane.v1.ErrorR\trejection\x12?\n" +
 	"\rreapplication\x18P \x01(\v2\x19.cervane.v1.ReapplicationR\rreapplicationB\x06\n" +
 	"\x04kindJ\x04\b\t\x10\n" +
@@ -4951,7 +5031,10 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"submission\x12\x14\n" +
 	"\x05shard\x18> \x01(\rR\x05shard\"=\n" +
 	"\x14RecordAnswersCommand\x12%\n" +
-	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\"=\n" +
+	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\"W\n" +
+	"\x14RecordDigestsCommand\x12%\n" +
+	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x18\n" +
+	"\adigests\x18\x02 \x03(\x06R\adigests\"=\n" +
 	"\x0fRefusalPosition\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"^\n" +
@@ -5170,14 +5253,15 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fawaits_controls\x182 \x01(\bR\x0eawaitsControls\x1a?\n" +
 	"\x11WatermarksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x81\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xae\x02\n" +
 	"\x10SubmissionRecord\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12,\n" +
 	"\x05swaps\x18\x02 \x03(\v2\x16.cervane.v1.SwapRecordR\x05swaps\x123\n" +
 	"\arefusal\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\x12%\n" +
 	"\x0erefusal_digest\x18< \x01(\x06R\rrefusalDigest\x12\x18\n" +
 	"\aexpired\x18= \x01(\bR\aexpired\x12$\n" +
-	"\x0eanswered_at_ms\x18> \x01(\x03R\fansweredAtMs\"\xd4\x01\n" +
+	"\x0eanswered_at_ms\x18> \x01(\x03R\fansweredAtMs\x12+\n" +
+	"\x11submission_digest\x18? \x01(\x06R\x10submissionDigest\"\xd4\x01\n" +
 	"\n" +
 	"SwapRecord\x12+\n" +
 	"\x05terms\x18\x01 \x01(\v2\x15.cervane.v1.SwapTermsR\x05terms\x12)\n" +
@@ -5209,7 +5293,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -5229,63 +5313,64 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*RevokedToken)(nil),            // 15: cervane.v1.RevokedToken
 	(*AbandonCommand)(nil),          // 16: cervane.v1.AbandonCommand
 	(*RecordAnswersCommand)(nil),    // 17: cervane.v1.RecordAnswersCommand
-	(*RefusalPosition)(nil),         // 18: cervane.v1.RefusalPosition
-	(*RefusalQueueRecord)(nil),      // 19: cervane.v1.RefusalQueueRecord
-	(*RetainCommand)(nil),           // 20: cervane.v1.RetainCommand
-	(*LockCommand)(nil),             // 21: cervane.v1.LockCommand
-	(*ClaimCommand)(nil),            // 22: cervane.v1.ClaimCommand
-	(*RelayCommand)(nil),            // 23: cervane.v1.RelayCommand
-	(*ReleaseHeldCommand)(nil),      // 24: cervane.v1.ReleaseHeldCommand
-	(*LedgerQuery)(nil),             // 25: cervane.v1.LedgerQuery
-	(*HeldSwapsQuery)(nil),          // 26: cervane.v1.HeldSwapsQuery
-	(*HeldSwap)(nil),                // 27: cervane.v1.HeldSwap
-	(*HeldSwapsAnswer)(nil),         // 28: cervane.v1.HeldSwapsAnswer
-	(*SwapEvidence)(nil),            // 29: cervane.v1.SwapEvidence
-	(*ForwardedQuery)(nil),          // 30: cervane.v1.ForwardedQuery
-	(*LegProgressQuery)(nil),        // 31: cervane.v1.LegProgressQuery
-	(*LedgerStatusQuery)(nil),       // 32: cervane.v1.LedgerStatusQuery
-	(*PostsQuery)(nil),              // 33: cervane.v1.PostsQuery
-	(*DepositsQuery)(nil),           // 34: cervane.v1.DepositsQuery
-	(*OpenStateQuery)(nil),          // 35: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 36: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 37: cervane.v1.ObligationsQuery
-	(*ObligationKey)(nil),           // 38: cervane.v1.ObligationKey
-	(*ObligationKeysQuery)(nil),     // 39: cervane.v1.ObligationKeysQuery
-	(*SubmissionsQuery)(nil),        // 40: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 41: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 42: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 43: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 44: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 45: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 46: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),          // 47: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),       // 48: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 49: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 50: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 51: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 52: cervane.v1.LegRecord
-	nil,                             // 53: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*DayCommand)(nil),              // 54: cervane.v1.DayCommand
-	(*Error)(nil),                   // 55: cervane.v1.Error
-	(*Actor)(nil),                   // 56: cervane.v1.Actor
-	(*Obligation)(nil),              // 57: cervane.v1.Obligation
-	(*Account)(nil),                 // 58: cervane.v1.Account
-	(*LegStatus)(nil),               // 59: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 60: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 61: cervane.v1.ObligationState
-	(*DayResult)(nil),               // 62: cervane.v1.DayResult
-	(*OperatorAction)(nil),          // 63: cervane.v1.OperatorAction
-	(*CycleSubmission)(nil),         // 64: cervane.v1.CycleSubmission
-	(*OperatorActionsQuery)(nil),    // 65: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                // 66: cervane.v1.DayQuery
-	(ObligationEligibility)(0),      // 67: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),        // 68: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 69: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 70: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 71: cervane.v1.Position
-	(*DerivedRefusal)(nil),          // 72: cervane.v1.DerivedRefusal
-	(*SwapTerms)(nil),               // 73: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 74: cervane.v1.Leg
+	(*RecordDigestsCommand)(nil),    // 18: cervane.v1.RecordDigestsCommand
+	(*RefusalPosition)(nil),         // 19: cervane.v1.RefusalPosition
+	(*RefusalQueueRecord)(nil),      // 20: cervane.v1.RefusalQueueRecord
+	(*RetainCommand)(nil),           // 21: cervane.v1.RetainCommand
+	(*LockCommand)(nil),             // 22: cervane.v1.LockCommand
+	(*ClaimCommand)(nil),            // 23: cervane.v1.ClaimCommand
+	(*RelayCommand)(nil),            // 24: cervane.v1.RelayCommand
+	(*ReleaseHeldCommand)(nil),      // 25: cervane.v1.ReleaseHeldCommand
+	(*LedgerQuery)(nil),             // 26: cervane.v1.LedgerQuery
+	(*HeldSwapsQuery)(nil),          // 27: cervane.v1.HeldSwapsQuery
+	(*HeldSwap)(nil),                // 28: cervane.v1.HeldSwap
+	(*HeldSwapsAnswer)(nil),         // 29: cervane.v1.HeldSwapsAnswer
+	(*SwapEvidence)(nil),            // 30: cervane.v1.SwapEvidence
+	(*ForwardedQuery)(nil),          // 31: cervane.v1.ForwardedQuery
+	(*LegProgressQuery)(nil),        // 32: cervane.v1.LegProgressQuery
+	(*LedgerStatusQuery)(nil),       // 33: cervane.v1.LedgerStatusQuery
+	(*PostsQuery)(nil),              // 34: cervane.v1.PostsQuery
+	(*DepositsQuery)(nil),           // 35: cervane.v1.DepositsQuery
+	(*OpenStateQuery)(nil),          // 36: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),           // 37: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),        // 38: cervane.v1.ObligationsQuery
+	(*ObligationKey)(nil),           // 39: cervane.v1.ObligationKey
+	(*ObligationKeysQuery)(nil),     // 40: cervane.v1.ObligationKeysQuery
+	(*SubmissionsQuery)(nil),        // 41: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 42: cervane.v1.OpenSwapsQuery
+	(*RevealsQuery)(nil),            // 43: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 44: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 45: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 46: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 47: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),          // 48: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),       // 49: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 50: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 51: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 52: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 53: cervane.v1.LegRecord
+	nil,                             // 54: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*DayCommand)(nil),              // 55: cervane.v1.DayCommand
+	(*Error)(nil),                   // 56: cervane.v1.Error
+	(*Actor)(nil),                   // 57: cervane.v1.Actor
+	(*Obligation)(nil),              // 58: cervane.v1.Obligation
+	(*Account)(nil),                 // 59: cervane.v1.Account
+	(*LegStatus)(nil),               // 60: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 61: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 62: cervane.v1.ObligationState
+	(*DayResult)(nil),               // 63: cervane.v1.DayResult
+	(*OperatorAction)(nil),          // 64: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),         // 65: cervane.v1.CycleSubmission
+	(*OperatorActionsQuery)(nil),    // 66: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                // 67: cervane.v1.DayQuery
+	(ObligationEligibility)(0),      // 68: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),        // 69: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 70: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 71: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 72: cervane.v1.Position
+	(*DerivedRefusal)(nil),          // 73: cervane.v1.DerivedRefusal
+	(*SwapTerms)(nil),               // 74: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 75: cervane.v1.Leg
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -5302,90 +5387,91 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	9,  // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
 	12, // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
 	13, // 13: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
-	54, // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
-	18, // 15: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
+	55, // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	19, // 15: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
 	17, // 16: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
-	21, // 17: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	22, // 18: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	23, // 19: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	24, // 20: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
-	20, // 21: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	55, // 22: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
-	3,  // 23: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
-	56, // 24: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
-	2,  // 25: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
-	55, // 26: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	57, // 27: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	58, // 28: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	59, // 29: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	60, // 30: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	61, // 31: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	62, // 32: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	55, // 33: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	58, // 34: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	63, // 35: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
-	60, // 36: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	64, // 37: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
-	32, // 38: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	36, // 39: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	37, // 40: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	40, // 41: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	41, // 42: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	42, // 43: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	35, // 44: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	43, // 45: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	44, // 46: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	45, // 47: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	46, // 48: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	47, // 49: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	33, // 50: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	34, // 51: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	65, // 52: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	39, // 53: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	66, // 54: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	31, // 55: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	11, // 56: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
-	13, // 57: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
-	26, // 58: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
-	30, // 59: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
-	27, // 60: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
-	29, // 61: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
-	5,  // 62: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10, // 63: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	61, // 64: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	67, // 65: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	38, // 66: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	55, // 67: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	49, // 68: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	58, // 69: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	57, // 70: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	50, // 71: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	23, // 72: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	68, // 73: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	69, // 74: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	70, // 75: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	71, // 76: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	71, // 77: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,  // 78: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	63, // 79: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13, // 80: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	62, // 81: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	72, // 82: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	18, // 83: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	28, // 84: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
-	53, // 85: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	15, // 86: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	51, // 87: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	60, // 88: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	73, // 89: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	52, // 90: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	74, // 91: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	59, // 92: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	93, // [93:93] is the sub-list for method output_type
-	93, // [93:93] is the sub-list for method input_type
-	93, // [93:93] is the sub-list for extension type_name
-	93, // [93:93] is the sub-list for extension extendee
-	0,  // [0:93] is the sub-list for field type_name
+	22, // 17: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	23, // 18: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	24, // 19: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	25, // 20: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
+	21, // 21: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	18, // 22: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
+	56, // 23: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	3,  // 24: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
+	57, // 25: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
+	2,  // 26: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
+	56, // 27: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	58, // 28: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	59, // 29: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	60, // 30: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	61, // 31: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	62, // 32: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	63, // 33: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	56, // 34: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	59, // 35: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	64, // 36: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	61, // 37: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	65, // 38: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	33, // 39: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	37, // 40: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	38, // 41: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	41, // 42: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	42, // 43: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	43, // 44: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	36, // 45: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	44, // 46: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	45, // 47: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	46, // 48: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	47, // 49: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	48, // 50: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	34, // 51: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	35, // 52: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	66, // 53: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	40, // 54: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	67, // 55: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	32, // 56: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	11, // 57: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	13, // 58: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
+	27, // 59: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
+	31, // 60: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
+	28, // 61: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
+	30, // 62: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
+	5,  // 63: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10, // 64: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	62, // 65: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	68, // 66: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	39, // 67: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	56, // 68: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	50, // 69: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	59, // 70: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	58, // 71: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	51, // 72: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	24, // 73: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	69, // 74: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	70, // 75: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	71, // 76: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	72, // 77: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	72, // 78: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,  // 79: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	64, // 80: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13, // 81: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	63, // 82: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	73, // 83: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	19, // 84: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	29, // 85: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
+	54, // 86: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	15, // 87: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	52, // 88: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	61, // 89: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	74, // 90: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	53, // 91: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	75, // 92: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	60, // 93: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	94, // [94:94] is the sub-list for method output_type
+	94, // [94:94] is the sub-list for method input_type
+	94, // [94:94] is the sub-list for extension type_name
+	94, // [94:94] is the sub-list for extension extendee
+	0,  // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -5420,10 +5506,11 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_Relay)(nil),
 		(*LedgerCommand_ReleaseHeld)(nil),
 		(*LedgerCommand_Retain)(nil),
+		(*LedgerCommand_RecordDigests)(nil),
 	}
 	file_cervane_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	file_cervane_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[25].OneofWrappers = []any{
+	file_cervane_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{
 		(*LedgerQuery_Status)(nil),
 		(*LedgerQuery_Accounts)(nil),
 		(*LedgerQuery_Obligations)(nil),
@@ -5448,14 +5535,14 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_HeldSwaps)(nil),
 		(*LedgerQuery_Forwarded)(nil),
 	}
-	file_cervane_v1_ledger_proto_msgTypes[32].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
