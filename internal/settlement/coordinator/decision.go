@@ -16,7 +16,7 @@ const attemptsPerCycle = 256
 // applyUpdate applies the decisions that fit the present phase of their cycles
 // and ignores the others, which are repeated or come from a deposed leader.
 func (m *Machine) applyUpdate(update *pb.DriverUpdate) {
-	m.setConditions(update.Policy, update.Admission)
+	m.setConditions(m.dropOutdatedPolicy(update.Policy), update.Admission)
 	m.applyReveals(update.Reveals, update.RevealAllocations)
 	for _, abort := range update.Aborts {
 		if record := m.findUndecided(abort.Sequence, abort.Attempt); record != nil {
