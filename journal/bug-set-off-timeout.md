@@ -11,6 +11,11 @@
 Without the guard the leg is refunded at its own timeout, which stays the published one. Rejecting the late claim is no fix: the model's
 case `set-off-has-own-timeout` then loses cash. As for any leg, a [relay](bug-overdue-escrow.md) of a timely reveal pays after the timeout.
 
-**Cost.** None on the ledger. `cycle get` and the console still compute each leg's timeout from its position.
+`cycle get`, the console and both `legs.csv` files each computed the timeout from the position. They now take it from
+`swap.GetClaimTimeoutMS`, through `Cycle.leg_timeouts_ms` where a participant cannot see the other legs. Only the audit, which
+shares no code with the ledger, has its own formula.
 
-**Test.** `TestSetOffLegIsClaimableExactlyUntilItsPublishedTimeout`.
+**Cost.** None on the ledger. `GetCycle` and `WatchCycle` have one more field.
+
+**Tests.** `TestSetOffLegIsClaimableExactlyUntilItsPublishedTimeout`, `TestCycleShowsTheTimeoutOfASetOffLeg`,
+`TestConsoleShowsTheTimeoutOfASetOffLeg`, `TestLossReportHasTheTimeoutOfASetOffLeg` and `TestLegRowHasTheTimeoutOfASetOffLeg`.

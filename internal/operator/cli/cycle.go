@@ -95,7 +95,7 @@ func writeCycle(s *session, writer io.Writer, cycle *pb.Cycle) {
 	if len(cycle.UnconfirmedLedgers) > 0 {
 		writeCells(writer, "MAY BE IN ESCROW ON", cycle.UnconfirmedLedgers)
 	}
-	writeLegs(writer, cycle)
+	writeLegs(s, writer, cycle)
 	if len(cycle.CandidateDebts) > 0 {
 		fmt.Fprintln(writer, "\nThe legs that reserved nothing were for these debts:")
 		obligationTable.writeRows(s, writer, cycle.CandidateDebts...)
@@ -103,7 +103,12 @@ func writeCycle(s *session, writer io.Writer, cycle *pb.Cycle) {
 }
 
 // writeLegs skips the legs that are unknown or that the token may not see.
-func writeLegs(writer io.Writer, cycle *pb.Cycle) {
+func writeLegs(s *session, writer io.Writer, cycle *pb.Cycle) {
+	timeoutsMS := cycle.LegTimeoutsMs
+	if len(timeoutsMS) == 0 {
+		// The answer to a submission has every leg instead.
+		timeoutsMS = swap.ListClaimTimeoutsMS(cycle, s.network.GetRefundGuard(), false)
+	}
 	states := map[int]string{}
 	for _, status := range cycle.LegStatuses {
 		states[int(status.LegIndex)] = formatEnum(status.State, "LEG_STATE_")
@@ -126,7 +131,10 @@ func writeLegs(writer io.Writer, cycle *pb.Cycle) {
 		for _, allocation := range leg.Allocations {
 			obligationIDs = append(obligationIDs, allocation.ObligationId)
 		}
-		funding, timeoutMS := "cash", cycle.FirstTimeoutMs+int64(len(cycle.Legs)-1-index)*cycle.StaggerMs
+		funding, timeoutMS := "cash", int64(0)
+		if index < len(timeoutsMS) {
+			timeoutMS = timeoutsMS[index]
+		}
 		if leg.SetOff {
 			funding = "set-off"
 		}

@@ -29,12 +29,14 @@ func (a *Access) readSettledLegs(ctx context.Context, backup *Backup, number uin
 		return err
 	}
 	read := func(ctx context.Context, shard *replica.Client) error {
-		return readOutcomes(ctx, shard, position, visit)
+		return readOutcomes(ctx, shard, position, a.Config.Settings.RefundGuard, visit)
 	}
 	return a.readWhileAnswering(ctx, config.RoleCoordinator, number, read)
 }
 
-func readOutcomes(ctx context.Context, shard *replica.Client, position groupPosition, visit func(*pb.LegEvent)) error {
+func readOutcomes(
+	ctx context.Context, shard *replica.Client, position groupPosition, refundGuard bool, visit func(*pb.LegEvent),
+) error {
 	var (
 		lastCursor uint64
 		renderer   wire.Renderer
@@ -52,7 +54,7 @@ func readOutcomes(ctx context.Context, shard *replica.Client, position groupPosi
 			reader := wire.NewOutcomeReader(record)
 			for reader.ReadOutcome(&outcome) {
 				if outcome.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED && outcome.SubmittedAtMS > position.timeMS {
-					visitLegs(renderer.RenderCycle(&outcome), outcome.Hashlock[:], visit)
+					visitLegs(renderer.RenderCycle(&outcome), outcome.Hashlock[:], refundGuard, visit)
 				}
 			}
 			if err := reader.GetError(); err != nil || cursor < lastCursor {
@@ -67,8 +69,10 @@ func readOutcomes(ctx context.Context, shard *replica.Client, position groupPosi
 }
 
 // visitLegs gives each leg the time of the cycle's outcome, which follows its claim.
-func visitLegs(cycle *pb.Cycle, hashlock []byte, visit func(*pb.LegEvent)) {
-	terms := &pb.SwapTerms{Hashlock: hashlock, FirstTimeoutMs: cycle.FirstTimeoutMs, StaggerMs: cycle.StaggerMs}
+func visitLegs(cycle *pb.Cycle, hashlock []byte, refundGuard bool, visit func(*pb.LegEvent)) {
+	terms := &pb.SwapTerms{
+		Hashlock: hashlock, FirstTimeoutMs: cycle.FirstTimeoutMs, StaggerMs: cycle.StaggerMs, RefundGuard: refundGuard,
+	}
 	for _, leg := range cycle.Legs {
 		terms.Ledgers = append(terms.Ledgers, leg.Ledger)
 	}

@@ -133,7 +133,7 @@ func writeClaimedLeg(legsFile *dayfile.File[dayfile.LegRow], event *pb.LegEvent)
 			ObligationID:   allocation.ObligationId,
 			Amount:         allocation.Amount,
 			State:          "CLAIMED",
-			TimeoutMS:      swap.GetLegTimeoutMS(event.Terms, int(event.Status.LegIndex)),
+			TimeoutMS:      swap.GetClaimTimeoutMS(event.Terms, int(event.Status.LegIndex), event.Leg.SetOff),
 			FinalTimeoutMS: swap.GetFinalTimeoutMS(event.Terms),
 			ReleasedAtMS:   event.Status.ReleasedAtMs,
 		})

@@ -58,6 +58,10 @@ func (g *Gateway) getVisibleCycle(ctx context.Context, request *pb.GetCycleReque
 		findCycle, field, id = g.findByCycleID, "cycle_id", request.CycleId
 	}
 	cycle, isConclusive, err := findCycle(ctx, id)
+	if cycle != nil {
+		// This needs the ledgers of the legs that redaction empties.
+		cycle.LegTimeoutsMs = swap.ListClaimTimeoutsMS(cycle, g.hasRefundGuard(), g.config.GetSettings().SetOff)
+	}
 	switch {
 	case err != nil:
 		return nil, err

@@ -9,6 +9,10 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+func (g *Gateway) hasRefundGuard() bool {
+	return g.config.GetSettings().RefundGuard || g.config.FaultInjector == nil
+}
+
 // GetNetwork implements ClearingService.
 func (g *Gateway) GetNetwork(context.Context, *pb.GetNetworkRequest) (*pb.Network, error) {
 	settings := g.config.GetSettings()
@@ -16,7 +20,7 @@ func (g *Gateway) GetNetwork(context.Context, *pb.GetNetworkRequest) (*pb.Networ
 		ShardCount:     uint32(len(g.shards)),
 		FirstTimeoutMs: settings.FirstTimeout.Milliseconds(),
 		MinStaggerMs:   settings.Stagger.Milliseconds(),
-		RefundGuard:    settings.RefundGuard || g.config.FaultInjector == nil,
+		RefundGuard:    g.hasRefundGuard(),
 		RetentionMs:    settings.HistoryRetention.Milliseconds(),
 		FaultInjection: g.config.FaultInjector != nil,
 	}

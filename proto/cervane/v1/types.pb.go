@@ -1837,7 +1837,10 @@ type Cycle struct {
 	Actor *Actor `protobuf:"bytes,26,opt,name=actor,proto3" json:"actor,omitempty"`
 	// Filled by GetCycle if the submitter had the outcome from the ledgers, without the shard: a ledger's time at which
 	// that was recorded. finished_at_ms is the time at which the shard logged the outcome.
-	AnsweredAtMs  int64 `protobuf:"varint,27,opt,name=answered_at_ms,json=answeredAtMs,proto3" json:"answered_at_ms,omitempty"`
+	AnsweredAtMs int64 `protobuf:"varint,27,opt,name=answered_at_ms,json=answeredAtMs,proto3" json:"answered_at_ms,omitempty"`
+	// Each leg's timeout, in leg index order. A set-off leg has that of the leg that funds it. Filled by look-ups of one
+	// cycle that has a first_timeout_ms.
+	LegTimeoutsMs []int64 `protobuf:"varint,130,rep,packed,name=leg_timeouts_ms,json=legTimeoutsMs,proto3" json:"leg_timeouts_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2003,6 +2006,13 @@ func (x *Cycle) GetAnsweredAtMs() int64 {
 		return x.AnsweredAtMs
 	}
 	return 0
+}
+
+func (x *Cycle) GetLegTimeoutsMs() []int64 {
+	if x != nil {
+		return x.LegTimeoutsMs
+	}
+	return nil
 }
 
 // Actor identifies the token of a write. A participant sees no other participant's token_id, and no third party.
@@ -2200,7 +2210,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
 	"deadlineMs\x12\x17\n" +
 	"\ano_wait\x18\x05 \x01(\bR\x06noWait\x12\x1a\n" +
-	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"\xbc\x06\n" +
+	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"\xe5\x06\n" +
 	"\x05Cycle\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12\x19\n" +
 	"\bcycle_id\x18\x02 \x01(\tR\acycleId\x12/\n" +
@@ -2222,7 +2232,8 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\x13unconfirmed_ledgers\x18\x18 \x03(\rR\x12unconfirmedLedgers\x12?\n" +
 	"\x0fcandidate_debts\x18\x19 \x03(\v2\x16.cervane.v1.ObligationR\x0ecandidateDebts\x12'\n" +
 	"\x05actor\x18\x1a \x01(\v2\x11.cervane.v1.ActorR\x05actor\x12$\n" +
-	"\x0eanswered_at_ms\x18\x1b \x01(\x03R\fansweredAtMsB\x15\n" +
+	"\x0eanswered_at_ms\x18\x1b \x01(\x03R\fansweredAtMs\x12'\n" +
+	"\x0fleg_timeouts_ms\x18\x82\x01 \x03(\x03R\rlegTimeoutsMsB\x15\n" +
 	"\x13_blocking_leg_index\"g\n" +
 	"\x05Actor\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x19\n" +

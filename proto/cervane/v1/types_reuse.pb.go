@@ -141,6 +141,7 @@ func (m *Cycle) ResetVT() {
 			mm.Reset()
 		}
 		f5 := m.CandidateDebts[:0]
+		f6 := m.LegTimeoutsMs[:0]
 		m.Reset()
 		m.Legs = f0
 		m.SupersededCycleIds = f1
@@ -148,6 +149,7 @@ func (m *Cycle) ResetVT() {
 		m.LegStatuses = f3
 		m.UnconfirmedLedgers = f4
 		m.CandidateDebts = f5
+		m.LegTimeoutsMs = f6
 	}
 }
 func (m *Cycle) ReturnToVTPool() {
@@ -3949,6 +3951,82 @@ func (m *Cycle) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 130:
+			if wireType == 0 {
+				var v int64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.LegTimeoutsMs = append(m.LegTimeoutsMs, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.LegTimeoutsMs) == 0 && cap(m.LegTimeoutsMs) < elementCount {
+					m.LegTimeoutsMs = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.LegTimeoutsMs = append(m.LegTimeoutsMs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LegTimeoutsMs", wireType)
 			}
 		default:
 			iNdEx = preIndex

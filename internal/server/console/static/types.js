@@ -104,6 +104,7 @@
  * @property {number} hopCount
  * @property {number} firstTimeoutMs
  * @property {number} staggerMs
+ * @property {string[]} legTimeoutsMs
  * @property {number} submittedAtMs
  * @property {number} finishedAtMs
  * @property {string[]} supersededCycleIds

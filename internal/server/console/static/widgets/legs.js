@@ -25,7 +25,7 @@ export function listLegViews(cycle) {
       leg: cycle.legs[index]?.payer ? cycle.legs[index] : undefined,
       status,
       stateName: status?.awaitedLedgers.length ? 'OVERDUE' : getEnumName(status?.state ?? ''),
-      timeoutMs: cycle.firstTimeoutMs + (hopCount - 1 - index) * cycle.staggerMs,
+      timeoutMs: Number(cycle.legTimeoutsMs[index] ?? 0),
     };
   });
 }
@@ -121,7 +121,7 @@ function describeEscrow({leg, status}) {
 export function drawTimeline(cycle, views) {
   const startMs = isDerived(cycle) ? cycle.firstTimeoutMs - session.network.firstTimeoutMs : cycle.submittedAtMs;
   const progressMs = isDerived(cycle) ? startMs : cycle.finishedAtMs || Date.now();
-  const boundMs = views[0].timeoutMs + RELEASE_BOUND_MS;
+  const boundMs = cycle.firstTimeoutMs + (views.length - 1) * cycle.staggerMs + RELEASE_BOUND_MS;
   const bottom = TIMELINE.top + views.length * TIMELINE.rowHeight;
   /** @param {number} timeMs */
   const getPercent = (timeMs) => 100 * Math.max(0, timeMs - startMs) / (Math.max(boundMs, progressMs) - startMs);
