@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"io"
 	"sync"
 
 	"google.golang.org/grpc/codes"
@@ -120,8 +121,19 @@ func (s *service) ExportSnapshot(_ *pb.GroupEmpty, stream pb.GroupService_Export
 		if n.ctx.Err() != nil {
 			return errStatusStopped
 		}
-		return writeChunks(n.store.ExportSnapshot, func(data []byte) error {
-			return stream.Send(&pb.GroupChunk{Data: data})
-		})
+		send := func(data []byte) error { return stream.Send(&pb.GroupChunk{Data: data}) }
+		return writeChunks(func(buffered io.Writer) error {
+			// The first bytes tell a backup that the snapshot is fixed, so they wait for no full message.
+			return n.store.ExportSnapshot(&switchingWriter{current: chunkWriter(send), later: buffered})
+		}, send)
 	})
+}
+
+// switchingWriter passes the first write to current, and the others to later.
+type switchingWriter struct{ current, later io.Writer }
+
+func (w *switchingWriter) Write(data []byte) (int, error) {
+	writer := w.current
+	w.current = w.later
+	return writer.Write(data)
 }
