@@ -96,6 +96,7 @@ func (g *Gateway) admitCall(request *http.Request) (ctx context.Context, endCall
 	if !strings.EqualFold(scheme, "Bearer") || token == "" {
 		return nil, nil, pb.NewError(codeUnauthenticated, `the header "Authorization: Bearer TOKEN" is missing`)
 	}
+	g.tokens.waitForPoll(request.Context())
 	ctx, verified, endSession, err := g.tokens.startSession(request.Context(), token)
 	if err != nil {
 		return nil, nil, err

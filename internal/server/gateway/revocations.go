@@ -170,7 +170,15 @@ func (g *Gateway) pollRevocations(ctx context.Context) {
 		for ; knownCount < len(ledgers); knownCount++ {
 			g.tokens.markAllMissing(ledgers[knownCount].number)
 		}
-		isRead := mapConcurrently(ledgers, func(ledger *ledgerGroup) bool { return g.readRevocations(ctx, ledger) })
+		startedAt := time.Now()
+		isRead := mapConcurrently(ledgers, func(ledger *ledgerGroup) bool {
+			isAnswered := g.readRevocations(ctx, ledger)
+			if isAnswered {
+				g.tokens.lastAnswer.setStart(startedAt)
+			}
+			return isAnswered
+		})
+		g.tokens.lastPoll.setStart(startedAt)
 		if slices.Contains(isRead, true) {
 			g.tokens.finishRefresh()
 		}

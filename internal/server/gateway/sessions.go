@@ -26,6 +26,8 @@ type tokenRegistry struct {
 	// loaded is closed when the revocations have first been read. Until then no
 	// token is accepted, so that a restart does not revive a revoked one.
 	loaded chan struct{}
+	// lastPoll is the last finished poll of the revocations, and lastAnswer the last one that a ledger has answered.
+	lastPoll, lastAnswer pollTime
 
 	mutex    sync.Mutex
 	verified map[string]verifiedToken

@@ -51,6 +51,10 @@ func (g *Gateway) SubmitCycleStream(
 	start := func(
 		request *pb.SubmitCyclesRequest, firstIndex uint64, queue *resultQueue[*pb.SubmitResult],
 	) (int, *pb.Error) {
+		g.tokens.waitForPoll(ctx)
+		if tokenEnd := getTokenEnd(ctx); tokenEnd != nil {
+			return 0, tokenEnd
+		}
 		plan := g.newSubmissionPlan(actor, queue)
 		count, rejections, refusal := plan.addRequest(request, firstIndex)
 		if refusal != nil {

@@ -66,16 +66,21 @@ func (g *Gateway) WriteStream(
 	ctx context.Context, stream *connect.BidiStream[pb.WriteBatchRequest, pb.WriteBatchResponse],
 ) error {
 	client, deferredWrites := getCaller(ctx), semaphore.NewWeighted(maxDeferredWrites)
+	gate := revocationGate{tokens: g.tokens}
 	start := func(request *pb.WriteBatchRequest, firstIndex uint64, queue *resultQueue[*pb.WriteResult]) (int,
 		*pb.Error) {
 		if err := validateBatchSize("writes", len(request.Writes)); err != nil {
 			return 0, err
 		}
-		quotaError := g.quotas.chargeItems(client.quota, len(request.Writes))
+		refusal := gate.admitWrites(ctx)
+		if tokenEnd := getTokenEnd(ctx); tokenEnd != nil {
+			return 0, tokenEnd
+		}
+		refusal = getFirstError(g.quotas.chargeItems(client.quota, len(request.Writes)), refusal)
 		plan := g.newWritePlan(client)
 		plan.prepareWrites(request.Writes)
 		for offset, write := range request.Writes {
-			index, err := firstIndex+uint64(offset), quotaError
+			index, err := firstIndex+uint64(offset), refusal
 			if err == nil {
 				err = plan.addWrite(index, write)
 			}
@@ -241,6 +246,9 @@ func (p *writePlan) submitWrites(queue *resultQueue[*pb.WriteResult]) {
 }
 
 func (p *writePlan) executeWrites(ctx context.Context, writeCount int) ([]*pb.WriteResult, error) {
+	if err := (&revocationGate{tokens: p.gateway.tokens}).admitWrites(ctx); err != nil {
+		return nil, err
+	}
 	queue := newResultQueue[*pb.WriteResult]()
 	p.resolveDeferredWrites(ctx, queue)
 	if err := ctx.Err(); err != nil {

@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// revocationDelay is the promised time after which another gateway's revocation acts here.
+	revocationDelay = revocationPollInterval + 2*probeTimeout
+	// revocationWaitTimeout is as long as a write would wait for a ledger that does not answer.
+	revocationWaitTimeout = 3 * time.Second
+	revocationWaitStep    = 10 * time.Millisecond
+)
+
+// pollTime holds the start of a read of the revocations. Its end may be much later, after a pause of the process.
+type pollTime struct{ startedAt atomic.Pointer[time.Time] }
+
+func (p *pollTime) setStart(startedAt time.Time) { p.startedAt.Store(&startedAt) }
+
+func (p *pollTime) isRecent() bool {
+	startedAt := p.startedAt.Load()
+	return startedAt != nil && time.Since(*startedAt) <= revocationDelay
+}
+
+// waitUntilRecent gives up at deadline, or when ctx ends.
+func (p *pollTime) waitUntilRecent(ctx context.Context, deadline time.Time) bool {
+	for !p.isRecent() {
+		if time.Now().After(deadline) || !wait.SleepUnlessDone(ctx, revocationWaitStep) {
+			return false
+		}
+	}
+	return true
+}
+
+// waitForPoll lets a gateway that was paused ask the ledgers before it trusts a token. It does not wait for an answer,
+// because cycles and the cluster's status need no ledger.
+func (r *tokenRegistry) waitForPoll(ctx context.Context) {
+	if r.lastPoll.startedAt.Load() != nil {
+		r.lastPoll.waitUntilRecent(ctx, time.Now().Add(revocationWaitTimeout))
+	}
+}
+
+// revocationGate holds back one call's writes while no ledger has recently reported its revocations. They would wait
+// for their ledger in this gateway, and apply on its return although their token has long been revoked.
+type revocationGate struct {
+	tokens *tokenRegistry
+	// deadline is shared by a stream's messages during one outage, and else zero.
+	deadline time.Time
+}
+
+// admitWrites returns nil if the writes may be sent. Otherwise they have no effect.
+func (g *revocationGate) admitWrites(ctx context.Context) *pb.Error {
+	if g.deadline.IsZero() {
+		g.deadline = time.Now().Add(revocationWaitTimeout)
+	}
+	if !g.tokens.lastAnswer.waitUntilRecent(ctx, g.deadline) {
+		return getFirstError(getTokenEnd(ctx), errRevocationsUnknown)
+	}
+	g.deadline = time.Time{}
+	return getTokenEnd(ctx)
+}
