@@ -108,7 +108,8 @@ func (jsonCodec) Unmarshal(data []byte, value any) error {
 		return errTooManyItems
 	}
 	if err := protojson.Unmarshal(data, message); err != nil {
-		return err
+		// The error quotes the whole of an unknown key.
+		return fmt.Errorf("%.500s", err.Error())
 	}
 	return checkJSONAmounts(data, message.ProtoReflect().Descriptor())
 }

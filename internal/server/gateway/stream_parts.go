@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"strings"
+
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -14,6 +16,17 @@ const (
 	eventsField protowire.Number = 5
 )
 
+// maxJSONPartBytes bounds the binary size of a message's items in JSON, which is up to 32 times larger, and which
+// takes several times that to encode.
+const maxJSONPartBytes = 128 << 10
+
+func getMaxPartBytes(connection connect.StreamingHandlerConn) int {
+	if strings.Contains(connection.RequestHeader().Get("Content-Type"), "json") {
+		return maxJSONPartBytes
+	}
+	return pb.MaxStreamItemBytes
+}
+
 // sendRecord adds the fields of record to message and sends what follows position, in parts if it is large.
 // cursor points into message. The elements of itemField stay encoded: every batch of a busy ledger is large.
 func sendRecord[T any, Message interface {
@@ -24,7 +37,8 @@ func sendRecord[T any, Message interface {
 	stream *connect.ServerStream[T], message Message,
 	cursor *uint64, itemField protowire.Number, position pb.StreamPosition, record []byte,
 ) error {
-	if len(record) <= pb.MaxStreamItemBytes && position.GetSentCount(*cursor) == 0 {
+	maxPartBytes := getMaxPartBytes(stream.Conn())
+	if len(record) <= maxPartBytes && position.GetSentCount(*cursor) == 0 {
 		return stream.Send(attachEncodedFields(message, record))
 	}
 	items, otherFields, err := splitItems(record, itemField)
@@ -34,15 +48,18 @@ func sendRecord[T any, Message interface {
 	if err != nil {
 		return pb.NewError(codeInternal, "decode the record at cursor=%d: %v", *cursor, err)
 	}
-	fields := make([]byte, 0, min(len(record), pb.MaxStreamItemBytes))
-	for part, partCursor := range pb.SplitBatch(position, *cursor, items) {
-		*cursor, fields = partCursor, fields[:0]
-		for _, item := range part {
-			fields = protowire.AppendBytes(protowire.AppendTag(fields, itemField, protowire.BytesType), item)
+	fields := make([]byte, 0, min(len(record), maxPartBytes))
+	for binaryPart, binaryCursor := range pb.SplitBatch(position, *cursor, items) {
+		for part, partCursor := range pb.SplitPart(position, binaryCursor, binaryPart, maxPartBytes) {
+			*cursor, fields = partCursor, fields[:0]
+			for _, item := range part {
+				fields = protowire.AppendBytes(protowire.AppendTag(fields, itemField, protowire.BytesType), item)
+			}
+			if err := stream.Send(attachEncodedFields(message, fields)); err != nil {
+				return err
+			}
 		}
-		if err := stream.Send(attachEncodedFields(message, fields)); err != nil {
-			return err
-		}
+		position = pb.DecodeCursor(binaryCursor)
 	}
 	return nil
 }

@@ -90,3 +90,30 @@ func SplitBatch[Item Sizer](position StreamPosition, batchCursor uint64, items [
 		}
 	}
 }
+
+// SplitPart divides the message of SplitBatch that follows position, and has items and cursor, into smaller ones of
+// about maxBytes. It leaves whole a message of a batch whose cursors count parts.
+func SplitPart[Item Sizer](position StreamPosition, cursor uint64, items []Item, maxBytes int) iter.Seq2[[]Item, uint64] {
+	return func(yield func([]Item, uint64) bool) {
+		batchCursor, end := cursor, DecodeCursor(cursor)
+		if IsPartialCursor(cursor) {
+			batchCursor = end.AfterCursor + 1
+		}
+		rest, sentCount := items, position.GetSentCount(batchCursor)
+		isDivisible := maxBytes < MaxStreamItemBytes && end.partCount == 0 &&
+			(sentCount == 0 || position.partCount == 0) && sentCount+len(items) <= maxItemCount
+		for isDivisible {
+			count := CountFittingItems(rest, maxBytes)
+			if count == len(rest) || len(rest) <= partItemCount {
+				break
+			}
+			count = max(count-count%partItemCount, partItemCount)
+			sentCount += count
+			if !yield(rest[:count], partialCursorFlag|uint64(sentCount/partItemCount)<<cursorBits|(batchCursor-1)) {
+				return
+			}
+			rest = rest[count:]
+		}
+		yield(rest, cursor)
+	}
+}
