@@ -92,7 +92,7 @@ func newClient(transport *failoverTransport, token string, retryTimeout time.Dur
 	options := connect.WithClientOptions(
 		connect.WithGRPC(),
 		connect.WithCodec(contract.BinaryCodec{}),
-		connect.WithInterceptors(newRetryInterceptor(httpClient, retryTimeout)),
+		connect.WithInterceptors(newRetryInterceptor(httpClient, retryTimeout), watchInterceptor{transport}),
 	)
 	if transport.compressStreams {
 		options = connect.WithClientOptions(options,

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect"
@@ -54,19 +55,30 @@ func (c *Client) FollowParticipant(
 		request.AfterCursors = map[uint32]uint64{}
 	}
 	parts := partJoiner[*pb.LedgerEvent]{}
+	silences := &ledgerSilences{timeout: c.transport.silenceTimeout, ledgers: map[uint32]*ledgerSilence{}}
+	var ledgerCount uint32
 	open := func(
 		ctx context.Context, request *pb.StreamParticipantEventsRequest,
 	) (*connect.ServerStreamForClient[pb.LedgerEventBatch], error) {
-		if request.FromTip && len(request.Ledgers) == 0 && request.LastFromTipLedger == 0 {
+		if len(request.Ledgers) == 0 && ledgerCount == 0 {
 			network, err := c.GetNetwork(ctx, &pb.GetNetworkRequest{})
 			if err != nil {
 				return nil, err
 			}
-			request.LastFromTipLedger = uint32(len(network.Ledgers))
+			ledgerCount = uint32(len(network.Ledgers))
+			if request.FromTip && request.LastFromTipLedger == 0 {
+				request.LastFromTipLedger = ledgerCount
+			}
 		}
+		silences.beginStream(request, ledgerCount)
 		return c.StreamParticipantEvents(ctx, request)
 	}
 	return followStream(ctx, c, open, request, func(batch *pb.LedgerEventBatch) error {
+		if silences.observeMessage(batch.Ledger) {
+			// The next stream sends this message again, unless it only reports progress.
+			return errLedgerSilent
+		}
+		defer silences.resumeWaiting()
 		request.AfterCursors[batch.Ledger] = batch.Cursor
 		if !parts.addPart(batch.Ledger, batch.Cursor, &batch.Events) {
 			return nil
@@ -123,7 +135,9 @@ func followStream[Request, Message any](
 			silenceTimeout *= 2
 		}
 		cancel()
-		if handleError != nil {
+		if errors.Is(handleError, errLedgerSilent) {
+			err = handleError
+		} else if handleError != nil {
 			return handleError
 		}
 		if err != nil && ctx.Err() == nil {

@@ -16,7 +16,8 @@ type obligationKey struct {
 }
 
 // newOrderKeyFunction returns a function that gives the writes of one obligation the same key, and any other
-// write 0. A collision only delays a write. A write without a debtor means the subject of token.
+// write 0. A collision only delays a write. A write without a debtor means a hold's party, or else the
+// subject of token.
 func newOrderKeyFunction(token string) func(*pb.Write) uint64 {
 	var claims jwt.RegisteredClaims
 	// The gateway refuses every write of a malformed token.
@@ -42,7 +43,8 @@ func newOrderKeyFunction(token string) func(*pb.Write) uint64 {
 		default:
 			return 0
 		}
-		key := obligationKey{request.GetLedger(), cmp.Or(request.GetDebtor(), claims.Subject), request.GetId()}
+		debtor := cmp.Or(request.GetDebtor(), write.GetHold().GetParty(), claims.Subject)
+		key := obligationKey{request.GetLedger(), debtor, request.GetId()}
 		return maphash.Comparable(seed, key) | 1
 	}
 }

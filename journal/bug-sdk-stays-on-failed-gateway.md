@@ -11,4 +11,3 @@
 | Three stalled pipelines blocked locks and claims | They used up their connection's flow-control window | Each pipeline has its own connection | `TestPipelineHasItsOwnConnection` |
 
 **Cost.** While a ledger is down, clients that use it move between the gateways, and a pipeline that moves resends its items.
-A participant's stream is not moved if its gateway reaches only some ledgers.

@@ -31,9 +31,11 @@ func (g *Gateway) WatchCycle(
 	ctx context.Context, request *pb.GetCycleRequest, stream *connect.ServerStream[pb.Cycle],
 ) error {
 	var lastSent *pb.Cycle
-	for {
+	for answeredAt := time.Now(); ; {
 		cycle, err := g.getVisibleCycle(ctx, request)
-		if err != nil && (lastSent == nil || !err.Retryable) {
+		if err == nil {
+			answeredAt = time.Now()
+		} else if lastSent == nil || !err.Retryable || time.Since(answeredAt) > watchSilenceTimeout {
 			return err
 		}
 		if err == nil && !proto.Equal(cycle, lastSent) {

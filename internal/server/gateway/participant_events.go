@@ -27,6 +27,8 @@ const (
 	refollowDelay = 100 * time.Millisecond
 	// maxFailedReads consecutive reads that a ledger's leader does not answer end a stream.
 	maxFailedReads = 5
+	// watchSilenceTimeout ends a watch that hears nothing of its ledger, so that its client can try another gateway.
+	watchSilenceTimeout = 12 * time.Second
 )
 
 // StreamParticipantEvents implements ClearingService.
@@ -40,11 +42,13 @@ func (g *Gateway) StreamParticipantEvents(
 		return err
 	}
 	var sendMutex sync.Mutex
+	maxPartBytes := getMaxPartBytes(stream.Conn())
 	followers, ctx := errgroup.WithContext(ctx)
 	for _, ledger := range ledgers {
 		cursor, hasCursor := request.AfterCursors[ledger.number]
 		isAddedLater := request.LastFromTipLedger != 0 && ledger.number > request.LastFromTipLedger
 		observeMisses := startPresenceReports(ctx, ledger, request.Participant)
+		position := pb.DecodeCursor(cursor)
 		follower := &participantFollower{
 			feed: ledger.feed, participant: request.Participant, encodesEvents: true,
 			cursor: cursor, startsAtTip: request.FromTip && !hasCursor && !isAddedLater,
@@ -52,12 +56,19 @@ func (g *Gateway) StreamParticipantEvents(
 				observeMisses(batch)
 				sendMutex.Lock()
 				defer sendMutex.Unlock()
-				// Other streams share batch.
-				redacted := &pb.LedgerEventBatch{Ledger: ledger.number, Cursor: batch.Cursor, TimeMs: batch.TimeMs}
-				for _, event := range batch.Events {
-					redacted.Events = append(redacted.Events, redactEvent(event, request.Participant))
+				start := position
+				position = pb.DecodeCursor(batch.Cursor)
+				for events, partCursor := range pb.SplitPart(start, batch.Cursor, batch.Events, maxPartBytes) {
+					// Other streams share batch.
+					redacted := &pb.LedgerEventBatch{Ledger: ledger.number, Cursor: partCursor, TimeMs: batch.TimeMs}
+					for _, event := range events {
+						redacted.Events = append(redacted.Events, redactEvent(event, request.Participant))
+					}
+					if err := stream.Send(redacted); err != nil {
+						return err
+					}
 				}
-				return stream.Send(redacted)
+				return nil
 			},
 		}
 		followers.Go(func() error { return follower.followEvents(ctx) })
@@ -257,7 +268,13 @@ func watchValue[Message any, Value interface {
 		return readError
 	}
 	follower := &participantFollower{feed: ledger.feed, participant: last.participant, cursor: last.cursor}
+	followCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(watchSilenceTimeout, cancel)
+	defer watchdog.Stop()
 	follower.handle = func(batch *pb.LedgerEventBatch) error {
+		watchdog.Stop()
+		defer watchdog.Reset(watchSilenceTimeout)
 		if len(batch.Events) == 0 || batch.Cursor <= last.cursor {
 			return nil
 		}
@@ -277,8 +294,12 @@ func watchValue[Message any, Value interface {
 		}
 		return errWatchFinished
 	}
-	if err := follower.followEvents(ctx); !errors.Is(err, errWatchFinished) {
+	switch err := follower.followEvents(followCtx); {
+	case errors.Is(err, errWatchFinished):
+		return nil
+	case followCtx.Err() != nil && ctx.Err() == nil:
+		return ledger.convertError(followCtx.Err())
+	default:
 		return err
 	}
-	return nil
 }
