@@ -18,6 +18,8 @@ import (
 const (
 	// transferStallTimeout ends a snapshot transfer that makes no progress.
 	transferStallTimeout = 30 * time.Second
+	// maxBufferedChunks, a stream's window, can still be on their way when the last one has been sent.
+	maxBufferedChunks = 8
 	// The pause after a failed transfer doubles from minTransferBackoff to maxTransferBackoff. The receiver frees the
 	// partial copy meanwhile.
 	minTransferBackoff = 200 * time.Millisecond
@@ -67,6 +69,7 @@ func (l *peerLink) sendSnapshot(ctx context.Context, term uint64) error {
 		return stream.Send(&pb.SnapshotChunk{FromMemberId: l.node.config.MemberID, Term: term, Data: data})
 	})
 	if err == nil || errors.Is(err, io.EOF) {
+		watchdog.Reset(maxBufferedChunks * transferStallTimeout)
 		_, err = stream.CloseAndRecv()
 	}
 	return err

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
+	"time"
 
 	"google.golang.org/grpc/credentials"
 
@@ -30,14 +32,14 @@ func (h *handshaker) ClientHandshake(
 ) (net.Conn, credentials.AuthInfo, error) {
 	tlsConfig := h.network.credentials.NewClientConfig(h.server)
 	tlsConfig.NextProtos = []string{nodeProtocol}
-	peer := &peerConnection{socket: &socket{Conn: raw}, network: h.network}
+	peer := h.newPeerConnection(raw, keepaliveInterval)
 	return peer.admitPeer(credentials.NewTLS(tlsConfig).ClientHandshake(ctx, tlsConfig.ServerName, peer.socket))
 }
 
 func (h *handshaker) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	tlsConfig := h.network.credentials.NewServerConfig()
 	tlsConfig.NextProtos = []string{nodeProtocol}
-	peer := &peerConnection{socket: &socket{Conn: raw}, network: h.network}
+	peer := h.newPeerConnection(raw, serverKeepaliveInterval)
 	return peer.admitPeer(credentials.NewTLS(tlsConfig).ServerHandshake(peer.socket))
 }
 
@@ -47,6 +49,21 @@ type peerConnection struct {
 	socket  *socket
 	network *Network
 	state   tls.ConnectionState
+
+	silence silenceWatch
+	// ctx ends at Close.
+	ctx          context.Context
+	cancel       context.CancelFunc
+	startReading sync.Once
+}
+
+func (h *handshaker) newPeerConnection(raw net.Conn, pingInterval time.Duration) *peerConnection {
+	c := &peerConnection{socket: &socket{Conn: raw}, network: h.network, silence: silenceWatch{
+		pingInterval: pingInterval, startedAt: time.Now(),
+		getAcknowledgedBytes: func() uint64 { return getAcknowledgedBytes(raw) },
+	}}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	return c
 }
 
 // admitPeer completes a handshake by refusing a certificate that the cluster file has retired.
@@ -78,10 +95,26 @@ func (c *peerConnection) checkPeer() error {
 	return CheckMembership(c.network.cluster.Load(), identity)
 }
 
+// Read implements net.Conn. gRPC has set its socket options by the first call.
+func (c *peerConnection) Read(buffer []byte) (int, error) {
+	c.startReading.Do(func() {
+		limitUnacknowledgedWrites(c.socket.Conn)
+		go func() {
+			if c.silence.waitForFailure(c.ctx) {
+				_ = c.Close()
+			}
+		}()
+	})
+	count, err := c.Conn.Read(buffer)
+	c.silence.observeRead()
+	return count, err
+}
+
 func (c *peerConnection) Write(data []byte) (int, error) { return c.socket.writeBatched(c.Conn, data) }
 
 // Close sends no TLS alert, which would wait behind a stalled write. HTTP/2 detects a truncated stream by itself.
 func (c *peerConnection) Close() error {
+	c.cancel()
 	c.network.peerConnections.Delete(c)
 	return c.socket.Close()
 }

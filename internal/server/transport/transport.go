@@ -36,6 +36,10 @@ const (
 	// that traffic does not wait for a long retransmission timer after a partition.
 	keepaliveInterval = 10 * time.Second
 	keepaliveTimeout  = 5 * time.Second
+	// A server pings later than its client, so an idle connection has one ping in each interval.
+	serverKeepaliveInterval = 2 * keepaliveInterval
+	// maxPingDelay is gRPC's timeout for a ping. A silenceWatch applies keepaliveTimeout, except during a transfer.
+	maxPingDelay = 10 * time.Minute
 
 	// A restarted node must hear from its leader within one election timeout.
 	minReconnectDelay = 20 * time.Millisecond
@@ -129,7 +133,7 @@ func (n *Network) NewServer(options ...grpc.ServerOption) *grpc.Server {
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.ConnectionTimeout(connectTimeout),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: serverKeepaliveInterval, Timeout: maxPingDelay}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{
 			MinTime: keepaliveInterval / 2, PermitWithoutStream: true,
 		}),
@@ -153,7 +157,7 @@ func (n *Network) buildDialOptions(peer config.NodeID) []grpc.DialOption {
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{
-			Time: keepaliveInterval, Timeout: keepaliveTimeout, PermitWithoutStream: true,
+			Time: keepaliveInterval, Timeout: maxPingDelay, PermitWithoutStream: true,
 		}),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff: backoff.Config{
