@@ -119,6 +119,15 @@ func (g *Gateway) ClaimLeg(ctx context.Context, request *pb.ClaimLegRequest) (*p
 	return &pb.LegResponse{Legs: result.Legs}, nil
 }
 
+// newSwapQuery uses hashlock only if submissionID is empty.
+func newSwapQuery(submissionID string, hashlock []byte) *pb.LedgerQuery {
+	query := &pb.SubmissionsQuery{Hashlock: hashlock}
+	if submissionID != "" {
+		query = &pb.SubmissionsQuery{SubmissionIds: []string{submissionID}}
+	}
+	return &pb.LedgerQuery{Kind: &pb.LedgerQuery_Submissions{Submissions: query}}
+}
+
 // findEndedClaim completes the result of a lock or a claim with the selected legs of hashlock, if those have been
 // claimed. The ledger does not search its journal for a command, because every other command would wait for that.
 // It answers NOT_FOUND, or reports claimed legs without their times.
@@ -129,11 +138,10 @@ func (l *ledgerGroup) findEndedClaim(
 	lacksTimes := slices.ContainsFunc(result.Legs, func(leg *pb.LegStatus) bool {
 		return leg.State == pb.LegClaimed && leg.ReleasedAtMs == 0
 	})
-	if submissionID == "" || result.Error.GetCode() != codeNotFound && !lacksTimes {
+	if result.Error.GetCode() != codeNotFound && !lacksTimes {
 		return result
 	}
-	query := &pb.SubmissionsQuery{SubmissionIds: []string{submissionID}}
-	found, err := l.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Submissions{Submissions: query}})
+	found, err := l.executeQuery(ctx, newSwapQuery(submissionID, hashlock))
 	if err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
@@ -155,11 +163,7 @@ func listClaimedLegs(
 	ctx context.Context, ledger *ledgerGroup, request *pb.ClaimLegRequest, participant string,
 ) (*pb.LegResponse, error) {
 	hashlock := sha256.Sum256(request.Secret)
-	query := &pb.SubmissionsQuery{Hashlock: hashlock[:]}
-	if request.SubmissionId != "" {
-		query = &pb.SubmissionsQuery{SubmissionIds: []string{request.SubmissionId}}
-	}
-	result, err := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Submissions{Submissions: query}})
+	result, err := ledger.executeQuery(ctx, newSwapQuery(request.SubmissionId, hashlock[:]))
 	if err != nil {
 		return nil, err
 	}

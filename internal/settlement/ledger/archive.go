@@ -16,7 +16,7 @@ func (l *Ledger) archiveSubmission(record *pb.SubmissionRecord) {
 	l.recordRefusedID(record)
 }
 
-// indexHashlock lets a swap that times out be found by its cycle ID.
+// indexHashlock lets a swap that times out, or that a client claims, be found by its cycle ID.
 func (l *Ledger) indexHashlock(state *swapState) {
 	l.history.Put(l.buildKey(keyHashlock, string(state.hashlock[:])), []byte(l.swaps.getSubmissionID(state)))
 }

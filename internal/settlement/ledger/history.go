@@ -10,7 +10,7 @@ const (
 	keyRequest = 'r'
 	// keySubmission, submission ID: a pb.SubmissionRecord with no open leg.
 	keySubmission = 's'
-	// keyHashlock, hashlock: the submission ID of a swap that timed out.
+	// keyHashlock, hashlock: the submission ID of a swap that timed out, or that a client claimed without that ID.
 	keyHashlock = 'h'
 	// keyCancelled, debtor, ID: a pb.Obligation that its cancellation has closed.
 	keyCancelled = 'x'

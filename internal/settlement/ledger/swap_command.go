@@ -152,6 +152,9 @@ func (l *Ledger) applyLockMessage(message *pb.LockCommand, isPayer bool) swapRes
 	return l.applyLock(&command, isPayer)
 }
 
+// indexedClaimVersion is the first version in which a claim without a submission ID indexes its hashlock.
+const indexedClaimVersion = 5
+
 func (l *Ledger) applyClaimMessage(message *pb.ClaimCommand) swapResult {
 	if len(message.Secret) != swap.SecretSize {
 		return rejectSwapCommand(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
@@ -163,6 +166,10 @@ func (l *Ledger) applyClaimMessage(message *pb.ClaimCommand) swapResult {
 		if claimedLegs := l.tombstones.findClaimedLegs(&hashlock); claimedLegs != 0 {
 			return repeatClaimedLegs(claimedLegs)
 		}
+	}
+	if state != nil && message.SubmissionId == "" && l.version >= indexedClaimVersion {
+		// A repetition has nothing else to find the ended swap by.
+		l.indexHashlock(state)
 	}
 	return l.claimSwap(state,
 		&wire.Command{Secret: wire.Hash(message.Secret), NotAfterMS: message.NotAfterMs, FollowUp: message.FollowUp})

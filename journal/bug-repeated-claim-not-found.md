@@ -1,0 +1,14 @@
+# A repeated claim was NOT_FOUND, although it had paid
+
+**Found by** an independent test of participants' claims.
+
+**Symptom.** `ClaimLeg` without the optional `submission_id` returned CLAIMED, and its repetition the final error `NOT_FOUND`.
+
+**Cause.** A claimed swap leaves memory, and the journal is indexed by submission ID. Only a timeout or a relay indexed the hashlock.
+
+**Fix.** From version 5 such a claim indexes its hashlock too, and the gateway looks a `NOT_FOUND` up by it. A leg that the shard has
+claimed is still found only with its `submission_id`; no attempt of the caller has then applied.
+
+**Cost.** One key for each such claim, and one query for a wrong secret.
+
+**Test.** `TestClaimWithoutSubmissionIDIsFoundByItsHashlock`.
