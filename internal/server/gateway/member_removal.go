@@ -39,14 +39,13 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
 	defer cancel()
 	earlierTokens := g.buildRevocation(ctx, getMemberRevocationID(name), name)
-	err = g.publishRemoval(ctx, name)
+	removalSequence, err := g.publishRemoval(ctx, name)
 	if err == nil {
 		time.Sleep(removalPropagationDelay)
 		err = g.checkUnused(ctx, name)
 	}
-	if err != nil && (!wasRemoved || !err.Retryable) {
-		_, registryError := g.members.matchNames(ctx, []string{name},
-			map[string]memberReference{name: newMemberAddition(name)})
+	if err != nil && removalSequence != 0 && (!wasRemoved || !err.Retryable) {
+		registryError := g.members.undoRemoval(ctx, name, removalSequence)
 		if registryError == nil && !err.Retryable {
 			return nil, err
 		}
@@ -81,14 +80,15 @@ func (g *Gateway) revokeRemovedMember(ctx context.Context, name string, earlierT
 }
 
 // publishRemoval removes name from the registry, and records that among every ledger's revocations. A gateway that can
-// write to a ledger thus learns of the removal, also if it cannot reach the registry.
-func (g *Gateway) publishRemoval(ctx context.Context, name string) *pb.Error {
+// write to a ledger thus learns of the removal, also if it cannot reach the registry. The sequence is 0 if the
+// registry has not answered.
+func (g *Gateway) publishRemoval(ctx context.Context, name string) (removalSequence uint64, _ *pb.Error) {
 	command := &pb.RegistryCommand{
 		Kind: &pb.RegistryCommand_RemoveMember{RemoveMember: name}, Action: newActionTemplate(ctx),
 	}
 	result, err := g.members.executeCommand(ctx, command)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	g.members.cache.addRemoval(name, result.RemovalSequence)
 	// It never expires, because the ledgers keep the member's accounts.
@@ -96,7 +96,7 @@ func (g *Gateway) publishRemoval(ctx context.Context, name string) *pb.Error {
 		TokenId:     fmt.Sprintf("%s/removal/%d", getMemberRevocationID(name), result.RemovalSequence),
 		ExpiresAtMs: math.MaxInt64, RemovedMember: name, RemovalSequence: result.RemovalSequence,
 	}
-	return getFirstError(mapConcurrently(g.listLedgers(), func(ledger *ledgerGroup) *pb.Error {
+	return result.RemovalSequence, getFirstError(mapConcurrently(g.listLedgers(), func(ledger *ledgerGroup) *pb.Error {
 		return ledger.executeCommand(ctx, newRevokeCommand(revocation)).Error
 	})...)
 }

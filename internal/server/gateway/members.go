@@ -36,12 +36,14 @@ type memberReference struct {
 	isOperatorPost bool
 	// needsAccount is true if the ledger refuses the name unless it has an account, as only a removed member may.
 	needsAccount bool
-	// isAddition is true in AddMember and AddMembers, which do not rely on the cache while the registry answers.
+	// isAddition is true in AddMember and AddMembers, which do not rely on the cache, as no ledger checks them.
 	isAddition bool
 	// listsAddition is true if a new name is listed among the operators' actions even without isAddition.
 	listsAddition bool
 	// requestKey is pb.MemberName.request_key.
 	requestKey string
+	// knownRemovalSequence is pb.MemberName.known_removal_sequence.
+	knownRemovalSequence *uint64
 }
 
 // memberDirectory is the gateway's client of the registry. Only a name that is
@@ -126,12 +128,13 @@ func (d *memberDirectory) resolveMembers(
 		case !isUncached[reference.name] || match.member == reference.name || reference.needsAccount && !mayBeRemoved:
 			return nil
 		case match.isContended:
-			return pb.NewError(codeUnavailable, "a concurrent deposit to another name has the request_id of %s=%+q",
+			return pb.NewError(codeUnavailable,
+				"%s=%+q is being removed, or a concurrent deposit to another name has its request_id",
 				reference.field, reference.name)
 		case registryError == nil:
 			reference.mayRegister = reference.mayRegister && !match.isRemoved
 			return d.explainNonMember(reference, match.member)
-		case d.cache.hasNames(reference.name):
+		case !reference.isAddition && d.cache.hasNames(reference.name):
 			return nil
 		}
 		return pb.NewError(ensureRetryable(registryError).Code, "look up %s=%+q in the member registry: %s",
@@ -150,6 +153,8 @@ type memberMatch struct {
 	isRemoved bool
 	// isContended is true for one of pb.RegistryResult.contended_names.
 	isContended bool
+	// removalSequence is that of the answer, if isRemoved.
+	removalSequence uint64
 }
 
 func newMemberName(name string) *pb.MemberName {
@@ -205,6 +210,9 @@ func (d *memberDirectory) matchNames(
 	matches := make(map[string]memberMatch, len(names))
 	for page := range slices.Chunk(names, maxMatchedNames) {
 		pageMatches, err := d.matchPage(ctx, page, additions)
+		if err == nil {
+			err = d.addRemovedNames(ctx, page, additions, pageMatches)
+		}
 		if err != nil {
 			if len(matches) > 0 {
 				// The earlier pages may have added members.
@@ -230,8 +238,7 @@ func (d *memberDirectory) matchPage(
 		if addition, isNew := additions[member.Name]; isNew {
 			member.RequestKey = addition.requestKey
 			member.ListsAddition = addition.isAddition || addition.listsAddition
-			// A member's own token, which lasts until the end of its removal, must not undo that.
-			member.KeepsRemoval = action == nil
+			member.KeepsRemoval, member.KnownRemovalSequence = true, addition.knownRemovalSequence
 			newNames = append(newNames, member)
 		} else {
 			lookupNames = append(lookupNames, member)
@@ -261,7 +268,9 @@ func (d *memberDirectory) matchPage(
 		matches[name.Name] = memberMatch{member: answers[index]}
 	}
 	for _, name := range slices.Concat(registered.GetRemovedNames(), found.GetRemovedNames()) {
-		matches[name] = memberMatch{member: matches[name].member, isRemoved: true}
+		matches[name] = memberMatch{
+			member: matches[name].member, isRemoved: true, removalSequence: registered.GetRemovalSequence(),
+		}
 	}
 	for _, name := range registered.GetContendedNames() {
 		matches[name] = memberMatch{isContended: true}

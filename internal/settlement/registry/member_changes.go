@@ -12,6 +12,9 @@ const (
 	requestKeyPrefix = "\x00request"
 	// requestKeyLifetimeMS lets the deposit that added a name reach its ledger, which then refuses the ID's reuse.
 	requestKeyLifetimeMS = 60_000
+	// From removalOrderVersion on, removalKeyPrefix and a name are the history key of the sequence of its last removal.
+	removalOrderVersion = 5
+	removalKeyPrefix    = "\x00removal"
 )
 
 // registerMember adds the answer for member to result.
@@ -19,9 +22,12 @@ func (s *state) registerMember(
 	recorder changeRecorder, member *pb.MemberName, entry *machine.Entry, result *pb.RegistryResult,
 ) {
 	match, wasRemoved := s.members.findMember(member), s.members.removed[s.members.names.FindString(member.Name)]
+	knowsRemoval := member.KnownRemovalSequence != nil && entry.Version >= removalOrderVersion
 	switch {
 	case match != "":
-	case wasRemoved && member.KeepsRemoval:
+	case wasRemoved && knowsRemoval && *member.KnownRemovalSequence < getLastRemoval(recorder.history, member.Name):
+		result.ContendedNames = append(result.ContendedNames, member.Name)
+	case wasRemoved && member.KeepsRemoval && !knowsRemoval:
 		result.RemovedNames = append(result.RemovedNames, member.Name)
 	case member.RequestKey != "" && !claimRequestKey(recorder.history, member.RequestKey, entry.TimeMS):
 		result.ContendedNames = append(result.ContendedNames, member.Name)
@@ -48,11 +54,24 @@ func claimRequestKey(history machine.History, requestKey string, timeMS int64) b
 	return true
 }
 
-func (s *state) removeMember(recorder changeRecorder, name string) (match string) {
+func (s *state) removeMember(recorder changeRecorder, name string, version uint8) (match string) {
 	previousSequence := s.members.removalSequence
 	match = s.members.removeMember(name)
 	if s.members.removalSequence != previousSequence {
 		recorder.recordMemberChange(pb.ActionKind_ACTION_KIND_REMOVE_MEMBER, name)
 	}
+	if match != "" && version >= removalOrderVersion {
+		// A repeated removal has its own sequence, which the first one's compensation does not know.
+		s.members.removalSequence = previousSequence + 1
+		recorder.history.Put([]byte(removalKeyPrefix+name), binary.BigEndian.AppendUint64(nil, previousSequence+1))
+	}
 	return match
+}
+
+// getLastRemoval returns 0 once the removal has expired from history, by when no command can still precede it.
+func getLastRemoval(history machine.History, name string) uint64 {
+	if value := history.Get([]byte(removalKeyPrefix + name)); value != nil {
+		return binary.BigEndian.Uint64(value)
+	}
+	return 0
 }

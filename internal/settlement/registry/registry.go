@@ -49,7 +49,7 @@ func (s *state) applyCommand(
 			s.members.importMember(member)
 		}
 	case *pb.RegistryCommand_RemoveMember:
-		result.Matches = []string{s.removeMember(recorder, kind.RemoveMember)}
+		result.Matches = []string{s.removeMember(recorder, kind.RemoveMember, entry.Version)}
 	case *pb.RegistryCommand_RecordTokens:
 		if entry.Version >= 3 {
 			s.recordIssues(recorder, kind.RecordTokens.GetTokens())

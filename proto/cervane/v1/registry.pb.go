@@ -39,9 +39,12 @@ type MemberName struct {
 	// In register_members: list the addition among the actions. That of a removed name is listed in any case.
 	ListsAddition bool `protobuf:"varint,6,opt,name=lists_addition,json=listsAddition,proto3" json:"lists_addition,omitempty"`
 	// In register_members: do not add the name if it was removed.
-	KeepsRemoval  bool `protobuf:"varint,7,opt,name=keeps_removal,json=keepsRemoval,proto3" json:"keeps_removal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepsRemoval bool `protobuf:"varint,7,opt,name=keeps_removal,json=keepsRemoval,proto3" json:"keeps_removal,omitempty"`
+	// With keeps_removal, from version 5: add the name all the same, unless a remove_member with that name, even a
+	// repeated one, has followed the result with this removal_sequence. It is then among the contended_names.
+	KnownRemovalSequence *uint64 `protobuf:"varint,8,opt,name=known_removal_sequence,json=knownRemovalSequence,proto3,oneof" json:"known_removal_sequence,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *MemberName) Reset() {
@@ -121,6 +124,13 @@ func (x *MemberName) GetKeepsRemoval() bool {
 		return x.KeepsRemoval
 	}
 	return false
+}
+
+func (x *MemberName) GetKnownRemovalSequence() uint64 {
+	if x != nil && x.KnownRemovalSequence != nil {
+		return *x.KnownRemovalSequence
+	}
+	return 0
 }
 
 type RegistryCommand struct {
@@ -980,7 +990,7 @@ var File_cervane_v1_registry_proto protoreflect.FileDescriptor
 const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\n" +
 	"\x19cervane/v1/registry.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x16cervane/v1/types.proto\"\xfa\x01\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x16cervane/v1/types.proto\"\xd0\x02\n" +
 	"\n" +
 	"MemberName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
@@ -991,7 +1001,9 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\vrequest_key\x18\x05 \x01(\tR\n" +
 	"requestKey\x12%\n" +
 	"\x0elists_addition\x18\x06 \x01(\bR\rlistsAddition\x12#\n" +
-	"\rkeeps_removal\x18\a \x01(\bR\fkeepsRemoval\"\xf7\x03\n" +
+	"\rkeeps_removal\x18\a \x01(\bR\fkeepsRemoval\x129\n" +
+	"\x16known_removal_sequence\x18\b \x01(\x04H\x00R\x14knownRemovalSequence\x88\x01\x01B\x19\n" +
+	"\x17_known_removal_sequence\"\xf7\x03\n" +
 	"\x0fRegistryCommand\x12D\n" +
 	"\x10register_members\x18\x01 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\x0fregisterMembers\x12@\n" +
 	"\x0eimport_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\rimportMembers\x12%\n" +
@@ -1119,6 +1131,7 @@ func file_cervane_v1_registry_proto_init() {
 	}
 	file_cervane_v1_actions_proto_init()
 	file_cervane_v1_types_proto_init()
+	file_cervane_v1_registry_proto_msgTypes[0].OneofWrappers = []any{}
 	file_cervane_v1_registry_proto_msgTypes[1].OneofWrappers = []any{
 		(*RegistryCommand_RegisterMembers)(nil),
 		(*RegistryCommand_ImportMembers)(nil),

@@ -48,6 +48,11 @@ func (m *MemberName) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KnownRemovalSequence != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.KnownRemovalSequence))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.KeepsRemoval {
 		i--
 		if m.KeepsRemoval {
@@ -961,6 +966,9 @@ func (m *MemberName) SizeVT() (n int) {
 	if m.KeepsRemoval {
 		n += 2
 	}
+	if m.KnownRemovalSequence != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.KnownRemovalSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1563,6 +1571,26 @@ func (m *MemberName) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsRemoval = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownRemovalSequence", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnownRemovalSequence = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// A command can reach the registry long after its call has ended. One that adds a removed name therefore says which
+// removals its gateway knew of, and undoes no later one.
+
+// addRemovedNames registers those of names that matches has as removed, and updates matches. A member's own token,
+// which lasts until the end of its removal, adds none.
+func (d *memberDirectory) addRemovedNames(
+	ctx context.Context, names []string, additions map[string]memberReference, matches map[string]memberMatch,
+) *pb.Error {
+	var removedNames []string
+	returns := map[string]memberReference{}
+	for _, name := range names {
+		if addition, isNew := additions[name]; isNew && matches[name].isRemoved {
+			addition.knownRemovalSequence = new(matches[name].removalSequence)
+			removedNames, returns[name] = append(removedNames, name), addition
+		}
+	}
+	if len(removedNames) == 0 || newActionTemplate(ctx) == nil {
+		return nil
+	}
+	added, err := d.matchPage(ctx, removedNames, returns)
+	if err != nil {
+		// The first command may have added other names.
+		return pb.NewError(codeUnavailable, "%s", err.Message)
+	}
+	maps.Copy(matches, added)
+	return nil
+}
+
+// undoRemoval fails if another call has repeated the removal with removalSequence, and may have confirmed it.
+func (d *memberDirectory) undoRemoval(ctx context.Context, name string, removalSequence uint64) *pb.Error {
+	addition := newMemberAddition(name)
+	addition.knownRemovalSequence = &removalSequence
+	matches, err := d.matchPage(ctx, []string{name}, map[string]memberReference{name: addition})
+	if matches[name].isContended {
+		return pb.NewError(codeUnavailable, "another call is removing participant=%+q", name)
+	}
+	return err
+}
