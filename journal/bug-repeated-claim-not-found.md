@@ -4,11 +4,12 @@
 
 **Symptom.** `ClaimLeg` without the optional `submission_id` returned CLAIMED, and its repetition the final error `NOT_FOUND`.
 
-**Cause.** A claimed swap leaves memory, and the journal is indexed by submission ID. Only a timeout or a relay indexed the hashlock.
+**Cause.** A claimed swap leaves memory, and the journal is indexed by submission ID. The gateway did not search by the hashlock,
+which only a timeout, a relay or a claim of leg 0 had indexed.
 
-**Fix.** From version 5 such a claim indexes its hashlock too, and the gateway looks a `NOT_FOUND` up by it. A leg that the shard has
+**Fix.** From version 5 such a claim indexes its hashlock too, and the gateway looks a `NOT_FOUND` up by it. A later leg that the shard has
 claimed is still found only with its `submission_id`; no attempt of the caller has then applied.
 
 **Cost.** One key for each such claim, and one query for a wrong secret.
 
-**Test.** `TestClaimWithoutSubmissionIDIsFoundByItsHashlock`.
+**Tests.** `TestClaimWithoutSubmissionIDIsFoundByItsHashlock` and `TestRepeatedClaimNeedsNoSubmissionID`.

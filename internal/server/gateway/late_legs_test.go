@@ -36,3 +36,18 @@ func TestLateLockAndClaimReportTheClaimedLeg(t *testing.T) {
 	claim.Secret = make([]byte, len(claim.Secret))
 	expectError(t, getError(payer.ClaimLeg(ctx, claim)), codeNotFound)
 }
+
+func TestRepeatedClaimNeedsNoSubmissionID(t *testing.T) {
+	f := startFixture(t, singleProcessGroups...)
+	leg := f.submitAndExpect(t, f.prepareCycle(t, "late", 10, 1, 2), pb.CycleStatus_CYCLE_STATUS_SETTLED).Legs[0]
+	payee, claim := f.newParticipantClient(leg.Payee), &pb.ClaimLegRequest{Ledger: leg.Ledger}
+	for _, event := range collectEvents(t, payee, &pb.StreamParticipantEventsRequest{}) {
+		if secret := event.GetLeg().GetSecret(); secret != nil {
+			claim.Secret = secret
+		}
+	}
+	response, err := payee.ClaimLeg(newTestContext(t), claim)
+	if err != nil || len(response.Legs) != 1 || response.Legs[0].State != pb.LegClaimed {
+		t.Errorf("ClaimLeg returned {%v} and %v, expected one claimed leg", response, err)
+	}
+}

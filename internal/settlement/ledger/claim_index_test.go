@@ -7,11 +7,11 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// A gateway answers the repetition of such a claim from this query.
+// A gateway answers the repetition of such a claim from this query. The journal itself indexes only a claim of leg 0.
 func TestClaimWithoutSubmissionIDIsFoundByItsHashlock(t *testing.T) {
 	f := newFundedFixture(t)
-	terms := buildTerms("s", 60, 1, 2)
-	f.requireAccepted(withLock(buildReserve(terms, 0, "alice", "bob", "x")))
+	terms := buildTerms("s", 60, 2, 1)
+	f.requireAccepted(withLock(buildReserve(terms, 1, "alice", "bob", "x")))
 	claim := &pb.LedgerCommand{Kind: &pb.LedgerCommand_Claim{Claim: &pb.ClaimCommand{Secret: buildClaim("s").Secret}}}
 	f.applyEntry(machine.Request{
 		Caller: machine.RoleGateway, Payload: pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{claim}}),
