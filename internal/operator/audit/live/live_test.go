@@ -13,6 +13,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/operator/audit/live"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -122,6 +123,18 @@ func TestFollowerResumesAfterShardRollback(t *testing.T) {
 	// The idle entries of these 5 s take the follower's cursor beyond the restored logs.
 	_, restart := cluster.InjectFault(fault.Fault{Action: fault.ActionRollback, Target: "coordinator", ValueMS: 5000})
 	restart()
+	// The voting records reveal the rollback, so the shard stays fenced until the operator accepts the loss.
+	shard := cluster.NewGroupClient(config.RoleCoordinator, 1)
+	defer shard.Close()
+	clustertest.WaitUntil(t, func() error {
+		for _, member := range shard.GetStatus(t.Context()) {
+			if member.DataLoss == "" {
+				return fmt.Errorf("member=%d reports no data loss", member.MemberId)
+			}
+		}
+		_, err := shard.AcceptDataLoss(t.Context())
+		return err
+	})
 	cluster.RequireReady()
 	settleRing(t, api, auditor, "after", 1, 2)
 	if report := finishAudit(t, follower).Report; !report.Passed || report.Outcomes["SETTLED"] != 2 {
