@@ -55,8 +55,7 @@ func (c plainClient) sendRequest(
 	return response.StatusCode, response.Header, content
 }
 
-func TestProtocols(t *testing.T) {
-	f := startFixture(t, singleProcessGroups...)
+func (f *fixture) newPlainClient(t *testing.T) plainClient {
 	config, err := f.NewClientConfig()
 	requireNoError(t, err)
 	certificates, err := os.ReadFile(config.CAFile)
@@ -65,6 +64,12 @@ func TestProtocols(t *testing.T) {
 		address: config.Addresses[0], token: config.Token, tlsConfig: &tls.Config{RootCAs: x509.NewCertPool()},
 	}
 	c.tlsConfig.RootCAs.AppendCertsFromPEM(certificates)
+	return c
+}
+
+func TestProtocols(t *testing.T) {
+	f := startFixture(t, singleProcessGroups...)
+	c := f.newPlainClient(t)
 	f.applyWrites(t, newPost(1, "alice", "invoice-1", "bob", 5))
 
 	t.Run("JSON errors", func(t *testing.T) { testJSONErrors(t, c) })
