@@ -1,10 +1,13 @@
 package cluster_test
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +17,26 @@ import (
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// blockShardCapture delays the first capture of shard 1 by a backup into directory, which must not have begun to capture.
+// The snapshot's file is a named pipe, whose opening blocks until release.
+func blockShardCapture(t *testing.T, directory string) (stagingDirectory string, release func()) {
+	clustertest.WaitUntil(t, func() error {
+		paths, _ := filepath.Glob(filepath.Join(directory, "*"))
+		if len(paths) != 1 {
+			return fmt.Errorf("paths=%v, expected one staging directory", paths)
+		}
+		stagingDirectory = paths[0]
+		return nil
+	})
+	pipePath := filepath.Join(stagingDirectory, "coordinator-1.snapshot")
+	requireNoError(t, syscall.Mkfifo(pipePath, 0o600))
+	return stagingDirectory, func() {
+		pipe, err := os.Open(pipePath)
+		requireNoError(t, err)
+		requireNoError(t, errors.Join(os.Remove(pipePath), dropResult(io.Copy(io.Discard, pipe)), pipe.Close()))
+	}
+}
 
 func TestBackupCapturesAgainAfterCutOffOrRemoval(t *testing.T) {
 	started := clustertest.Start(t, append(slices.Clone(minimalProfile), "shard_count=2")...)
@@ -50,17 +73,16 @@ func TestBackupCapturesAgainAfterCutOffOrRemoval(t *testing.T) {
 			manifest, err = started.CreateBackup(ctx, directory, clustertest.WaitTimeout)
 			return err
 		})
+		stagingDirectory, releaseCapture := blockShardCapture(t, directory)
+		resumeShard()
 		clustertest.WaitUntil(t, func() error {
-			paths, _ := filepath.Glob(filepath.Join(directory, "*", "ledger-1.snapshot"))
-			for _, path := range paths {
-				if content, _ := os.ReadFile(path); len(content) > 0 {
-					return nil
-				}
+			if content, _ := os.ReadFile(filepath.Join(stagingDirectory, "ledger-1.snapshot")); len(content) == 0 {
+				return fmt.Errorf("directory=%s has no snapshot of ledger 1", stagingDirectory)
 			}
-			return fmt.Errorf("directory=%s has no snapshot of ledger 1", directory)
+			return nil
 		})
 		cursor := changes[name]()
-		resumeShard()
+		releaseCapture()
 		requireNoError(t, backup.Wait())
 		if actual := manifest.Groups[0].Cursor; actual < cursor {
 			t.Errorf("after a %s, the backup has cursor=%d, expected at least %d", name, actual, cursor)

@@ -263,7 +263,9 @@ func TestBackupOlderThanRetentionKeepsItsHistory(t *testing.T) {
 // The backup was written by version 0.1.0, after a deposit of 100.00 for alice
 // and before her withdrawal at cursor 16.
 func TestRestoreReadsFormat1Backup(t *testing.T) {
-	backup, err := cluster.OpenBackup(filepath.Join("testdata", "backup-format-1"))
+	directory := t.TempDir()
+	requireNoError(t, os.CopyFS(directory, os.DirFS(filepath.Join("testdata", "backup-format-1"))))
+	backup, err := cluster.OpenBackup(directory)
 	requireNoError(t, err)
 	_, api := restoreBackup(t, backup, []string{"ledger_count=2", "finder_count=2"})
 	withdrawal := newFundsRequest("alice", "w", 3000)

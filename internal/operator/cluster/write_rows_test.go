@@ -207,7 +207,7 @@ var exemptKinds = map[string][]string{
 		"SubmitCycle", "SubmitCycles", "SubmitCycleStream", "LockLeg", "ClaimLeg", "LedgerCommand.abandon",
 		"LedgerCommand.lock", "LedgerCommand.claim",
 		"LedgerCommand.relay", "LedgerCommand.retain", "LedgerCommand.confirm_refusals",
-		"LedgerCommand.record_answers", "LedgerCommand.release_held",
+		"LedgerCommand.record_answers", "LedgerCommand.release_held", "LedgerCommand.record_digests",
 	},
 	"a restored cluster refuses every earlier token": {
 		"IssueToken", "RenewToken", "RevokeToken", "LedgerCommand.revoke_token", "RegistryCommand.record_tokens",
