@@ -22,7 +22,7 @@ And rows of equal length were trusted before `at_ms` even if every one could be 
 valid and all other rows are whole; a cut inside the last cell of the last row; IDs that have lost leading zeros. Each is
 byte for byte a valid file with another meaning.
 
-Labels are recognised from a short list, so a subtotal with another label, or with one only in a description, is still posted.
+Labels are recognised from a short list. A subtotal with another label is [found by its amount](bug-import-unknown-spellings.md).
 
 **Cost.** An invoice whose ID is like `TOTAL 4711` must be renamed. `5,250` under `amount,tax` must now be written `5.00,250`; two older test cases that accepted this were changed.
 

@@ -100,11 +100,12 @@ func parseDate(text string, today time.Time) (cell dateCell) {
 	if match := serialDate.FindStringSubmatch(text); match != nil {
 		return parseSerialDate(match[1], today)
 	}
-	text = ordinalSuffix.ReplaceAllString(dateExtras.ReplaceAllString(text, ""), "$1")
+	text = removeDateExtras(text)
 	if match := numericDate.FindStringSubmatch(text); match != nil {
 		return parseNumericDate([3]string{match[1], match[3], match[4]}, match[2])
 	}
 	normalized := strings.TrimSpace(datePunctuation.ReplaceAllString(text, " "))
+	normalized = strings.Replace(strings.ToLower(normalized), "sept ", "sep ", 1)
 	for _, layout := range explicitLayouts {
 		if date, err := time.Parse(layout, normalized); err == nil {
 			return dateCell{readings: []dateReading{{text: date.Format(time.DateOnly)}}}
@@ -118,6 +119,10 @@ func parseDate(text string, today time.Time) (cell dateCell) {
 	}
 	cell.shape.hasMonthName = true
 	return cell
+}
+
+func removeDateExtras(text string) string {
+	return ordinalSuffix.ReplaceAllString(dateExtras.ReplaceAllString(text, ""), "$1")
 }
 
 func parseSerialDate(digits string, today time.Time) dateCell {

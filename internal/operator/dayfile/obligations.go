@@ -136,6 +136,9 @@ func (r *Reader) LoadObligations(path string) (*Book, error) {
 		}
 	}
 	obligations := slices.Concat(append(chunks, chunk)...)
+	if err := r.checkSubtotals(path, obligations); err != nil {
+		return nil, err
+	}
 	slices.SortFunc(obligations, func(a, b Obligation) int {
 		return cmp.Or(cmp.Compare(a.AtMS, b.AtMS), cmp.Compare(a.Row, b.Row))
 	})

@@ -97,13 +97,15 @@ func (r *row) isPartyTotal(text string) bool {
 	})
 }
 
+func getSkippedKind(cause error) string { return strings.TrimPrefix(cause.Error(), "is a ") }
+
 // skipRow lists the row and returns true if the options exclude rows with rowError.
 func (r *row) skipRow(rowError *RowError) bool {
 	for _, cause := range r.source.options.SkippedCauses {
 		if errors.Is(rowError, cause) {
 			values := slices.DeleteFunc(slices.Clone(r.cells), func(cell string) bool { return cell == "" })
 			r.source.SkippedRows = append(r.source.SkippedRows, SkippedRow{
-				Row: r.number, Kind: strings.TrimPrefix(cause.Error(), "is a "), Text: strings.Join(values, " | "),
+				Row: r.number, Kind: getSkippedKind(cause), Text: strings.Join(values, " | "),
 			})
 			return true
 		}

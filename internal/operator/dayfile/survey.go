@@ -23,10 +23,12 @@ type survey struct {
 
 type columnSurvey struct {
 	// debtorCount counts the cells that equal ReadOptions.Debtor.
-	valueCount, currencyCount, debtorCount, dateCount, zeroCount int
-	// digitDateCount is the part of dateCount that is written as a number. excludedOrders holds the orders
-	// under which some date has no reading.
-	digitDateCount int
+	valueCount, currencyCount, debtorCount int
+	// numberCount counts the cells with a digit, and dateCount those of them that may be dates.
+	numberCount, dateCount int
+	// hasCertainDate is true if some cell can be nothing but a date.
+	hasCertainDate bool
+	// excludedOrders holds the orders under which some date has no reading.
 	excludedOrders DateOrder
 	// futureDates holds a cell that is after today, for each order that reads one so.
 	futureDates map[DateOrder]string
@@ -88,9 +90,7 @@ func (s *columnSurvey) addValue(t *table, value string) {
 	} else if t.format.isCurrency(value) {
 		s.currencyCount++
 	}
-	// The limit keeps the date parser off a column of text.
-	const maxNonDateCount = 100
-	if s.valueCount-s.dateCount-s.zeroCount <= maxNonDateCount {
+	if t.needsUnusedDates() {
 		s.addDate(t, value)
 	}
 }

@@ -10,45 +10,57 @@ import (
 	"time"
 )
 
-// maxDigitDateYears is the distance from today beyond which a number is no date.
-const maxDigitDateYears = 10
+// maxPossibleDateYears is the distance from today beyond which a number, or text with numbers, is no date.
+const maxPossibleDateYears = 10
 
-// addDate counts value, a cell of an unused column, if it is a date.
+// addDate counts value, a cell of an unused column, if it may be a date.
 func (s *columnSurvey) addDate(t *table, value string) {
 	// Exports write zeros for no date.
-	if value == "00000000" {
-		s.zeroCount++
-	}
-	cell := parseDate(value, t.options.Now)
-	if len(cell.readings) == 0 {
+	if value == "00000000" || !strings.ContainsAny(value, "0123456789") {
 		return
 	}
-	if strings.Trim(value, "0123456789") == "" || serialDate.MatchString(value) {
-		getDate := func(years int) string { return t.options.Now.AddDate(years, 0, 0).Format(time.DateOnly) }
-		if date := cell.readings[0].text; date < getDate(-maxDigitDateYears) || date > getDate(maxDigitDateYears) {
-			return
-		}
-		s.digitDateCount++
+	s.numberCount++
+	if isTextWithOneNumber(value) {
+		return
 	}
-	s.dateCount++
-	if orders := cell.getOrders(); orders != 0 {
-		s.excludedOrders |= allDateOrders &^ orders
+	cell := parseDate(value, t.options.Now)
+	isCertain := len(cell.readings) > 0 && strings.Trim(value, "0123456789") != "" && !serialDate.MatchString(value)
+	if len(cell.readings) == 0 {
+		cell = parsePossibleDate(value, t.options.Now)
 	}
+	if isCertain {
+		s.hasCertainDate = true
+		s.excludedOrders |= allDateOrders &^ cmp.Or(cell.getOrders(), allDateOrders)
+	} else {
+		cell.readings = slices.DeleteFunc(cell.readings, t.isDistantDate)
+	}
+	s.dateCount += min(len(cell.readings), 1)
+	statedOrder := cmp.Or(t.options.DateOrder, allDateOrders)
+	hasStatedOrder := slices.ContainsFunc(cell.readings, func(r dateReading) bool { return r.order&statedOrder != 0 })
 	for _, reading := range cell.readings {
-		if reading.text > t.today {
-			if s.futureDates == nil {
-				s.futureDates = map[DateOrder]string{}
-			}
-			s.futureDates[cmp.Or(reading.order, allDateOrders)] = value
+		if reading.text <= t.today {
+			continue
 		}
+		if s.futureDates == nil {
+			s.futureDates = map[DateOrder]string{}
+		}
+		if reading.order == 0 || !hasStatedOrder {
+			reading.order = allDateOrders
+		}
+		s.futureDates[reading.order] = value
 	}
+}
+
+func (t *table) isDistantDate(reading dateReading) bool {
+	getDate := func(years int) string { return t.options.Now.AddDate(years, 0, 0).Format(time.DateOnly) }
+	return reading.text < getDate(-maxPossibleDateYears) || reading.text > getDate(maxPossibleDateYears)
 }
 
 // findFutureDate returns a cell that is after today under statedOrder or, without one, under an order that the
 // column permits. It returns "" if there is none, or the column holds no dates.
 func (s *columnSurvey) findFutureDate(statedOrder DateOrder) string {
-	// Digits alone may be any number, so they count only in a column of mostly dates.
-	if s.dateCount == s.digitDateCount && 2*s.dateCount <= s.valueCount-s.zeroCount {
+	// A cell that may also be something else counts only if most cells with a digit may be dates.
+	if !s.hasCertainDate && 2*s.dateCount <= s.numberCount {
 		return ""
 	}
 	permittedOrders := cmp.Or(statedOrder, allDateOrders&^s.excludedOrders, allDateOrders)
@@ -60,9 +72,13 @@ func (s *columnSurvey) findFutureDate(statedOrder DateOrder) string {
 	return ""
 }
 
+func (t *table) needsUnusedDates() bool {
+	return t.options.HasAttributes && t.lacksColumn("value_date")
+}
+
 // checkUnusedDates refuses to post debts as due at once if an unused column of dates may hold their value dates.
 func (t *table) checkUnusedDates() (err error) {
-	if !t.options.HasAttributes || !t.lacksColumn("value_date") {
+	if !t.needsUnusedDates() {
 		return nil
 	}
 	for _, cellIndex := range t.listUnusedIndexes() {
