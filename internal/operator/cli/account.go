@@ -107,7 +107,9 @@ func newFundsCommand(connection *connectionFlags, name, summary string, move mov
 		if err != nil {
 			return requestID.explainError(err)
 		}
-		return printFundsResult(s, result, requestID.classifyDuplicate(result.Duplicate, result.Resent))
+		return reportAppliedWrite(requestID.getCondition(), func() error {
+			return printFundsResult(s, result, requestID.classifyDuplicate(result.Duplicate, result.Resent))
+		})
 	})
 	command.Use += " --amount DECIMAL"
 	addAmountFlag(command, &amountText, "the amount")

@@ -50,12 +50,13 @@ The exit status is 0 only if the cycle is SETTLED.`,
 		}
 		cycle := result.Cycle
 		writeText := func(writer io.Writer) { writeCycle(s, writer, cycle) }
-		if kind := submissionID.classifyDuplicate(result.Duplicate, result.Resent); kind != notDuplicate {
-			err = printDuplicate(s, cycle, kind, writeText)
-		} else {
-			err = printResult(command, cycle, writeText)
-		}
-		if err != nil || cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED {
+		err = reportAppliedWrite(submissionID.getCondition(), func() error {
+			if kind := submissionID.classifyDuplicate(result.Duplicate, result.Resent); kind != notDuplicate {
+				return printDuplicate(s, cycle, kind, writeText)
+			}
+			return printResult(command, cycle, writeText)
+		})
+		if cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED {
 			return err
 		}
 		return fmt.Errorf("submission %s is %s", cycle.SubmissionId, formatEnum(cycle.Status, "CYCLE_STATUS_"))

@@ -52,20 +52,24 @@ For a date that is already closed, the command only prints the totals.`,
 		request.Date = s.getArgument(0)
 		day, err := s.api.CloseDayAndWait(s.ctx, request)
 		if err != nil {
-			return err
+			return explainWriteError(err, sameArguments)
 		}
-		return printResult(command, day, func(writer io.Writer) {
-			fmt.Fprintf(writer, "Closed %s.\n\n", day.Date)
-			writeCells(writer, "LEDGER", "CURRENCY", "CUT-OFF", "ENTRIES", "PAYMENTS", "PAID", "UNPAID DEBTS", "UNPAID")
-			for _, closed := range day.Ledgers {
-				ledger, totals := closed.Ledger, closed.Totals
-				writeCells(writer, ledger, s.getCurrency(ledger), formatTime(closed.CutOffAtMs), totals.EntryCount,
-					totals.PaidCount, s.formatAmount(ledger, totals.PaidAmount),
-					totals.UnpaidCount, s.formatAmount(ledger, totals.UnpaidAmount))
-			}
-		})
+		return reportAppliedWrite(sameArguments, func() error { return printClosedDay(s, day) })
 	})
 	return command
+}
+
+func printClosedDay(s *session, day *pb.BusinessDay) error {
+	return printResult(s.command, day, func(writer io.Writer) {
+		fmt.Fprintf(writer, "Closed %s.\n\n", day.Date)
+		writeCells(writer, "LEDGER", "CURRENCY", "CUT-OFF", "ENTRIES", "PAYMENTS", "PAID", "UNPAID DEBTS", "UNPAID")
+		for _, closed := range day.Ledgers {
+			ledger, totals := closed.Ledger, closed.Totals
+			writeCells(writer, ledger, s.getCurrency(ledger), formatTime(closed.CutOffAtMs), totals.EntryCount,
+				totals.PaidCount, s.formatAmount(ledger, totals.PaidAmount),
+				totals.UnpaidCount, s.formatAmount(ledger, totals.UnpaidAmount))
+		}
+	})
 }
 
 func newDayListCommand() *cobra.Command {
@@ -94,14 +98,21 @@ func newDayScheduleCommand() *cobra.Command {
 		if err := setCloseSchedule(s, schedule, weekdays); err != nil {
 			return err
 		}
-		response, err := s.api.ListDays(s.ctx, &pb.ListDaysRequest{Limit: 1})
-		if err != nil {
-			return err
+		if schedule.Time == "" {
+			return printCloseSchedule(s)
 		}
-		current := cmp.Or(response.Schedule, &pb.CloseSchedule{})
-		return printResult(command, current, func(writer io.Writer) { fmt.Fprintln(writer, describeSchedule(current)) })
+		return reportAppliedWrite(sameArguments, func() error { return printCloseSchedule(s) })
 	})
 	return command
+}
+
+func printCloseSchedule(s *session) error {
+	response, err := s.api.ListDays(s.ctx, &pb.ListDaysRequest{Limit: 1})
+	if err != nil {
+		return err
+	}
+	current := cmp.Or(response.Schedule, &pb.CloseSchedule{})
+	return printResult(s.command, current, func(writer io.Writer) { fmt.Fprintln(writer, describeSchedule(current)) })
 }
 
 // setCloseSchedule does nothing if schedule has no time.
@@ -123,7 +134,7 @@ func setCloseSchedule(s *session, schedule *pb.CloseSchedule, weekdays []string)
 		schedule = nil
 	}
 	_, err := s.api.SetCloseSchedule(s.ctx, &pb.SetCloseScheduleRequest{RequestId: rand.Text(), Schedule: schedule})
-	return err
+	return explainWriteError(err, sameArguments)
 }
 
 func describeSchedule(schedule *pb.CloseSchedule) string {

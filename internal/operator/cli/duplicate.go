@@ -62,17 +62,8 @@ func printDuplicate(s *session, message proto.Message, kind duplicateKind, write
 	})
 }
 
-func explainStateError(err error) error {
-	return fmt.Errorf("the write has applied, so do not send it under a new ID; read the present state: %w", err)
-}
-
 func readPresentAccount(s *session, earlier *pb.Account) (*pb.Account, error) {
-	account, err := s.api.GetAccount(s.ctx,
-		&pb.GetAccountRequest{Ledger: earlier.Ledger, Participant: earlier.Participant})
-	if err != nil {
-		return nil, explainStateError(err)
-	}
-	return account, nil
+	return s.api.GetAccount(s.ctx, &pb.GetAccountRequest{Ledger: earlier.Ledger, Participant: earlier.Participant})
 }
 
 // printFundsResult prints the account of a deposit, a withdrawal or a transfer.
@@ -103,7 +94,7 @@ func printChangeResult(s *session, result *pb.WriteResult, kind duplicateKind) e
 			})
 		}
 		if client.GetError(err).Code != pb.ErrorCode_ERROR_CODE_NOT_FOUND {
-			return explainStateError(err)
+			return err
 		}
 		// The first result is outdated, and its obligation has expired.
 		result.Obligation, result.ObligationState = nil, pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -110,7 +111,10 @@ func newLedgerPauseCommand(connection *connectionFlags, name, summary string, pa
 				problems[index] = fmt.Errorf("ledger %d: %w", ledgers[index], requestID.explainError(problem))
 			}
 		}
-		return errors.Join(append(problems, printResult(command, result, result.writeText))...)
+		err = reportAppliedWrite(requestID.getCondition(), func() error {
+			return printResult(command, result, result.writeText)
+		})
+		return cmp.Or(errors.Join(problems...), err)
 	})
 	return command
 }

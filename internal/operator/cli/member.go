@@ -38,10 +38,12 @@ and a name that looks like it can be added. Its empty accounts and its history s
 	command.RunE = connection.withSession(func(s *session) error {
 		participant := s.arguments[0]
 		if _, err := s.api.RemoveMember(s.ctx, &pb.RemoveMemberRequest{Participant: participant}); err != nil {
-			return err
+			return explainWriteError(err, sameArguments)
 		}
-		return printResult(command, map[string]string{"removed": participant}, func(writer io.Writer) {
-			fmt.Fprintf(writer, "Removed %q.\n", participant)
+		return reportAppliedWrite(sameArguments, func() error {
+			return printResult(command, map[string]string{"removed": participant}, func(writer io.Writer) {
+				fmt.Fprintf(writer, "Removed %q.\n", participant)
+			})
 		})
 	})
 	return command

@@ -111,7 +111,7 @@ func (j *memberImportJob) addMembers(rows []dayfile.Member) (added []dayfile.Mem
 		}
 		response, err := j.api.AddMembers(j.ctx, request)
 		if err != nil {
-			return nil, err
+			return nil, explainWriteError(err, sameArguments)
 		}
 		rejections := map[int]*pb.Error{}
 		for _, rejection := range response.Rejections {

@@ -160,7 +160,9 @@ func newObligationPostCommand(connection *connectionFlags) *cobra.Command {
 		if err != nil {
 			return explainWriteError(err, ", whose ID makes that safe")
 		}
-		return printPostResult(s, request, result)
+		return reportAppliedWrite(" with the ID "+request.Id, func() error {
+			return printPostResult(s, request, result)
+		})
 	})
 	return command
 }
@@ -171,7 +173,7 @@ func printPostResult(s *session, request *pb.PostObligationRequest, result *pb.W
 		result.Obligation, err = s.api.GetObligation(s.ctx,
 			&pb.GetObligationRequest{Ledger: request.Ledger, Debtor: request.Debtor, Id: request.Id})
 		if err != nil && client.GetError(err).Code != pb.ErrorCode_ERROR_CODE_NOT_FOUND {
-			return explainStateError(err)
+			return err
 		}
 	}
 	return printResult(s.command, result, func(writer io.Writer) {

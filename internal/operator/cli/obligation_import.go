@@ -111,6 +111,9 @@ type importJob struct {
 	attempts map[int]*pb.PostObligationRequest
 	// uncertainRows holds the numbers of the rows that an earlier round may have posted.
 	uncertainRows map[int]bool
+	// lastRetryCause is the last error for which a row has entered another round.
+	lastRetryCause *pb.Error
+	reportedCodes  []pb.ErrorCode
 }
 
 // loadFile returns the file's obligations, or lists its invalid rows in the summary.
@@ -186,6 +189,9 @@ func (j *importJob) postAll(obligations []dayfile.Obligation) error {
 			_ = bar.Set(j.summary.countFinishedRows()) // A failure to draw does not concern the import.
 		})
 		if err = cmp.Or(context.Cause(ctx), err); err != nil {
+			if j.lastRetryCause != nil {
+				err = fmt.Errorf("%w; %w", j.lastRetryCause, err)
+			}
 			return fmt.Errorf("%w: unconfirmed_row_count=%d; repeat the command to finish the import",
 				err, j.summary.RowCount-j.summary.countFinishedRows())
 		}
@@ -217,6 +223,10 @@ func (j *importJob) postRound(
 				if result.Error.Code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
 					j.uncertainRows[row.Row] = true
 				}
+				// Once ctx has ended, the error only says that the writer has closed.
+				if ctx.Err() == nil {
+					j.recordRetryCause(result.Error)
+				}
 				unanswered = append(unanswered, row)
 				return
 			case !client.IsVerdict(result.Error):
@@ -240,6 +250,15 @@ func (j *importJob) postRound(
 	}
 	err = writer.Flush(ctx)
 	return
+}
+
+// recordRetryCause prints the first cause with each code, because a quota can slow an import for hours.
+func (j *importJob) recordRetryCause(cause *pb.Error) {
+	if !slices.Contains(j.reportedCodes, cause.Code) {
+		j.reportedCodes = append(j.reportedCodes, cause.Code)
+		fmt.Fprintf(j.command.ErrOrStderr(), "Retrying rows after %v\n", cause)
+	}
+	j.lastRetryCause = cause
 }
 
 func buildPost(row *dayfile.Obligation) *pb.PostObligationRequest {

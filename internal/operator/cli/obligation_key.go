@@ -34,11 +34,14 @@ func newObligationWriteCommand(
 			return err
 		}
 		result, err := write(s, key, requestID.getValue())
+		condition := fmt.Sprintf(" with --ledger %d --debtor %q --request-id %s",
+			key.Ledger, key.Debtor, requestID.value)
 		if err != nil {
-			return explainWriteError(err, fmt.Sprintf(" with --ledger %d --debtor %q --request-id %s",
-				key.Ledger, key.Debtor, requestID.value))
+			return explainWriteError(err, condition)
 		}
-		return printChangeResult(s, result, requestID.classifyDuplicate(result.Duplicate, result.Resent))
+		return reportAppliedWrite(condition, func() error {
+			return printChangeResult(s, result, requestID.classifyDuplicate(result.Duplicate, result.Resent))
+		})
 	})
 	requestID = addRequestIDFlag(command, "request-id")
 	return command
@@ -95,12 +98,13 @@ func readFirstBatch(s *session, ledger uint32, isParticipant bool) (err error) {
 }
 
 // checkExpiredObligations fails if the debtor of found has used its ID on another ledger.
-// Lists omit such an obligation once it has expired from history, but a post's check still meets its ID.
+// Lists omit such an obligation once it has expired from history, but a post's check still meets its ID,
+// with any valid amount. That of found is 0 after a cancellation.
 func checkExpiredObligations(s *session, found *pb.Obligation) error {
 	request := &pb.PostObligationsRequest{}
 	for _, ledger := range s.listLedgers() {
 		request.Obligations = append(request.Obligations, &pb.PostObligationRequest{
-			Ledger: ledger, Debtor: found.Debtor, Id: found.Id, Creditor: found.Creditor, Amount: found.Amount,
+			Ledger: ledger, Debtor: found.Debtor, Id: found.Id, Creditor: found.Creditor, Amount: 1,
 		})
 	}
 	response, err := s.api.CheckObligations(s.ctx, request)

@@ -74,7 +74,9 @@ func newConfigureCommand(
 		if err != nil {
 			return requestID.explainError(err)
 		}
-		return printConfiguredAccounts(s, response, requestID.classifyDuplicate(true, response.Resent))
+		return reportAppliedWrite(requestID.getCondition(), func() error {
+			return printConfiguredAccounts(s, response, requestID.classifyDuplicate(true, response.Resent))
+		})
 	})
 	return command
 }

@@ -58,8 +58,11 @@ func (f *requestIDFlag) getValue() string {
 // explainError adds the ID to an error after which the write may have applied,
 // because repeating the command with a new random ID could apply it twice.
 func (f *requestIDFlag) explainError(err error) error {
-	return explainWriteError(err, fmt.Sprintf(" with --%s %s", f.name, f.value))
+	return explainWriteError(err, f.getCondition())
 }
+
+// getCondition returns the condition for repeating the command.
+func (f *requestIDFlag) getCondition() string { return fmt.Sprintf(" with --%s %s", f.name, f.value) }
 
 // explainWriteError tells the user to repeat the command, with the given condition, unless err is a final answer.
 func explainWriteError(err error, condition string) error {

@@ -230,22 +230,26 @@ func newTokenRevokeCommand() *cobra.Command {
 		}
 		response, err := s.api.RevokeToken(s.ctx, request)
 		if err != nil {
-			return err
+			return explainWriteError(err, sameArguments)
 		}
-		return printResult(command, response, func(writer io.Writer) {
-			if request.Participant != "" {
-				fmt.Fprintf(writer, "Revoked every token of %s.\n", request.Participant)
-			} else {
-				fmt.Fprintf(writer, "Revoked token %s.\n", response.TokenId)
-			}
-			if response.Unchecked {
-				fmt.Fprintln(writer, "Coordinator shard 1 did not answer, so only the ID's checksum was checked.")
-			}
-			if len(response.UnreachableLedgers) > 0 {
-				fmt.Fprintf(writer, "Ledgers %v did not record it; repeat the command when they are back.\n",
-					response.UnreachableLedgers)
-			}
-		})
+		return reportAppliedWrite(sameArguments, func() error { return printRevocation(s, request, response) })
 	})
 	return command
+}
+
+func printRevocation(s *session, request *pb.RevokeTokenRequest, response *pb.RevokeTokenResponse) error {
+	return printResult(s.command, response, func(writer io.Writer) {
+		if request.Participant != "" {
+			fmt.Fprintf(writer, "Revoked every token of %s.\n", request.Participant)
+		} else {
+			fmt.Fprintf(writer, "Revoked token %s.\n", response.TokenId)
+		}
+		if response.Unchecked {
+			fmt.Fprintln(writer, "Coordinator shard 1 did not answer, so only the ID's checksum was checked.")
+		}
+		if len(response.UnreachableLedgers) > 0 {
+			fmt.Fprintf(writer, "Ledgers %v did not record it; repeat the command when they are back.\n",
+				response.UnreachableLedgers)
+		}
+	})
 }

@@ -169,7 +169,9 @@ func startGateway(t *testing.T, gateway cervanev1connect.ClearingServiceHandler)
 }
 
 // runAgainstGateway returns the command's output, followed by its error.
-func runAgainstGateway(ctx context.Context, t *testing.T, gateway *answeringGateway, commandLine string) string {
+func runAgainstGateway(
+	ctx context.Context, t *testing.T, gateway cervanev1connect.ClearingServiceHandler, commandLine string,
+) string {
 	config, debtsFile := startGateway(t, gateway), filepath.Join(t.TempDir(), "debts.csv")
 	require.NoError(t, os.WriteFile(debtsFile, []byte("id,creditor,ledger,amount\nI-1,bob,2,4.00\n"), 0o600))
 
