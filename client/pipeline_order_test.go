@@ -54,8 +54,9 @@ func (g *reorderingGateway) WriteStream(
 	}
 }
 
-func TestWritesOfOneObligationKeepTheirOrder(t *testing.T) {
-	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.RegisteredClaims{Subject: "alice"}).
+// requireWriteOrder sends every kind of write of one obligation, with a token of subject.
+func requireWriteOrder(t *testing.T, subject, debtor string, hold *pb.HoldObligationRequest) {
+	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.RegisteredClaims{Subject: subject}).
 		SignedString([]byte("key"))
 	require.NoError(t, err)
 	gateway := &reorderingGateway{}
@@ -64,11 +65,11 @@ func TestWritesOfOneObligationKeepTheirOrder(t *testing.T) {
 	writer := newClient(t, config).NewWriter(client.PipelineOptions{})
 	defer writer.Close()
 	for _, write := range []*pb.Write{
-		{Kind: &pb.Write_Post{Post: &pb.PostObligationRequest{Ledger: 1, Id: "debt"}}},
-		{Kind: &pb.Write_Hold{Hold: &pb.HoldObligationRequest{Ledger: 1, Debtor: "alice", Id: "debt"}}},
-		{Kind: &pb.Write_Amend{Amend: &pb.AmendObligationRequest{Ledger: 1, Id: "debt"}}},
-		{Kind: &pb.Write_Pay{Pay: &pb.PayObligationRequest{Ledger: 1, Id: "debt"}}},
-		{Kind: &pb.Write_Cancel{Cancel: &pb.CancelObligationRequest{Ledger: 1, Id: "debt"}}},
+		{Kind: &pb.Write_Post{Post: &pb.PostObligationRequest{Ledger: 1, Debtor: debtor, Id: "debt"}}},
+		{Kind: &pb.Write_Hold{Hold: hold}},
+		{Kind: &pb.Write_Amend{Amend: &pb.AmendObligationRequest{Ledger: 1, Debtor: debtor, Id: "debt"}}},
+		{Kind: &pb.Write_Pay{Pay: &pb.PayObligationRequest{Ledger: 1, Debtor: debtor, Id: "debt"}}},
+		{Kind: &pb.Write_Cancel{Cancel: &pb.CancelObligationRequest{Ledger: 1, Debtor: debtor, Id: "debt"}}},
 	} {
 		require.NoError(t, writer.Send(t.Context(), write, func(*pb.WriteResult) {}))
 	}
@@ -78,6 +79,10 @@ func TestWritesOfOneObligationKeepTheirOrder(t *testing.T) {
 	if expected := []string{"post", "hold", "amend", "pay", "cancel"}; !slices.Equal(gateway.acceptedKinds, expected) {
 		t.Errorf("accepted_kinds=%v, expected %v", gateway.acceptedKinds, expected)
 	}
+}
+
+func TestWritesOfOneObligationKeepTheirOrder(t *testing.T) {
+	requireWriteOrder(t, "alice", "", &pb.HoldObligationRequest{Ledger: 1, Debtor: "alice", Id: "debt"})
 }
 
 func TestWriteAfterOneWithoutVerdictIsNotSent(t *testing.T) {
@@ -109,4 +114,14 @@ func TestWriteAfterOneWithoutVerdictIsNotSent(t *testing.T) {
 		t.Errorf("codes=%v and accepted_kinds=%v, expected UNAVAILABLE twice and no cancellation",
 			codes, gateway.acceptedKinds)
 	}
+}
+
+// An operator's hold may name only its party, which the gateway then takes for the debtor.
+func TestOperatorsHoldWithoutADebtorKeepsItsOrder(t *testing.T) {
+	requireWriteOrder(t, "operator", "alice", &pb.HoldObligationRequest{Ledger: 1, Party: "alice", Id: "debt"})
+}
+
+func TestCreditorsHoldKeepsItsOrder(t *testing.T) {
+	requireWriteOrder(t, "operator", "alice",
+		&pb.HoldObligationRequest{Ledger: 1, Debtor: "alice", Party: "bob", Id: "debt"})
 }
