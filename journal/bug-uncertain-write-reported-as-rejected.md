@@ -16,5 +16,5 @@ repeats retryable items. A command also treats SIGHUP as an interrupt, so that i
 **Cost.** A failed connection counts as an uncertain attempt although nothing was sent, so some writes that had no effect
 are reported as uncertain.
 
-**Tests.** `client/uncertainty_test.go`, and `TestAnswersAfterALostReply` in `internal/operator/cli`. SIGHUP and the example's
-retry have no test.
+**Tests.** `client/uncertainty_test.go`; `TestAnswersAfterALostReply` and `TestSIGHUPDuringAWriteNamesItsID` in
+`internal/operator/cli`; `TestExampleRetriesACallWithoutAVerdict`.

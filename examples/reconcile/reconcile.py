@@ -29,6 +29,7 @@ BATCH_SIZE = 10_000
 TIMEOUT_SECONDS = 30
 RETRY_DELAY_SECONDS = 0.5
 RETRYABLE_CODES = {"unavailable", "resource_exhausted", "deadline_exceeded", "canceled"}
+PROXY_FAILURE_STATUSES = {502, 503, 504}  # Their body need not be JSON.
 RERUN_ADVICE = "some debts may have been posted, and a second run posts none twice"
 END_OF_STREAM_FLAG = 2
 FIRST_PARTIAL_CURSOR = 2**63
@@ -74,7 +75,10 @@ def open_call(method: str, body: bytes, content_type: str) -> http.client.HTTPRe
             )
             return response
         except urllib.error.HTTPError as error:
-            check_error(json.load(error))
+            body_text = error.read().decode(errors="replace")
+            if error.code not in PROXY_FAILURE_STATUSES:
+                check_error(json.loads(body_text))
+            print(f"retrying {method}: {body_text}", file=sys.stderr)
         except OSError as error:
             print(f"retrying {method}: {error}", file=sys.stderr)
         time.sleep(RETRY_DELAY_SECONDS)
@@ -82,9 +86,14 @@ def open_call(method: str, body: bytes, content_type: str) -> http.client.HTTPRe
 
 def call_method(method: str, request: Message) -> Message:
     """Return the response of a unary method."""
-    with open_call(method, json.dumps(request).encode(), "application/json") as response:
-        message: Message = json.load(response)
-        return message
+    while True:
+        try:
+            with open_call(method, json.dumps(request).encode(), "application/json") as response:
+                message: Message = json.load(response)
+                return message
+        except (OSError, http.client.HTTPException) as error:
+            print(f"retrying {method}: {error}", file=sys.stderr)
+            time.sleep(RETRY_DELAY_SECONDS)
 
 
 def import_debts(path: str) -> int:
@@ -109,11 +118,13 @@ def import_debts(path: str) -> int:
 
 def post_batch(debts: list[Message]) -> list[Message]:
     """Return the debts that have no verdict yet, and exit if one is rejected."""
-    unanswered = []
+    unanswered: list[Message] = []
     for debt, result in zip(debts, call_method("PostObligations", {"obligations": debts})["results"], strict=True):
         if (error := result.get("error")) and not error["retryable"]:
             sys.exit(f"id={debt['id']}: {error['message']}; {RERUN_ADVICE}")
         if error:
+            if not unanswered:
+                print(f"retrying from id={debt['id']}: {error['message']}", file=sys.stderr)
             unanswered.append(debt)
     return unanswered
 

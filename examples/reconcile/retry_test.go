@@ -1,0 +1,62 @@
+package reconcile_test
+
+import (
+	"context"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+)
+
+func TestExampleRetriesACallWithoutAVerdict(t *testing.T) {
+	replies := []struct {
+		status           int
+		body             string
+		missingByteCount int
+	}{
+		{status: http.StatusGatewayTimeout, body: `{"code": "deadline_exceeded"}`},
+		{status: http.StatusGatewayTimeout, body: "<html>Gateway Timeout</html>"},
+		{status: http.StatusOK, body: `{"results": [`, missingByteCount: 10},
+		{status: http.StatusOK, body: `{"results": [{}, {}, {"error": {"retryable": true, "message": "over quota"}}]}`},
+		{status: http.StatusOK, body: `{"results": [{}]}`},
+	}
+	var postCount atomic.Int32
+	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		if path.Base(request.URL.Path) == "GetNetwork" {
+			fmt.Fprint(writer, `{"ledgers": [{"ledger": 1, "decimalPlaces": 2}, {"ledger": 2, "decimalPlaces": 2}]}`)
+			return
+		}
+		reply := replies[postCount.Add(1)-1]
+		writer.Header().Set("Content-Length", strconv.Itoa(len(reply.body)+reply.missingByteCount))
+		writer.WriteHeader(reply.status)
+		fmt.Fprint(writer, reply.body)
+	}))
+	defer server.Close()
+	caFile := filepath.Join(t.TempDir(), "ca.pem")
+	require.NoError(t, os.WriteFile(caFile,
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, "python3", "-B", "-c", "import reconcile; reconcile.import_debts('debts.csv')")
+	command.Env = append(os.Environ(), "CERVANE_ADDRESS="+server.Listener.Addr().String(), "CERVANE_CA_FILE="+caFile,
+		"CERVANE_TOKEN=token")
+	output, err := command.CombinedOutput()
+	if err != nil || int(postCount.Load()) != len(replies) || !strings.Contains(string(output), "over quota") {
+		t.Errorf("error=%v, post_count=%d and output=%q, expected %d posts and the cause of the last retry",
+			err, postCount.Load(), output, len(replies))
+	}
+}
