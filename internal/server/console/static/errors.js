@@ -14,7 +14,7 @@ const MESSAGES = {
   ERROR_CODE_PAYMENTS_SUSPENDED: 'This ledger was restored, and moves no money until the operator resumes it.',
   ERROR_CODE_CURSOR_EXPIRED: 'That period has expired from the history.',
   ERROR_CODE_UNKNOWN_LEDGER: 'This network has no such ledger.',
-  ERROR_CODE_UNAVAILABLE: 'A ledger or a coordinator shard does not answer.',
+  ERROR_CODE_UNAVAILABLE: 'A part of the network does not answer.',
   unavailable: 'The gateway does not answer.',
   invalid_argument: 'The address or the input has an invalid value. Check it, or start from the menu.',
   permission_denied: 'Your token does not give access to this.',
@@ -27,6 +27,8 @@ const ATTEMPT_ERROR_CODES = ['ERROR_CODE_UNAUTHENTICATED', 'ERROR_CODE_PERMISSIO
   'ERROR_CODE_BATCH_TOO_LARGE'];
 
 const DAY_PROBLEM = /(no day from|[\d-]{10} is not closed yet;|no account on the closed days) .*[\d-]{10}$/;
+/** Text after a quotation mark may be an ID of the user's. */
+const FINDER_PROBLEM = /^[^"]*\bfinder/;
 
 export class ApiError extends Error {
   /**
@@ -75,6 +77,9 @@ export function getErrorMessage(error) {
   const dayProblem = error.message.match(DAY_PROBLEM)?.[0];
   if (dayProblem && error.code === 'not_found') {
     return `No statement: ${dayProblem}.`;
+  }
+  if (error.code === 'unavailable' && FINDER_PROBLEM.test(error.message)) {
+    return 'The cycle finder cannot answer at the moment.';
   }
   const silentLedger = error.message.match(/^ledger=(\d+) did not answer/)?.[1];
   return silentLedger ? `Ledger ${silentLedger} does not answer.`
