@@ -83,10 +83,11 @@ func TestBackupCapturesAgainAfterCutOffOrRemoval(t *testing.T) {
 		})
 		cursor := changes[name]()
 		releaseCapture()
-		requireNoError(t, backup.Wait())
+		err := backup.Wait()
 		if actual := manifest.Groups[0].Cursor; actual < cursor {
 			t.Errorf("after a %s, the backup has cursor=%d, expected at least %d", name, actual, cursor)
 		}
+		requireNoError(t, err)
 		opened, err := cluster.OpenBackup(directory)
 		requireNoError(t, err)
 		requireNoError(t, dropResult(opened.Restore(ctx, t.TempDir(), cluster.Deployment{})))
