@@ -16,7 +16,8 @@ var datePatterns = []struct {
 	template string
 }{
 	{regexp.MustCompile(`^\D*(\d{1,4})\D+(\d\d?)\D+(\d{1,4})(?:\D.*)?$`), "$1/$2/$3"},
-	{regexp.MustCompile(`^\D*(\d{1,4})\D*\pL\D*(\d{1,4})(?:\D.*)?$`), "$1 Dec $2"},
+	{regexp.MustCompile(`^\D*(?:(\d\d?)\D*\pL\D*(\d{4})|(\d{4})\D*\pL\D*(\d\d?))(?:\D.*)?$`), "$1$4 Dec $2$3"},
+	{regexp.MustCompile(`^\D*(\d\d?)[^\pL\d]*\pL{3,}[^\pL\d]*(\d\d)(?:\D.*)?$`), "$1 Dec $2"},
 	{regexp.MustCompile(`^\D*\pL{3}\D*(\d\d?)[-,\pZ]+(\d{4}|\d\d)(?:\D.*)?$`), "$1 Dec $2"},
 	{regexp.MustCompile(`^(\d\d)(\d\d)(\d{4}|\d\d)$`), "$1/$2/$3"},
 	{regexp.MustCompile(`^(\d{8})[T ]?\d{6}Z?$`), "$1"},

@@ -38,7 +38,7 @@ func TestDueDateInAnUnknownSpellingIsNotMissed(t *testing.T) {
 	}
 	for _, cells := range [][]string{
 		{"15 Sept 2026"}, {"15. Oktober 2026"}, {"Mar 2027"}, {"INV-2027-01"}, {"Net 30"}, {"12 boxes"}, {"19.05"},
-		{"Rent 04/2027"}, {"Q2 2027"},
+		{"Rent 04/2027"}, {"Q2 2027"}, {"30 reams A4"}, {"Pipe 12 x 30 mm"},
 		{"Rent April 2027"}, {"Market 5"}, {"1900000001"}, {"Paper A4", "Part 12 of 30", "Order 4711"},
 	} {
 		testCases = append(testCases, fileCase{name: cells[0], content: buildUnusedColumnFile(cells...)})
