@@ -17,6 +17,7 @@ type attemptTerms struct {
 	ledgers              [maxHopCount]uint8
 	hopCount             int
 	amount, leaseUntilMS int64
+	isGuarded            bool
 }
 
 // legUpdate is a leg's transition, as the join across ledgers needs it.

@@ -117,7 +117,9 @@ func TestAuditAcceptsLedgerThatNeverReturns(t *testing.T) {
 
 func TestAuditAcceptsLossOfDeviatingParticipant(t *testing.T) {
 	history := newTestHistory()
-	splitCycle(history, history.prepareCycle("c", 1, 2, 3))
+	cycle := history.prepareCycle("c", 1, 2, 3)
+	cycle.terms.RefundGuard = false
+	splitCycle(history, cycle)
 	history.addRecord(func(a *Auditor) { a.ObserveDeviation("p1") })
 	if report := history.assertVerdict(t, ""); len(report.DeviationLosses) != 1 {
 		t.Errorf("DeviationLosses = %q, expected one", report.DeviationLosses)

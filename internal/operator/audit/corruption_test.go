@@ -207,7 +207,17 @@ var atomicityCorruptions = []corruption{
 		h.moveLegs(cycle, claimed, 2)
 	}},
 	{"split cycle", checkAllOrNothing, splitCycle},
+	{"guarded refund before a deviating payee's timeout", checkAllOrNothing, func(h *testHistory, cycle *testCycle) {
+		h.moveAllLegs(cycle, locked)
+		h.moveLegs(cycle, claimed, 2)
+		h.moveLegs(cycle, claimed, 1)
+		h.nowMS = cycle.terms.FirstTimeoutMs
+		h.moveLegs(cycle, refunded, 0)[0].Cause = pb.ReleaseCause_RELEASE_CAUSE_TIMEOUT
+		h.addOutcome(cycle, pb.CycleStatus_CYCLE_STATUS_PARTIAL)
+		h.addRecord(func(a *Auditor) { a.ObserveDeviation("p1") })
+	}},
 	{"split cycle in which another participant deviated", checkAllOrNothing, func(h *testHistory, cycle *testCycle) {
+		cycle.terms.RefundGuard = false
 		splitCycle(h, cycle)
 		h.addRecord(func(a *Auditor) { a.ObserveDeviation("p0") })
 	}},

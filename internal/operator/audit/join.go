@@ -33,6 +33,7 @@ func (l *ledgerAudit) queueLegUpdate(event *legEvent) {
 		isTimelyClaim: event.Status.State == pb.LegState_LEG_STATE_CLAIMED && !isRelayed(event) &&
 			l.timeMS < terms.FirstTimeoutMs,
 	}
+	update.terms.isGuarded = terms.RefundGuard
 	for index, ledger := range terms.Ledgers {
 		update.terms.ledgers[index] = uint8(ledger)
 	}

@@ -120,7 +120,9 @@ func (c *cycleAudit) checkAllOrNothing(record *submission, end *historyEnd, resu
 		hasSplit = true
 		description := fmt.Sprintf("cycle_id=%x has leg states %v; %q paid amount=%d without being paid",
 			current.hashlock, current.listStates(), losers, current.amount)
-		if len(losers) == 0 || slices.ContainsFunc(losers, func(loser string) bool { return !end.deviations[loser] }) {
+		// The guard refunds before a leg's own timeout only if no leg is claimed, so no deviation explains its split.
+		if current.isGuarded || len(losers) == 0 ||
+			slices.ContainsFunc(losers, func(loser string) bool { return !end.deviations[loser] }) {
 			c.findings.addFinding(checkAllOrNothing, "%s", description)
 		} else {
 			result.DeviationLosses = append(result.DeviationLosses, description)

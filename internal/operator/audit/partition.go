@@ -42,8 +42,8 @@ const (
 )
 
 // legUpdateBytes is the size of an encoded legUpdate without its submission ID: the
-// hashlock, the ledgers, the hop count, the leg index, the state, isTimelyClaim and seven numbers.
-const legUpdateBytes = sha256.Size + maxHopCount + 4 + 7*8
+// hashlock, the ledgers, the hop count, the leg index, the state, isTimelyClaim, isGuarded and seven numbers.
+const legUpdateBytes = sha256.Size + maxHopCount + 5 + 7*8
 
 var errMalformedMessage = errors.New("another part of the audit sent a malformed message")
 
@@ -56,7 +56,7 @@ func encodeLegUpdates(updates []legUpdate, cursor uint64, timeMS int64) []byte {
 		u := &updates[index]
 		message = append(append(message, u.terms.hashlock[:]...), u.terms.ledgers[:]...)
 		message = append(message, byte(u.terms.hopCount), byte(u.index), byte(u.state),
-			byte(protowire.EncodeBool(u.isTimelyClaim)))
+			byte(protowire.EncodeBool(u.isTimelyClaim)), byte(protowire.EncodeBool(u.terms.isGuarded)))
 		for _, number := range [...]uint64{
 			uint64(u.terms.digest), uint64(u.payer), uint64(u.payee), uint64(u.terms.amount),
 			uint64(u.terms.leaseUntilMS), uint64(u.firstTimeoutMS), uint64(u.finalTimeoutMS),
@@ -80,8 +80,8 @@ func (u *legUpdate) decodeUpdate(encoded []byte, text string) (rest []byte, err 
 	encoded = encoded[copy(u.terms.hashlock[:], encoded):]
 	encoded = encoded[copy(u.terms.ledgers[:], encoded):]
 	u.terms.hopCount, u.index, u.state = int(encoded[0]), int(encoded[1]), pb.LegState(encoded[2])
-	u.isTimelyClaim = encoded[3] != 0
-	getNumber := func(index int) uint64 { return binary.LittleEndian.Uint64(encoded[4+8*index:]) }
+	u.isTimelyClaim, u.terms.isGuarded = encoded[3] != 0, encoded[4] != 0
+	getNumber := func(index int) uint64 { return binary.LittleEndian.Uint64(encoded[5+8*index:]) }
 	u.terms.digest, u.payer, u.payee = fingerprint(getNumber(0)), fingerprint(getNumber(1)), fingerprint(getNumber(2))
 	u.terms.amount, u.terms.leaseUntilMS = int64(getNumber(3)), int64(getNumber(4))
 	u.firstTimeoutMS, u.finalTimeoutMS = int64(getNumber(5)), int64(getNumber(6))
