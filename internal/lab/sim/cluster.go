@@ -36,6 +36,8 @@ type Cluster struct {
 	ledgers []*Ledger
 	// requestCount makes request IDs unique.
 	requestCount uint64
+	// admissionReasons has, by submission ID, each reason that Submit has returned before the shard's outcome.
+	admissionReasons map[string]pb.RefusalReason
 }
 
 // NewCluster starts four ledgers and a shard with the standard settings, changed by overrides.
@@ -56,7 +58,9 @@ func NewCluster(t testing.TB, overrides ...string) *Cluster {
 		}
 	}
 	c.Shard = &Shard{groupControl: newGroupControl(c, w.shards[0], 0)}
+	c.admissionReasons = map[string]pb.RefusalReason{}
 	w.onLoggedOutcome = func(cycle *pb.Cycle) {
+		c.checkAdmissionReason(cycle)
 		if c.Shard.OnOutcome != nil {
 			c.Shard.OnOutcome(cycle)
 		}

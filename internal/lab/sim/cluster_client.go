@@ -90,11 +90,25 @@ func (c *Cluster) Submit(submissions ...*pb.CycleSubmission) []*pb.SubmissionRes
 		if result.Error == nil && !result.Duplicate {
 			c.Auditor.ObserveSubmission(submissions[index], c.GetNowMS())
 			if record := c.Shard.GetRecord(submissions[index].SubmissionId); record.GetUnadmitted() {
+				if result.Cycle.GetStatus().IsFinal() {
+					c.t.Fatalf("result={%v} has an outcome, expected none before the markers of record={%v}", result, record)
+				}
+				c.admissionReasons[submissions[index].SubmissionId] = record.Reason
 				results[index] = &pb.SubmissionResult{Cycle: &pb.Cycle{Reason: record.Reason}}
 			}
 		}
 	}
 	return results
+}
+
+// checkAdmissionReason requires that the outcome of a refusal at admission has the reason that Submit has returned,
+// unless that of a gateway's refusal prevails.
+func (c *Cluster) checkAdmissionReason(cycle *pb.Cycle) {
+	if expected, isRefused := c.admissionReasons[cycle.SubmissionId]; isRefused &&
+		(cycle.Status != pb.CycleStatus_CYCLE_STATUS_REFUSED || cycle.Reason != expected &&
+			cycle.Reason != pb.RefusalReason_REFUSAL_REASON_COORDINATOR_UNAVAILABLE) {
+		c.t.Fatalf("cycle={%v}, expected REFUSED with reason=%s", cycle, expected)
+	}
 }
 
 // StartCycle funds, posts and submits a cycle, and fails the test unless it is admitted.

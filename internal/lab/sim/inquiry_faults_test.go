@@ -63,8 +63,8 @@ func (w *world) startInquiryOutage(source, isolated uint32) {
 		w.scheduleEvent(inquiryOutageEnd-w.now, func() {
 			if w.statistics["fault: long outage"] == 0 {
 				w.checkHeldEscrows(deadLedger)
-			} else if isCut {
-				// That outage may be of the connecting ledger.
+			} else if isCut && cutPeer != deadLedger && (deadLedger != 0 || len(w.ledgers) == 3) {
+				// That outage may be of the only connecting ledger.
 				outage.Ledger = isolated
 				w.auditor.ObserveOutage(outage)
 			}

@@ -132,6 +132,7 @@ func (g *group) checkReadiness() {
 
 // acceptApparentLoss stands for the operator while a member of g has never served. With one lost disk, a majority is
 // then empty and the group refuses, although the third log has every commit. The reference checks that it has.
+// A refusal without an injected loss is a violation.
 func (g *group) acceptApparentLoss() {
 	if !slices.ContainsFunc(g.members, func(m *member) bool { return !m.hasServed }) {
 		return
@@ -140,7 +141,20 @@ func (g *group) acceptApparentLoss() {
 	for _, m := range g.members {
 		if m.incarnationState != nil && m.pauseCount == 0 &&
 			strings.Contains(m.core.GetStatus(m.readClocks()).GetDataLoss(), "members have no log") {
+			g.checkApparentLoss(m)
 			m.driveCore(func(now core.Instant) { m.core.AcceptDataLoss(now) })
 		}
 	}
+}
+
+// checkApparentLoss requires that a damaged disk and the members that have never served form a majority.
+func (g *group) checkApparentLoss(reporter *member) {
+	intact := slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool {
+		return !m.hasServed || m == g.damaged || m == g.corrupted
+	})
+	if g.damaged == nil && g.corrupted == nil || 2*len(intact) > len(g.members) {
+		g.world.failRun("liveness", "%s reports an empty majority that no fault explains; intact_members=%s",
+			reporter.name, formatMembers(intact))
+	}
+	g.world.statistics["apparent losses accepted"]++
 }

@@ -102,7 +102,7 @@ func TestShardNamesTheLedgersThatAnOverdueCycleAwaits(t *testing.T) {
 	}
 	// The answers to the late reveal then end the cycle.
 	release()
-	cluster.RequireOutcome(triangleID, 5*time.Minute, refunded)
+	cluster.RequireOutcome(triangleID, 10*time.Second, refunded)
 	requireTriangleResult(t, cluster, refunded)
 }
 
