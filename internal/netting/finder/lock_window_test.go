@@ -109,6 +109,18 @@ func TestAgentDrainsABacklogWithoutAMiss(t *testing.T) {
 	}
 }
 
+func TestDelayedAgentDrainsABacklogAfterItsWindowHasGrown(t *testing.T) {
+	const maxDuration = 6 * time.Second
+	run := newDealerRun(t, 4000, 700)
+	// Each prompt lock adds half a cycle to the first window of 16, which so grows to at most 512.
+	run.postCycles(992)
+	run.drainBacklog()
+	run.postCycles(8000)
+	if duration := run.drainBacklog(); run.refusedCount > 0 || duration > maxDuration {
+		t.Errorf("refused_count=%d after duration=%s, expected 0 within %s", run.refusedCount, duration, maxDuration)
+	}
+}
+
 func TestAgentDrainsABacklogAfterAnAbsence(t *testing.T) {
 	for _, lockCountPerStep := range []int{2, 50} {
 		t.Run(fmt.Sprint(lockCountPerStep, " locks per step"), func(t *testing.T) {

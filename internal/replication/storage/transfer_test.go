@@ -65,6 +65,7 @@ func TestSnapshotIndexNeverDecreases(t *testing.T) {
 
 // FuzzImportSnapshot overwrites part of one frame of a valid stream and repairs
 // its checksum, so that the input reaches the manifest, index and block parsers.
+// With the original checksum, the same input must be ErrCorrupt.
 func FuzzImportSnapshot(f *testing.F) {
 	exported := exportSnapshotAt(f, 12)
 	for frameIndex := range uint8(24) {
@@ -72,7 +73,8 @@ func FuzzImportSnapshot(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, damagedFrameIndex uint8, offset uint16, patch []byte) {
 		var stream []byte
-		for frameIndex, rest := 0, slices.Clone(exported); len(rest) > 0; frameIndex++ {
+		unrepaired := slices.Clone(exported)
+		for frameIndex, rest := 0, unrepaired; len(rest) > 0; frameIndex++ {
 			var payload []byte
 			payload, rest, _ = disk.ParseFrame(rest)
 			if frameIndex == int(damagedFrameIndex) {
@@ -81,6 +83,13 @@ func FuzzImportSnapshot(f *testing.F) {
 			stream = disk.AppendFrame(stream, payload)
 		}
 		replica := startReplica(t, createOptions(vfs.NewMem()))
+		isDamaged := !bytes.Equal(unrepaired, exported)
+		if isDamaged {
+			_, err := replica.ImportSnapshot(bytes.NewReader(unrepaired))
+			if !errors.Is(err, storage.ErrCorrupt) || errors.Is(err, storage.ErrUndecodable) {
+				t.Fatalf("error=%v for an invalid checksum, expected only ErrCorrupt", err)
+			}
+		}
 		staged, err := replica.ImportSnapshot(bytes.NewReader(stream))
 		if err == nil {
 			requireNoError(t, replica.InstallSnapshot(staged))
@@ -89,6 +98,9 @@ func FuzzImportSnapshot(f *testing.F) {
 				_, err := io.Copy(io.Discard, reader)
 				return err
 			}))
+		}
+		if !isDamaged {
+			requireNoError(t, err)
 		}
 		if err != nil && !errors.Is(err, storage.ErrUnsupportedVersion) && !errors.Is(err, storage.ErrWrongOwner) &&
 			!errors.Is(err, storage.ErrUndecodable) {

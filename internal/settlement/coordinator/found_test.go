@@ -164,3 +164,14 @@ func TestRepetitionsBeyondTheReadLimitAreRetryable(t *testing.T) {
 		t.Errorf("%d repetitions were retryable, expected those after the first 128 records", retryableCount)
 	}
 }
+
+func TestRefusalAtAdmissionIsADuplicateWithinItsBatch(t *testing.T) {
+	cluster, submission := sim.NewCluster(t), buildExpiredCycle("cycle", "alice")
+	if results := cluster.Submit(submission, submission); results[0].Duplicate || !results[1].Duplicate {
+		t.Fatalf("results=%v, expected only the second to be a duplicate", results)
+	}
+	expected := cluster.RequireOutcome("cycle", 10*time.Second, refused)
+	if actual := cluster.Submit(submission)[0]; !actual.Duplicate || !proto.Equal(actual.Cycle, expected) {
+		t.Errorf("result={%v}, expected a duplicate with cycle={%v}", actual, expected)
+	}
+}

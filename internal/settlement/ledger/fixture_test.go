@@ -31,6 +31,7 @@ type fixture struct {
 	t            testingT
 	ledger       *ledger.Ledger
 	history      *memory.History
+	version      uint8
 	index        uint64
 	timeMS       int64
 	requestCount int
@@ -43,13 +44,19 @@ func newFixture(t testingT) *fixture {
 		t:       t,
 		ledger:  ledger.New(ledger.Config{ID: 1, LedgerCount: ledgerCount}),
 		history: memory.NewHistory(),
+		version: machine.NewestVersion,
 		timeMS:  startMS,
 	}
 }
 
 // newFundedFixture has alice with balance=100, owing bob the obligations "x" and "y" of 100 each.
 func newFundedFixture(t testingT) *fixture {
+	return newFundedFixtureInVersion(t, machine.NewestVersion)
+}
+
+func newFundedFixtureInVersion(t testingT, version uint8) *fixture {
 	f := newFixture(t)
+	f.version = version
 	f.depositFunds("alice", 100)
 	f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "x", Creditor: "bob", Amount: 100})
 	f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "y", Creditor: "bob", Amount: 100})
@@ -59,7 +66,7 @@ func newFundedFixture(t testingT) *fixture {
 func (f *fixture) applyEntry(requests ...machine.Request) [][]byte {
 	f.index++
 	return f.history.Apply(f.ledger, &machine.Entry{
-		Version: machine.NewestVersion, Index: f.index, TimeMS: f.timeMS, Requests: requests, NeedsResponses: true,
+		Version: f.version, Index: f.index, TimeMS: f.timeMS, Requests: requests, NeedsResponses: true,
 	})
 }
 

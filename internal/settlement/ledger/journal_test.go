@@ -54,17 +54,26 @@ func TestClaimedSwapIsFoundWithoutItsOwnKey(t *testing.T) {
 }
 
 func TestEntryFindsWhatItHasClosed(t *testing.T) {
-	f := newFundedFixture(t)
-	f.requireAccepted(withLock(buildLastLeg("s", "x", 100)))
-	claim := buildRequestAs(machine.RoleGateway, []any{buildClaim("s")})
-	repost := buildRequest([]any{&pb.PostCommand{Debtor: "alice", Id: "x", Creditor: "bob", Amount: 7}})
-	responses := f.applyEntry(claim, claim, repost)
-	if result := f.decodeResult(claim, responses[1]); !result.Duplicate || result.Legs[0].State != pb.LegClaimed {
-		t.Errorf("the repeated claim has result={%v}, expected a duplicate with a CLAIMED leg", result)
-	}
-	expected := `"alice" has used the ID "x" with other fields on ledger=1`
-	if actual := f.decodeResult(repost, responses[2]).Error.GetMessage(); actual != expected {
-		t.Errorf("the other post has message=%q, expected %q", actual, expected)
+	for version, expected := range map[uint8]string{
+		3:                     `id="x" of debtor="alice" was posted on ledger=1 with creditor="bob" and amount=100`,
+		machine.NewestVersion: `"alice" has used the ID "x" with other fields on ledger=1`,
+	} {
+		f := newFundedFixtureInVersion(t, version)
+		f.requireAccepted(withLock(buildLastLeg("s", "x", 100)))
+		claim := buildRequestAs(machine.RoleGateway, []any{buildClaim("s")})
+		conflicting := buildRequest([]any{&pb.PostCommand{Debtor: "alice", Id: "x", Creditor: "bob", Amount: 7}})
+		repeated := buildRequest([]any{&pb.PostCommand{Debtor: "alice", Id: "x", Creditor: "bob", Amount: 100}})
+		responses := f.applyEntry(claim, claim, conflicting, repeated)
+		if result := f.decodeResult(claim, responses[1]); !result.Duplicate || result.Legs[0].State != pb.LegClaimed {
+			t.Errorf("version=%d: the repeated claim has result={%v}, expected a CLAIMED duplicate", version, result)
+		}
+		if err := f.decodeResult(conflicting, responses[2]).Error; err.GetCode() != codeConflict || err.Message != expected {
+			t.Errorf("version=%d: the other post has error=%v, expected ID_CONFLICT and %q", version, err, expected)
+		}
+		result := f.decodeResult(repeated, responses[3])
+		if !result.Duplicate || result.ObligationState != pb.ObligationState_OBLIGATION_STATE_SETTLED {
+			t.Errorf("version=%d: the repeated post has result={%v}, expected a SETTLED duplicate", version, result)
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -98,8 +99,12 @@ func TestPairLegPaysOldestObligationsFirst(t *testing.T) {
 
 // TestEndedSwapNeverLocksAgain repeats commands while the tombstone exists, after a restart, and once it has expired.
 func TestEndedSwapNeverLocksAgain(t *testing.T) {
-	for _, prefix := range []string{"client-", swap.FinderPrefix + "a/"} {
-		f := newFundedFixture(t)
+	const finderPrefix = swap.FinderPrefix + "a/"
+	for _, testCase := range []struct {
+		prefix  string
+		version uint8
+	}{{"client-", 3}, {finderPrefix, 3}, {"client-", machine.NewestVersion}, {finderPrefix, machine.NewestVersion}} {
+		f, prefix := newFundedFixtureInVersion(t, testCase.version), testCase.prefix
 		claimed := buildPairLeg(prefix+"1", 10)
 		cancelled := buildPairLeg(prefix+"2", 10)
 		unseen := buildPairLeg(prefix+"3", 10)
@@ -112,8 +117,8 @@ func TestEndedSwapNeverLocksAgain(t *testing.T) {
 			step()
 			f.expectReserve(cancelled, pb.LegRefunded, 0, "")
 			f.expectReserve(unseen, pb.LegRefused, contention, "")
-			if f.timeMS >= leaseMS {
-				// Only a query reports the claim now.
+			if f.timeMS >= leaseMS && f.version > 3 {
+				// From version 4, Apply does not read the journal, so only a query reports the claim.
 				f.expectCode(claimed, pb.ErrorCode_ERROR_CODE_INVALID_LEG_STATE)
 				f.expectCode(buildClaim(prefix+"1"), pb.ErrorCode_ERROR_CODE_NOT_FOUND)
 			} else {

@@ -85,6 +85,12 @@ func TestWritesContinueAfterTornBatch(t *testing.T) {
 	}
 }
 
+func isBatchDecodable(encoded []byte) bool {
+	var batch pb.StoredLogBatch
+	return batch.UnmarshalVT(encoded) == nil && batch.HardState != nil &&
+		(len(batch.Entries) == 0 || batch.FirstIndex > 0 && batch.FirstIndex <= math.MaxInt64)
+}
+
 // FuzzOpen frames the input as batches, so that it passes the checksums, and
 // then appends raw bytes.
 func FuzzOpen(f *testing.F) {
@@ -97,6 +103,7 @@ func FuzzOpen(f *testing.F) {
 	f.Add(encodeBatch(1), encodeBatch(2), []byte("saltsalt"), uint8(0))
 	f.Add(encodeBatch(4), encodeBatch(9), []byte{}, uint8(4))
 	f.Add(encodeBatch(3), encodeBatch(math.MaxUint64), []byte{1}, uint8(2))
+	f.Add(encodeBatch(1), []byte{0xff}, []byte{}, uint8(0))
 	f.Fuzz(func(t *testing.T, firstBatch, secondBatch, trailer []byte, snapshotIndex uint8) {
 		header := &pb.StoredLogHeader{Sequence: 1, Salt: []byte("saltsalt"), HardState: &pb.StoredHardState{Term: 1}}
 		contents := segmentFormat.EncodeMessage(header)
@@ -106,7 +113,11 @@ func FuzzOpen(f *testing.F) {
 		directory := createDirectory(t)
 		writeSegment(t, directory, 1, append(contents, trailer...))
 		log, err := Open(directory, testSegmentBytes, uint64(snapshotIndex), uint64(min(snapshotIndex, 1)))
-		if errors.Is(err, disk.ErrCorrupt) || errors.Is(err, disk.ErrUndecodable) {
+		isUndecodable := !isBatchDecodable(firstBatch) || !isBatchDecodable(secondBatch)
+		if errors.Is(err, disk.ErrUndecodable) != isUndecodable || isUndecodable && errors.Is(err, disk.ErrCorrupt) {
+			t.Fatalf("error=%v with is_undecodable=%t, expected ErrUndecodable exactly if true", err, isUndecodable)
+		}
+		if isUndecodable || errors.Is(err, disk.ErrCorrupt) {
 			return
 		}
 		requireNoError(t, err)
