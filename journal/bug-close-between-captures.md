@@ -16,14 +16,18 @@ The pause of a backup stops only cycles. A cut-off and a removal also order chan
 The backup reads each ledger's last cut-off and the registry's removal sequence before and after the captures, and captures again if one
 has changed. For an older backup, a day that one ledger has fenced and another lacks now waits for its repeated cut-off.
 
-A backup of release 0.3.0 whose shard was captured after such a close is not repaired: a shard's date never moves back. Unless `cluster reapply`
-repeats that close, run it before resuming the ledgers (`TestKnownIssueOldBackupWithLateShardClosesNoAccountNegative`). A ledger cannot refuse the
-dates after a day that it does not know, because an added ledger knows none of the earlier days.
+A restore also repairs a late shard. It reads the days from the header of each ledger's snapshot, and lowers the date in a shard's snapshot
+to the day after the last one that all of its ledgers have cut off. The gateways raise it again after a repeated cut-off.
+
+Not built: a ledger cannot refuse the dates after a day that it does not know, because an added ledger knows none of the earlier days. A shard
+that forgot its date at every restore would have its cycles refused until a gateway has read every ledger.
 
 ## Cost
 
-Two more rounds of queries in the pause, and another capture after such a change, within `--max-pause`.
+Two more rounds of queries in the pause, and another capture after such a change, within `--max-pause`. A restore writes the shards
+after the ledgers, and loads each shard's state.
 
 ## Tests
 
-`TestBackupCapturesAgainAfterCutOffOrRemoval`, `TestDayThatOneSnapshotHasFencedWaitsForOtherCutOffs`.
+`TestBackupCapturesAgainAfterCutOffOrRemoval`, `TestDayThatOneSnapshotHasFencedWaitsForOtherCutOffs`,
+`TestRestoreDatesNoCycleAfterACutOffThatALedgerLacks`.

@@ -19,6 +19,7 @@ import (
 	"github.com/cervane/cervane/internal/base/atomicfile"
 	"github.com/cervane/cervane/internal/replication/storage"
 	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // Restore writes a new cluster with the backup's data into a directory that is
@@ -51,18 +52,34 @@ func (b *Backup) Restore(ctx context.Context, directory string, deployment Deplo
 		if err := saveJSON(filepath.Join(staging, originFileName), b.Manifest); err != nil {
 			return err
 		}
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(runtime.GOMAXPROCS(0))
-		for _, node := range cluster.Nodes {
-			if node.ID.Role.IsReplicated() {
-				group.Go(func() error {
-					return b.restoreMember(ctx, node.ID, layout.getRestoredData(node),
-						firstIndex)
-				})
-			}
+		job := &restoreJob{
+			Backup: b, layout: layout, firstIndex: firstIndex, dayStates: make([]*pb.DayState, b.Settings.LedgerCount),
 		}
-		return group.Wait()
+		if err := job.restoreMembers(ctx, cluster.Nodes, config.RoleLedger); err != nil {
+			return err
+		}
+		return job.restoreMembers(ctx, cluster.Nodes, config.RoleCoordinator)
 	})
+}
+
+// restoreJob holds the state of one call of Restore.
+type restoreJob struct {
+	*Backup
+	layout     layout
+	firstIndex uint64
+	// dayStates is indexed by ledger - 1. It is complete before the first shard is restored.
+	dayStates []*pb.DayState
+}
+
+func (j *restoreJob) restoreMembers(ctx context.Context, nodes []config.Node, role config.Role) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, node := range nodes {
+		if node.ID.Role == role {
+			group.Go(func() error { return j.restoreMember(ctx, node.ID, j.layout.getRestoredData(node)) })
+		}
+	}
+	return group.Wait()
 }
 
 // getRestoredData returns a node's data directory, or for a separate machine the
@@ -74,16 +91,14 @@ func (l layout) getRestoredData(node config.Node) string {
 	return l.getNodePath(node.ID, dataDirectoryName)
 }
 
-func (b *Backup) restoreMember(
-	ctx context.Context, id config.NodeID, dataDirectory string, firstIndex uint64) (err error,
-) {
+func (j *restoreJob) restoreMember(ctx context.Context, id config.NodeID, dataDirectory string) (err error) {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	// OpenBackup has checked that every group is listed.
-	entry := b.Groups[slices.IndexFunc(b.Groups,
+	entry := j.Groups[slices.IndexFunc(j.Groups,
 		func(entry GroupSnapshot) bool { return entry.Group == id.GetGroupName() })]
-	file, err := os.Open(entry.getPath(b.directory))
+	file, err := os.Open(entry.getPath(j.directory))
 	if err != nil {
 		return err
 	}
@@ -107,9 +122,20 @@ func (b *Backup) restoreMember(
 		staged.Discard()
 		return fmt.Errorf("%s has sha256=%s, but %s expects %s", file.Name(), actual, manifestFileName, entry.SHA256)
 	}
-	if err := staged.Rebase(firstIndex); err != nil {
+	if err := staged.Rebase(j.firstIndex); err != nil {
 		staged.Discard()
 		return fmt.Errorf("%s: %w", file.Name(), err)
 	}
-	return store.InstallSnapshot(staged)
+	if err := store.InstallSnapshot(staged); err != nil {
+		return err
+	}
+	switch {
+	case j.Version == 1:
+		// Format 1 had no business dates.
+	case id.Role == config.RoleCoordinator:
+		err = limitBusinessDate(store, findOpenBusinessDate(j.dayStates))
+	case id.Member == 1:
+		j.dayStates[id.Group-1], err = readDayState(store)
+	}
+	return err
 }

@@ -39,9 +39,14 @@ func withSnapshotCopy(
 	if err := store.InstallSnapshot(staged); err != nil {
 		return err
 	}
-	applier, err := core.NewApplier(core.ApplierConfig{StateMachine: state, MaxVersion: machine.NewestVersion}, store)
+	applier, err := loadSnapshot(store, state)
 	if err != nil {
 		return err
 	}
 	return use(snapshotCopy{store: store, position: applier.GetPosition()})
+}
+
+// loadSnapshot restores state from the latest snapshot in store, which must not have format 1.
+func loadSnapshot(store *storage.Store, state machine.StateMachine) (*core.Applier, error) {
+	return core.NewApplier(core.ApplierConfig{StateMachine: state, MaxVersion: machine.NewestVersion}, store)
 }

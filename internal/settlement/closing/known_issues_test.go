@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/cervane/cervane/internal/operator/audit/days"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -25,18 +24,4 @@ func TestKnownIssueHistoryIsBoundedWhileLedgerIsDown(t *testing.T) {
 		err = fmt.Errorf("ledger=1 retains %d days of history, expected at most 8", dayCount)
 	}
 	knownissue.ExpectFailure(t, "retains 30 days", err)
-}
-
-func TestKnownIssueOldBackupWithLateShardClosesNoAccountNegative(t *testing.T) {
-	f := newFixture(t)
-	// The shard's snapshot follows a close of monday that the ledgers' snapshots lack.
-	if f.lockLeg(1, "cycle", monday+1, 100) != pb.LegLocked || f.lockLeg(2, "cycle", monday+1, 100) != pb.LegLocked {
-		t.Fatal("the cycle is refused: remove the known issue")
-	}
-	f.claimLeg(2, "cycle")
-	f.claimLeg(1, "cycle")
-	f.applyText(1, `transfer {request_id: "spend" payer: "bob" payee: "alice" amount: 100}`)
-	f.closeDay(monday)
-	_, err := days.VerifyDays(t.Context(), f.readArchive, []string{swap.FormatDate(monday)})
-	knownissue.ExpectFailure(t, "-100", err)
 }

@@ -1,0 +1,63 @@
+package cluster_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func readBusinessDate(t *testing.T, started *clustertest.Cluster) string {
+	t.Helper()
+	shard := started.NewGroupClient(config.RoleCoordinator, 1)
+	defer shard.Close()
+	answer, err := shard.QueryLinearizable(t.Context(),
+		pb.Encode(&pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_UndecidedUntilDate{}}))
+	requireNoError(t, err)
+	var result pb.CoordinatorQueryResult
+	requireNoError(t, result.UnmarshalVT(answer))
+	return swap.FormatDate(result.Day.BusinessDate)
+}
+
+func TestRestoreDatesNoCycleAfterACutOffThatALedgerLacks(t *testing.T) {
+	const nextDate = "2026-03-03"
+	// lateGroups has the indexes, among ledger 1, ledger 2 and the shard, of the snapshots that follow the last close.
+	testCases := map[string]struct {
+		closedDates  []string
+		lateGroups   []int
+		expectedDate string
+	}{
+		"first close":     {closedDates: []string{closedDate}, lateGroups: []int{2}},
+		"one late ledger": {closedDates: []string{closedDate, nextDate}, lateGroups: []int{0, 2}, expectedDate: nextDate},
+	}
+	for name, testCase := range testCases {
+		t.Run(name, func(t *testing.T) {
+			profile := append(slices.Clone(minimalProfile), "ledger_count=2")
+			original := clustertest.Start(t, profile...)
+			api, lastIndex := original.NewOperatorClient(), len(testCase.closedDates)-1
+			depositFunds(t, api, "alice", "deposit")
+			for _, date := range testCase.closedDates[:lastIndex] {
+				closeDay(t, api, date, false)
+			}
+			backup, directory := createBackup(t, original)
+			closeDay(t, api, testCase.closedDates[lastIndex], false)
+			lateBackup, lateDirectory := createBackup(t, original)
+			original.Kill()
+			for _, index := range testCase.lateGroups {
+				backup.Groups[index] = lateBackup.Groups[index]
+				fileName := backup.Groups[index].Group + ".snapshot"
+				requireNoError(t, os.Rename(filepath.Join(lateDirectory, fileName), filepath.Join(directory, fileName)))
+			}
+
+			restored, _ := restoreBackup(t, backup, profile)
+			if actual := readBusinessDate(t, restored); actual != testCase.expectedDate {
+				t.Errorf("business_date=%q, expected %q", actual, testCase.expectedDate)
+			}
+		})
+	}
+}
