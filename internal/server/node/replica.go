@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -163,7 +164,7 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 
 		Permit:         e.permit.readKind(),
 		Successors:     e.successors,
-		RecordPath:     GetRecordPath(e.Cluster.ID, e.ID, e.node.Generation),
+		RecordPath:     selectRecordPath(GetRecordPath(e.Cluster.ID, e.ID, e.node.Generation), e.Logger),
 		QueryWitnesses: e.queryWitnesses,
 		ListWitnesses:  e.listLateWitnesses,
 		OnSenderTime: func(group string, timeMS int64) {
@@ -181,6 +182,16 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 func GetRecordPath(clusterID string, id config.NodeID, generation uint32) string {
 	digest := sha256.Sum256(fmt.Append(nil, clusterID, id, generation))
 	return fmt.Sprintf("/dev/shm/%s%x", replica.RecordPrefix, digest[:16])
+}
+
+// selectRecordPath returns "" unless path is on a tmpfs. A record on a disk could be rolled back with that disk.
+func selectRecordPath(path string, logger *slog.Logger) string {
+	if !isTmpfs(filepath.Dir(path)) {
+		logger.Warn("a voting record needs a tmpfs, so a restart waits for every member that is not excluded",
+			"path", path)
+		return ""
+	}
+	return path
 }
 
 func identifyCaller(ctx context.Context) (replica.Caller, error) {
