@@ -53,8 +53,8 @@ type Node struct {
 	leadership        *pb.GroupLeadership
 	leadershipChanged chan struct{}
 
-	// generationSum is that of the successors at the last message. coreMutex guards it.
-	generationSum uint32
+	// generations covers the voting record, and the successors up to the last message. coreMutex guards it.
+	generations core.Generations
 	// records is nil if the member keeps no voting record. coreMutex guards it.
 	records *recordFile
 	// silentWitnesses are those of the last query, until their check begins. coreMutex guards it.
@@ -153,7 +153,7 @@ func (n *Node) openStorage() (err error) {
 		coreConfig.HasServedBefore = config.Permit != PermitGenesis
 		coreConfig.Committed = core.GetCommitBound(n.readMarker())
 		if n.records != nil {
-			coreConfig.VotingRecord = new(n.records.stored)
+			coreConfig.VotingRecord, n.generations = new(n.records.stored), n.records.stored.Generations
 		}
 		n.core, err = core.New(coreConfig, n.store, n.applier.GetPosition(), n.readClocks())
 	}

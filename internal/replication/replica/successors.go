@@ -27,20 +27,17 @@ func (noSuccessors) AdoptSuccessors([]*pb.MemberSuccessor) {}
 // admitSender reports whether the Core may receive the messages of sender, which came with the successors reported.
 // The caller holds coreMutex.
 func (n *Node) admitSender(now core.Instant, senderID uint64, sender Caller, reported []*pb.MemberSuccessor) bool {
-	var generationSum uint32
-	isReplaced := false
 	for _, successor := range n.config.Successors.ListSuccessors() {
-		generationSum += successor.Generation
-		isReplaced = isReplaced || successor.MemberId == senderID && successor.Generation > sender.Generation
+		if known := &n.generations[successor.MemberId-1]; successor.Generation > *known {
+			*known = successor.Generation
+			// An answer may be from a predecessor.
+			n.core.RestartSurvey(now)
+		}
 	}
-	if generationSum != n.generationSum {
-		n.generationSum = generationSum
-		// An answer may be from a predecessor.
-		n.core.RestartSurvey(now)
-	}
+	isCurrentPeer := n.peers[senderID] != nil && sender.Generation >= n.generations[senderID-1]
 	// A successor's first survey counts only the peers that will still refuse the predecessor after a restart.
 	mayForgetSuccessor := slices.ContainsFunc(reported, func(successor *pb.MemberSuccessor) bool {
 		return successor.MemberId == n.config.MemberID && successor.IsAdopted
 	})
-	return !isReplaced && (n.core.HasLog() || !mayForgetSuccessor)
+	return isCurrentPeer && (n.core.HasLog() || !mayForgetSuccessor)
 }

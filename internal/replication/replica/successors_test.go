@@ -3,7 +3,9 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -43,6 +45,36 @@ func TestPredecessorFormsNoMajorityWithAStalePeer(t *testing.T) {
 	g.killMember(g.members[0])
 
 	ctx, cancel := context.WithTimeout(t.Context(), 4*defaultElectionTimeout)
+	defer cancel()
+	if _, err := g.client.Execute(ctx, []byte("third"), PriorityNormal); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("Execute = %v, expected ErrUnavailable", err)
+	}
+}
+
+func TestPredecessorConfirmsNoRecordOfARestartedPeer(t *testing.T) {
+	t.Parallel()
+	var successors testSuccessors
+	recordDirectory := t.TempDir()
+	g := startGroup(t, func(config *Config) {
+		config.RecordPath = filepath.Join(recordDirectory, fmt.Sprint(RecordPrefix, config.MemberID))
+		if config.MemberID == 2 {
+			config.Successors = &successors
+		}
+	})
+	waitUntil(t, "member 3 to know the record of member 2", func() bool {
+		record, _ := readRecordFile(filepath.Join(recordDirectory, RecordPrefix+"3"))
+		return record.PeerRecordIDs[1] != 0
+	})
+	successors.successor.Store(&pb.MemberSuccessor{MemberId: 3, Generation: 1})
+	peer := g.members[1]
+	commitIndex := peer.node.GetStatus().GetCommitIndex()
+	waitUntil(t, "a commit without member 3", func() bool { return peer.node.GetStatus().GetCommitIndex() > commitIndex+1 })
+	g.killMember(g.members[0])
+	g.killMember(peer)
+	successors.successor.Store(nil)
+	g.startMember(peer)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 6*defaultElectionTimeout)
 	defer cancel()
 	if _, err := g.client.Execute(ctx, []byte("third"), PriorityNormal); !errors.Is(err, ErrUnavailable) {
 		t.Errorf("Execute = %v, expected ErrUnavailable", err)

@@ -105,7 +105,8 @@ func (n *Node) storeVotingRecord() error {
 	if n.records == nil {
 		return nil
 	}
-	if record := n.core.GetVotingRecord(); record != n.records.stored {
+	record := n.core.GetVotingRecord()
+	if record.Generations = n.generations; record != n.records.stored {
 		if err := n.records.writeRecord(record); err != nil {
 			return fmt.Errorf("write the voting record: %w", err)
 		}

@@ -28,7 +28,12 @@ type VotingRecord struct {
 	// PeerRecordIDs holds, by member ID - 1, the ID of the only record that the peer has had since it last checked one
 	// against its group, or 0.
 	PeerRecordIDs [maxMemberCount]uint64
+	// Generations is set by the driver. It keeps a replaced peer from confirming the record.
+	Generations Generations
 }
+
+// Generations holds, by member ID - 1, the latest known generation of each member.
+type Generations [maxMemberCount]uint32
 
 // votingState holds the parts of a VotingRecord.
 type votingState struct {
