@@ -7,9 +7,9 @@
 **Cause.** A wiped group stays fenced, so the replay declared an endless outage, which excuses a ledger that cannot be read. Its check
 for lost history needed an answer from that ledger.
 
-**Fix.** The replay tells the audit of each ledger that one fault has wiped whole, which fails `acknowledged_write`. A wiped shard still
-passes: the five promises are then checked on the ledgers alone, as for a shard that never returns.
+**Fix.** The replay tells the audit of each ledger or shard that one fault has wiped whole, which fails `acknowledged_write`. The first fix
+let a wiped shard pass like one that never returns, although its stream of outcomes and its members are gone.
 
-**Cost.** None.
+**Cost.** A day that wipes a shard to test its absence must kill it instead.
 
-**Test.** `TestReplayFailsAfterAWholeLedgerIsWiped`.
+**Tests.** `TestReplayFailsAfterAWholeLedgerIsWiped`, `TestReplayFailsAfterAWholeShardIsWiped`.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/operator/audit/live"
+	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -44,7 +45,8 @@ func (r *run) finishAudit(ctx context.Context) (*live.Result, error) {
 	for _, outage := range r.faults.listOutages() {
 		r.auditor.ObserveOutage(outage)
 	}
-	r.faults.visitLostLedgers(r.auditor.ObserveLostLedger)
+	r.faults.visitLostGroups(config.RoleLedger, r.auditor.ObserveLostLedger)
+	r.faults.visitLostGroups(config.RoleCoordinator, r.auditor.ObserveLostShard)
 	if r.recording != nil {
 		if err := r.recording.StopOutcomes(ctx, r.client); err != nil {
 			return nil, err

@@ -109,12 +109,12 @@ func (h faultHistory) listOutages() []audit.Outage {
 	return outages
 }
 
-// visitLostLedgers visits each ledger of which one fault has wiped every replica.
-func (h faultHistory) visitLostLedgers(visit func(ledger uint32, cause string)) {
+// visitLostGroups visits each group with role of which one fault has wiped every replica.
+func (h faultHistory) visitLostGroups(role config.Role, visit func(group uint32, cause string)) {
 	for _, record := range h.records {
 		wipedCounts := map[uint32]int{}
 		for _, node := range record.Nodes {
-			if record.Action != fault.ActionWipe || node.Role != config.RoleLedger {
+			if record.Action != fault.ActionWipe || node.Role != role {
 				continue
 			}
 			if wipedCounts[node.Group]++; wipedCounts[node.Group] == h.settings.ReplicaCount {
