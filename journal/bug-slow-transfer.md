@@ -15,4 +15,4 @@ every transfer between nodes, in both directions. A peer that has vanished or is
 **Cost.** A connection that was busy when its peer was paused can last one more interval. A transfer still ends if a chunk of 1 MiB makes no
 progress for 30 s, so it needs about 0.5 Mbit/s.
 
-**Test.** `TestSilentConnectionEndsUnlessATransferAdvances`.
+**Tests.** `TestSilentConnectionEndsUnlessATransferAdvances`, and over gRPC `TestTransferOutlastsAPingThatWaitsBehindIt`.
