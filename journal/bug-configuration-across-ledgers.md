@@ -12,7 +12,20 @@ ledgers a change was made, and a repetition that all of those have seen goes to 
 look-up within 1 s, the change goes ahead, so that a dead ledger cannot block a suspension; an error then names the ledgers
 on which it has applied.
 
-**Cost.** One more read for each call. IDs from before version 4 have no count, so their repetition still reaches an added
-ledger.
+**Cost.** One more read for each call.
 
 **Tests.** `TestConflictingConfigurationChangesNoLedger` and `TestRepeatedConfigurationSkipsAddedLedger`.
+
+## IDs without a count
+
+**Found by** a review of that fix. An ID from before version 4 has no count, so its repetition still lifted an inherited suspension.
+
+**Fix.** The look-up also returns the account. Such a repetition skips the last added ledgers whose controls differ from the request
+and equal those of a ledger that has the ID. They already have the result of the later change.
+
+**Left.** The repetition applies on an added ledger whose controls differ from that ledger's, or that misses the look-up. In E1, a
+resumption failed on ledger 2, and its repetition must complete it. In E2, ledger 2 was added afterwards, and the member was then
+suspended there. Both have the same controls and the same record of the ID, so a rule that skips ledger 2 in E2 confirms in E1 a change
+that it has not made. Version 3 stored neither the count nor the cursor at which a ledger was announced.
+
+**Tests.** `uncounted_configuration_test.go` in `internal/server/gateway`, with E1 in the first test and E2 as an expected failure.

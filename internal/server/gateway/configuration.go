@@ -37,7 +37,7 @@ func (g *Gateway) ConfigureParticipant(
 		return nil, err
 	}
 	if len(request.Ledgers) == 0 {
-		ledgers = ledgers[:countOriginalLedgers(answers, len(ledgers))]
+		ledgers = ledgers[:g.countOriginalLedgers(change, answers, len(ledgers))]
 		change.LedgerCount = uint32(len(ledgers))
 	}
 	results := mapConcurrently(ledgers, func(ledger *ledgerGroup) *pb.LedgerResult {
@@ -95,16 +95,50 @@ func (g *Gateway) lookUpConfiguration(
 
 // countOriginalLedgers returns how many ledgers get a change for all ledgerCount of them. A ledger that was added after
 // the change has inherited it, and perhaps later ones, which a repetition would undo there.
-func countOriginalLedgers(answers []*pb.LedgerResult, ledgerCount int) int {
+func (g *Gateway) countOriginalLedgers(
+	change *pb.ConfigureAccountCommand, answers []*pb.LedgerResult, ledgerCount int,
+) int {
 	var originalCount int
 	for _, answer := range answers {
 		originalCount = min(max(originalCount, int(answer.FirstLedgerCount)), ledgerCount)
+	}
+	if originalCount == 0 {
+		originalCount = inferLedgerCount(change, answers, g.config.GetSettings().GetInitialLedgerCount())
 	}
 	isUnused := func(answer *pb.LedgerResult) bool { return answer.Error == nil && !answer.Duplicate }
 	if originalCount == 0 || slices.ContainsFunc(answers[:originalCount], isUnused) {
 		return ledgerCount
 	}
 	return originalCount
+}
+
+// inferLedgerCount returns 0 for a new ID. For a used one without a stored count, as before version 4, it omits the
+// last added ledgers on which change would only undo a later one: they have the controls of a ledger that has
+// applied both.
+func inferLedgerCount(change *pb.ConfigureAccountCommand, answers []*pb.LedgerResult, initialCount int) int {
+	index := slices.IndexFunc(answers, (*pb.LedgerResult).GetDuplicate)
+	if index < 0 {
+		return 0
+	}
+	requested := &pb.Account{
+		SelfLocking: change.GetSelfLocking(), Suspended: change.GetSuspended(), EscrowCap: change.GetEscrowCap(),
+	}
+	count := len(answers)
+	for ; count > initialCount; count-- {
+		last := answers[count-1]
+		if last.Duplicate || hasEqualControls(change, last.Account, requested) ||
+			!hasEqualControls(change, last.Account, answers[index].Account) {
+			break
+		}
+	}
+	return count
+}
+
+// hasEqualControls compares the controls that change sets. It returns false if left or right is nil.
+func hasEqualControls(change *pb.ConfigureAccountCommand, left, right *pb.Account) bool {
+	return left != nil && right != nil && (change.SelfLocking == nil || left.SelfLocking == right.SelfLocking) &&
+		(change.Suspended == nil || left.Suspended == right.Suspended) &&
+		(change.EscrowCap == nil || left.EscrowCap == right.EscrowCap)
 }
 
 // admitConfiguration makes participant a member, unless answers show that a ledger has answered the request before.
