@@ -19,4 +19,8 @@ repeats all of them in order.
 misses from before version 5, or more than five on one ledger with hours between them
 (`TestKnownIssueRestartKeepsABackOffFromMissesOfManyHours`).
 
+No loading rule can be exact with the last k times. In E1 a participant misses on ledger 1, then on ledger 2, and then k times on
+ledger 1 at intervals of an hour. E2 lacks the first miss. Each hour forgives one miss, so the count over all ledgers stays 2 in E1
+and 1 in E2, which means 20 s and 5 s. In both, each ledger has the count 1 and the same k times. A larger k only moves the limit.
+
 **Tests.** `TestConfigurationAfterAMissedProbeEndsNoBackOff`, `TestRestartKeepsABackOffFromSeveralLedgers`.

@@ -59,3 +59,16 @@ gives its own reason in E1. Both answers are `REFUSED`.
 
 `TestKnownIssueReuseIsDetectedWithoutAnyGroupOfTheFirstUse` and `TestKnownIssueRefusalHasOneReasonWithoutASharedLedger` show
 the two impossible cases.
+
+## Two reasons despite a common ledger
+
+**Found by** a review of the proof above, and shown in the simulation.
+
+A gateway reads ledgers 1 and 2 and finds no trace. Before its markers arrive, the shard, which reaches only ledger 2, marks that one
+and reports its reason. The gateway marks ledger 1, reads both markers, and reports `COORDINATOR_UNAVAILABLE`
+(`TestKnownIssueConcurrentRefusalsHaveOneReason`).
+
+**Failed attempt.** With the shard's reason prevailing in `swap.MergeRefusals`, that test passes and
+`TestShardAdoptsTheReasonOfAGatewayThatReachedOneLedger` fails. There the ledgers have the same two markers, but a gateway that reached
+only ledger 1 has reported first. So no precedence is right for both. A fix needs a further round in which the ledgers store which
+reason is about to be reported. That is not built: it adds a commit to every refusal, and leaves the case without a common ledger.

@@ -22,6 +22,11 @@ can then have an outcome under it. The same race had four more paths:
 **What is left.** The shard reads only the ledgers of the reuse. If it reaches none that the gateway has marked, the reuse keeps
 the ID. Closing that would make every admission wait for all ledgers; see the [proof](bug-one-id-two-verdicts.md) for a gateway.
 
+**Failed attempt.** Before it answered `ID_CONFLICT`, a gateway read the submission's ledgers, and returned the refusal if a marker
+had its digest. `TestKnownIssueReuseOnUnmarkedLedgersDoesNotOvertakeARefusal` then passed, and `TestConflictThatWroteMarkersStaysAConflict`
+failed: a gateway that sees the first use only after it has written its markers answers `ID_CONFLICT`, which became `REFUSED`. Both leave
+the same markers. Also, the reuse had still settled under the ID.
+
 **Cost.** One query of each ledger for such a refusal. `ID_CONFLICT` for a cycle in flight comes with that cycle's reveal or outcome.
 
 **Tests.** `withdrawal_test.go` in `internal/settlement/outcome`.
