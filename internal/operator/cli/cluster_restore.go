@@ -43,7 +43,8 @@ ledgers that survive and lists each claimed leg and each write that the restore 
 "cervane cluster reapply" then repeats those writes on the new cluster.
 
 The new cluster has new credentials, and its ledgers move no money until
-"cervane ledger resume all". It is local unless --hosts is given.`,
+"cervane cluster reapply" or "cervane ledger resume all". Only the latter
+resumes cycles. It is local unless --hosts is given.`,
 		Example: "  cervane cluster restore backups/monday restored --previous production",
 		Args:    cobra.ExactArgs(2),
 	}
