@@ -38,6 +38,10 @@ func (e *Environment) getReadiness() error {
 	if e.ctx.Err() != nil {
 		return errors.New("stopping")
 	}
+	if expiry := e.Credentials.GetExpiry(); time.Now().After(expiry) {
+		return fmt.Errorf(`its certificate expired at %s, so new connections fail; run "cervane cluster rotate"`,
+			expiry.UTC().Format(time.RFC3339))
+	}
 	if e.replica != nil {
 		if err := e.permit.getRemovalError(); err != nil {
 			return err
