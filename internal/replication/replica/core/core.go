@@ -196,7 +196,7 @@ func isPeerMessageType(messageType raftpb.MessageType) bool {
 }
 
 func (c *Core) receiveRaft(sender *peer, message *raftpb.Message) {
-	if !c.passesFence(message) {
+	if !c.passesFence(message) || c.detectReplacedCommit(message) {
 		return
 	}
 	sender.lastHeardAt = c.now.Monotonic

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -177,6 +178,22 @@ func (c *Core) describeDataLoss() string {
 	default:
 		return ""
 	}
+}
+
+// detectReplacedCommit stops a fenced member whose disk is from before an accepted loss. Raft would acknowledge its
+// committed entries as the leader's. The entries after such a loss have later terms than all before it.
+func (c *Core) detectReplacedCommit(message *raftpb.Message) bool {
+	entries := message.GetEntries()
+	if c.fence.isLifted || len(entries) == 0 || entries[0].GetIndex() > c.applied.Index {
+		return false
+	}
+	entry := entries[min(c.applied.Index-entries[0].GetIndex(), uint64(len(entries)-1))]
+	if entry.GetTerm() <= c.applied.Term {
+		return false
+	}
+	c.err = fmt.Errorf("the leader has term=%d at index=%d, but this member has applied term=%d at index=%d: %w",
+		entry.GetTerm(), entry.GetIndex(), c.applied.Term, c.applied.Index, storage.ErrCorrupt)
+	return true
 }
 
 // observeLeaderPause keeps a leader from stamping an entry after a pause, until it knows that it has not been deposed.

@@ -1,12 +1,14 @@
 package core
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -215,4 +217,31 @@ func TestExcludedMemberThatReturnsEmptyIsNoSecondLostDisk(t *testing.T) {
 	g.startMember(3, vfs.NewMem())
 	g.runFor(3 * time.Second)
 	g.expectServing(1, g.members...)
+}
+
+func TestDiskFromBeforeAnAcceptedLossIsQuarantined(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"shorter log": 20 * time.Second, "longer log": 2 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			g := startGroup(t, Config{})
+			g.runFor(10 * time.Second)
+			oldDisk := g.copyDisk(g.members[0])
+			g.config.HasServedBefore = true
+			for _, m := range g.members {
+				g.startMember(m.getID(), vfs.NewMem())
+			}
+			g.runFor(3 * time.Second)
+			for _, m := range g.members {
+				m.core.AcceptDataLoss(g.getInstant())
+			}
+			g.runFor(delay)
+			g.commitCommand()
+
+			returned := g.startMember(1, oldDisk)
+			g.allowsFailures = true
+			g.runFor(5 * time.Second)
+			if !errors.Is(returned.err, storage.ErrCorrupt) {
+				t.Errorf("error = %v, expected ErrCorrupt", returned.err)
+			}
+		})
+	}
 }
