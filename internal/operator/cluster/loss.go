@@ -89,7 +89,7 @@ type groupPosition struct {
 	// cursor divides the events in the snapshot from the later ones, and timeMS is the group's time at it.
 	cursor uint64
 	timeMS int64
-	// eventCursor is GroupSnapshot.EventCursor.
+	// eventCursor is a ledger's GroupSnapshot.EventCursor, or the cursor of a shard's last outcome. It is 0 if unknown.
 	eventCursor uint64
 }
 
@@ -105,24 +105,27 @@ func (b *Backup) readGroupPosition(id config.NodeID) (position groupPosition, er
 		return position, err
 	}
 	defer file.Close()
-	position.eventCursor = entry.EventCursor
-	position.cursor, position.timeMS, err = storage.ReadExportedPosition(bufio.NewReader(file))
+	exported, err := storage.ReadExportedPosition(bufio.NewReader(file))
 	if err != nil {
 		return position, fmt.Errorf("%s: %w", file.Name(), err)
+	}
+	position = groupPosition{cursor: exported.Index, timeMS: exported.TimeMS, eventCursor: entry.EventCursor}
+	if id.Role == config.RoleCoordinator && b.Version > 1 {
+		position.eventCursor = exported.EventCursor
 	}
 	return position, nil
 }
 
-// checkHistory fails if ledger has lost the history of the snapshot, and has since logged as many entries again.
-// A snapshot has at least the event of its pause. Every record of a log that began again is younger than the snapshot.
-func (p groupPosition) checkHistory(ctx context.Context, ledger *replica.Client) error {
+// checkHistory fails if group has lost the history of the snapshot, and has since logged as many entries again.
+// The snapshot must have an event, as a ledger's has that of its pause. Every record of a log that began again is younger.
+func (p groupPosition) checkHistory(ctx context.Context, group *replica.Client) error {
 	if p.cursor == 0 {
 		return nil
 	}
-	err := ledger.Subscribe(ctx, machine.StreamEvents, max(p.eventCursor, 1)-1,
+	err := group.Subscribe(ctx, machine.StreamEvents, max(p.eventCursor, 1)-1,
 		func(cursor uint64, timeMS int64, _ []byte) error {
 			if timeMS > p.timeMS {
-				return fmt.Errorf("the ledger's record at cursor=%d has time_ms=%d, expected an event up to the "+
+				return fmt.Errorf("the group's record at cursor=%d has time_ms=%d, expected an event up to the "+
 					"backup's time_ms=%d: it has lost its data", cursor, timeMS, p.timeMS)
 			}
 			return errEndOfRead

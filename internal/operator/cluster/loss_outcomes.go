@@ -29,6 +29,11 @@ func (a *Access) readSettledLegs(ctx context.Context, backup *Backup, number uin
 		return err
 	}
 	read := func(ctx context.Context, shard *replica.Client) error {
+		if position.eventCursor != 0 {
+			if err := position.checkHistory(ctx, shard); err != nil {
+				return err
+			}
+		}
 		return readOutcomes(ctx, shard, position, a.Config.Settings.RefundGuard, visit)
 	}
 	return a.readWhileAnswering(ctx, config.RoleCoordinator, number, read)

@@ -19,7 +19,7 @@ func TestExportStartsWithManifestAlone(t *testing.T) {
 	})
 	requireNoError(t, g.newClient(Caller{Role: machine.RoleAdmin}).ExportSnapshot(t.Context(), collect))
 	first := bytes.NewReader(chunks[0])
-	_, _, err := storage.ReadExportedPosition(first)
+	_, err := storage.ReadExportedPosition(first)
 	if err != nil || first.Len() > 0 || len(chunks) < 2 {
 		t.Errorf("the first of %d messages has %d bytes after its manifest, and error=%v; expected the manifest alone",
 			len(chunks), first.Len(), err)

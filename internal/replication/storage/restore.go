@@ -6,16 +6,34 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// ReadExportedPosition returns the log index and the group's time of a stream that ExportSnapshot wrote.
-func ReadExportedPosition(reader io.Reader) (index uint64, timeMS int64, err error) {
+// ExportedPosition describes the last entry of a snapshot.
+type ExportedPosition struct {
+	Index  uint64
+	TimeMS int64
+	// EventCursor is that of the last record of machine.StreamEvents, or 0 if the snapshot holds none.
+	EventCursor uint64
+}
+
+// ReadExportedPosition reads the start of a stream that ExportSnapshot wrote.
+func ReadExportedPosition(reader io.Reader) (ExportedPosition, error) {
 	manifest := new(pb.StoredManifest)
 	if err := exportFormat.ReadMessage(reader, manifest); err != nil {
-		return 0, 0, fmt.Errorf("read snapshot manifest: %w", err)
+		return ExportedPosition{}, fmt.Errorf("read snapshot manifest: %w", err)
 	}
-	return manifest.GetHistory().GetIndex(), manifest.GetHistory().GetTimeMs(), nil
+	history := manifest.GetHistory()
+	position := ExportedPosition{Index: history.GetIndex(), TimeMS: history.GetTimeMs()}
+	if streams := history.GetStreams(); len(streams) > int(machine.StreamEvents) {
+		for _, segment := range streams[machine.StreamEvents].GetSegments() {
+			if cursors := segment.GetLastCursors(); len(cursors) > 0 {
+				position.EventCursor = cursors[len(cursors)-1]
+			}
+		}
+	}
+	return position, nil
 }
 
 // Rebase turns a backup into the start of a new log at firstIndex, which must be
