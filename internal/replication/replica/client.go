@@ -90,7 +90,7 @@ func (c *Client) Query(ctx context.Context, payload []byte, consistency Consiste
 		if err != nil {
 			return err
 		}
-		return copyChunks(&response, stream)
+		return receiveAnswer(ctx, &response, stream)
 	})
 	if err != nil {
 		return nil, err

@@ -1,6 +1,30 @@
 package replica
 
-import "context"
+import (
+	"context"
+	"io"
+	"sync/atomic"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+type transferFlagKey struct{}
+
+// WithTransferFlag returns a context for one Query, which sets isTransferring while a member is sending the answer. The
+// transport's keepalive ends a transfer whose member has failed.
+func WithTransferFlag(ctx context.Context, isTransferring *atomic.Bool) context.Context {
+	return context.WithValue(ctx, transferFlagKey{}, isTransferring)
+}
+
+func receiveAnswer(ctx context.Context, answer io.Writer, stream pb.GroupService_QueryClient) error {
+	if isTransferring, hasFlag := ctx.Value(transferFlagKey{}).(*atomic.Bool); hasFlag {
+		// A member sends the header with its first chunk. Recv reports an error again.
+		header, _ := stream.Header()
+		isTransferring.Store(header != nil)
+		defer isTransferring.Store(false)
+	}
+	return copyChunks(answer, stream)
+}
 
 // QueryLinearizable is Query with Linearizable, for callers that take a function.
 func (c *Client) QueryLinearizable(ctx context.Context, payload []byte) ([]byte, error) {

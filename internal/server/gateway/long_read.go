@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/replication/replica"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -17,27 +19,31 @@ func isLongRead(query *pb.LedgerQuery) bool {
 }
 
 // limitLongRead returns a context that ends with the first queryTimeout at whose end isAnswering is false, or after
-// maxLongReadDuration. isAnswering takes at most probeTimeout. The caller calls cancel.
-func limitLongRead(ctx context.Context, isAnswering func(context.Context) bool) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithTimeout(ctx, maxLongReadDuration)
+// maxLongReadDuration, but not while isTransferring. isAnswering takes at most probeTimeout. The caller calls cancel.
+func limitLongRead(
+	ctx context.Context, isTransferring *atomic.Bool, isAnswering func(context.Context) bool,
+) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	deadline := time.Now().Add(maxLongReadDuration)
 	go func() {
 		defer cancel()
 		for wait.SleepUnlessDone(ctx, queryTimeout-probeTimeout) {
 			periodEnd := time.Now().Add(probeTimeout)
-			hasAnswered := isAnswering(ctx)
-			if !wait.SleepUnlessDone(ctx, time.Until(periodEnd)) || !hasAnswered {
+			mayContinue := isAnswering(ctx) && periodEnd.Before(deadline)
+			if !wait.SleepUnlessDone(ctx, time.Until(periodEnd)) || !mayContinue && !isTransferring.Load() {
 				return
 			}
 		}
 	}()
-	return ctx, cancel
+	// The context of the probes has no flag, because their answers would reset it.
+	return replica.WithTransferFlag(ctx, isTransferring), cancel
 }
 
 // runLongRead is runQuery without its limit on a read that the ledger has begun, while it answers other queries.
 func (l *ledgerGroup) runLongRead(ctx context.Context, query *pb.LedgerQuery, result queryResult) *pb.Error {
 	admissionCtx, cancelAdmission := context.WithTimeout(ctx, queryTimeout)
 	defer cancelAdmission()
-	ctx, cancel := limitLongRead(ctx, func(ctx context.Context) bool {
+	ctx, cancel := limitLongRead(ctx, new(atomic.Bool), func(ctx context.Context) bool {
 		return l.probeStatus(ctx, afterAllRevocations) != nil
 	})
 	defer cancel()

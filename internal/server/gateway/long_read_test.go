@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,7 +14,7 @@ func TestLongReadLastsWhileItsLedgerAnswers(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			startedAt, probeCount := time.Now(), 0
-			ctx, cancel := limitLongRead(t.Context(), func(context.Context) bool {
+			ctx, cancel := limitLongRead(t.Context(), new(atomic.Bool), func(context.Context) bool {
 				probeCount++
 				return probeCount <= answerCount
 			})
@@ -24,4 +25,21 @@ func TestLongReadLastsWhileItsLedgerAnswers(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLongReadLastsWhileItsAnswerIsTransferred(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const expected = 2 * maxLongReadDuration
+		var isTransferring atomic.Bool
+		isTransferring.Store(true)
+		startedAt := time.Now()
+		time.AfterFunc(expected-time.Second, func() { isTransferring.Store(false) })
+		// Each probe is queued behind the answer.
+		ctx, cancel := limitLongRead(t.Context(), &isTransferring, func(context.Context) bool { return false })
+		defer cancel()
+		<-ctx.Done()
+		if actual := time.Since(startedAt); actual != expected {
+			t.Errorf("the read ended after %s, expected %s", actual, expected)
+		}
+	})
 }

@@ -14,7 +14,8 @@ const (
 	maxPeriodWait = 5 * time.Second
 	// clockPollInterval separates the reads of a ledger whose next entry will end the period.
 	clockPollInterval = 20 * time.Millisecond
-	// statementTimeout bounds the wait for the period's end plus the search for a page's first entry.
+	// statementTimeout bounds the wait for the period's end plus the search for a page's first entry. It
+	// interrupts no read.
 	statementTimeout = 30 * time.Second
 )
 
@@ -30,16 +31,18 @@ func (g *Gateway) GetStatement(ctx context.Context, request *pb.GetStatementRequ
 		Participant: request.Participant, FromMs: request.FromMs, UntilMs: request.UntilMs,
 		Limit: uint32(pb.GetPageSize(request.GetLimit())), PageToken: position.token,
 	}
-	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
-	defer cancel()
+	deadline := time.Now().Add(statementTimeout)
 	for {
-		result, err := ledger.readEndedPeriod(ctx, query)
+		result, err := ledger.readEndedPeriod(ctx, query, deadline)
 		if err != nil {
 			return nil, err
 		}
 		// A page's balances are known only once an entry, or the end of the history, has been found.
 		query.PageToken = result.NextPageToken
 		if len(query.PageToken) > 0 && len(result.Statement.Entries) == 0 {
+			if time.Now().After(deadline) {
+				return nil, ledger.convertError(context.DeadlineExceeded)
+			}
 			continue
 		}
 		if err := ledger.addReferences(ctx, request.Participant, result.Statement.Entries); err != nil {
@@ -59,6 +62,7 @@ func (g *Gateway) GetStatement(ctx context.Context, request *pb.GetStatementRequ
 func (l *ledgerGroup) readEndedPeriod(
 	ctx context.Context,
 	query *pb.StatementQuery,
+	deadline time.Time,
 ) (*pb.LedgerQueryResult, *pb.Error) {
 	for {
 		result, err := l.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Statement{Statement: query}})
@@ -79,7 +83,8 @@ func (l *ledgerGroup) readEndedPeriod(
 					"omit its end for a statement up to now",
 				formatTime(query.UntilMs), l.name, formatTime(result.TimeMs))
 		}
-		if !wait.SleepUnlessDone(ctx, max(time.Duration(remainingMS)*time.Millisecond, clockPollInterval)) {
+		if time.Now().After(deadline) ||
+			!wait.SleepUnlessDone(ctx, max(time.Duration(remainingMS)*time.Millisecond, clockPollInterval)) {
 			return nil, err
 		}
 	}
