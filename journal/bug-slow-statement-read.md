@@ -13,6 +13,6 @@ transport's keepalive and a change of leader still do.
 **Failed attempt.** The probes shared the read's context, and reset its flag. The unit test passed, and the real processes did not.
 
 **Cost.** A ledger that falls silent during a transfer is noticed by the keepalive, after 15 s or more instead of 6 s. Other queries keep their 5 s,
-so on such a link a list needs a lower `limit`.
+so on such a link a list needs a lower `limit`. At 50 kbit/s the same page still failed after 5 s.
 
 **Test.** `TestLongReadLastsWhileItsAnswerIsTransferred`.
