@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"math"
+	"slices"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -71,7 +72,7 @@ func (l *Ledger) readSwapEvidence(query *pb.HeldSwapsQuery, result *pb.LedgerQue
 func (b *evidenceBasis) selectExcludedLedgers(held *pb.HeldSwap, record *pb.SubmissionRecord) wire.LedgerSet {
 	cycleLedgers, excluded := wire.LedgerSet(held.Ledgers), wire.NewLedgerSet(b.ledger)
 	if cycleLedgers&excluded == 0 || b.timeMS < held.FirstTimeoutMs || held.FirstTimeoutMs < b.completeFromMS ||
-		record.Expired {
+		record.Expired || hasOtherCycle(record, held) {
 		return 0
 	}
 	if record.Refusal != noRefusal || !b.hasEveryLegLocked(record, held.Hashlock) {
@@ -85,6 +86,13 @@ func (b *evidenceBasis) selectExcludedLedgers(held *pb.HeldSwap, record *pb.Subm
 		}
 	}
 	return excluded
+}
+
+// hasOtherCycle reports whether record has an attempt of another cycle with the ID of held, as after a shard's loss of
+// data. Its marker says nothing about held, and its record may hide a claim of held.
+func hasOtherCycle(record *pb.SubmissionRecord, held *pb.HeldSwap) bool {
+	return slices.ContainsFunc(record.Swaps,
+		func(attempt *pb.SwapRecord) bool { return attempt.Terms.FirstTimeoutMs != held.FirstTimeoutMs })
 }
 
 func (b *evidenceBasis) hasEveryLegLocked(record *pb.SubmissionRecord, hashlock []byte) bool {

@@ -143,3 +143,22 @@ func TestOnlyTheWatcherOfVersion5ReleasesAHeldEscrow(t *testing.T) {
 		})
 	}
 }
+
+// A shard that has lost its data cancels the repetition of a submission under another hashlock.
+func TestMarkerOfAnotherCycleWithTheIDExcludesNothing(t *testing.T) {
+	for _, isClaimed := range []bool{true, false} {
+		f, escrow := newFundedFixture(t), buildEscrow("s")
+		f.requireAccepted(escrow)
+		if isClaimed {
+			f.requireAccepted(&pb.ClaimCommand{Secret: getSecret("s"), FollowUp: true})
+		}
+		f.advanceTo(firstTimeoutMS + 5000)
+		repetition := buildTerms("repetition", 10, 1, 2, 3)
+		repetition.SubmissionId = "s"
+		repetition.FirstTimeoutMs, repetition.LeaseUntilMs = f.timeMS+leadMS, f.timeMS+leadMS
+		f.requireAccepted(&cancelCommand{Terms: repetition, Reason: pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE})
+		if evidence := f.readEvidence(escrow.Terms)[0]; evidence.ExcludedLedgers != 0 {
+			t.Errorf("is_claimed=%t gave evidence={%v}, expected no excluded ledger", isClaimed, evidence)
+		}
+	}
+}

@@ -103,6 +103,9 @@ func (d *derivation) observeViews(views ledgerViews) {
 	}
 	lacksAttempts := cycle == nil || isKnownByMarkerOnly(cycle)
 	switch {
+	case !lacksAttempts && d.mayHaveWithdrawnRival(cycle, views):
+		d.cycle, d.views, d.isUsed, d.isConflict, d.marker = nil, views, true, false, nil
+		return
 	case !lacksAttempts && d.hasOtherContent(views):
 		d.cycle, d.views, d.isUsed, d.isConflict, d.marker = nil, views, true, true, nil
 		return

@@ -99,6 +99,15 @@ func (d *derivation) hasWithdrawnAttempt(cycle *pb.Cycle, views ledgerViews) boo
 	return isStopped && (d.hasRivalMarker(views) || d.hasOtherContent(views) || !matchesSubmission(cycle, d.submission))
 }
 
+// mayHaveWithdrawnRival reports whether the waiter has a marker, whose copy on a silent ledger may have stopped cycle,
+// an attempt of other content. Only that ledger or the shard can then tell which of the two has the ID.
+func (d *derivation) mayHaveWithdrawnRival(cycle *pb.Cycle, views ledgerViews) bool {
+	isClaimed := func(status *pb.LegStatus) bool { return status.State == pb.LegClaimed }
+	return d.submission != nil && (d.hasOtherContent(views) || !matchesSubmission(cycle, d.submission)) &&
+		d.summarizeMarkers(views).same != nil && len(listSilentLedgers(listLedgers(cycle), views)) > 0 &&
+		!slices.ContainsFunc(cycle.LegStatuses, isClaimed)
+}
+
 // removeAttempts returns a copy of views with only their markers.
 func removeAttempts(views ledgerViews) ledgerViews {
 	views = maps.Clone(views)

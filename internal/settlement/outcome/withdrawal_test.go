@@ -149,3 +149,16 @@ func TestReuseOfACycleInFlightIsAConflict(t *testing.T) {
 	newGateway(t, cluster).requireAnswer(reuse, answerConflict)
 	cluster.RequireOutcome("cycle", time.Second, settled)
 }
+
+// Only ledger 3 has the marker that has stopped the reuse.
+func TestWithdrawnReuseIsNoConflictWithoutItsMarkedLedger(t *testing.T) {
+	cluster, original := prepareRefusal(t, 4)
+	newGateway(t, cluster).requireAnswer(preparePair(cluster, "cycle", 3, 4), answerConflict)
+	g := newIsolatedGateway(t, cluster, 3)
+	received := g.startSubmissions(original)
+	g.runFor(20 * time.Second)
+	g.unreachableLedgers = nil
+	if actual := describeResult(g.waitForAnswer(received)); actual != answerAbandoned {
+		t.Errorf("answer=%s, expected %s", actual, answerAbandoned)
+	}
+}
