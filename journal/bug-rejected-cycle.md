@@ -20,5 +20,8 @@ the debts (`TestKnownIssueRejectedDebtStaysWithheldAfterARestart`).
 The withheld debt is the agent's own, also if it objects to the party that pays it. The cycles in flight when an
 agent or its gateway stops are still refused.
 
+**Abandoned attempt.** A loading finder left out each account with three recorded misses for two hours. That known issue's test then
+passed, but the rule also withholds the account's approved debts, and turns a back-off of 80 s into two hours. A lock record names no debt.
+
 **Tests.** `TestRejectionOfOneCycleBlocksNoOtherCycle`, `TestRejectedDebtIsExplainedAndOfferedAgain`, and the slow agent of
 `TestAgentDrainsABacklogWithoutAMiss`.
