@@ -53,25 +53,27 @@ func TestPredecessorFormsNoMajorityWithAStalePeer(t *testing.T) {
 
 func TestPredecessorConfirmsNoRecordOfARestartedPeer(t *testing.T) {
 	t.Parallel()
-	var successors testSuccessors
+	var successors [3]testSuccessors
 	recordDirectory := t.TempDir()
 	g := startGroup(t, func(config *Config) {
 		config.RecordPath = filepath.Join(recordDirectory, fmt.Sprint(RecordPrefix, config.MemberID))
-		if config.MemberID == 2 {
-			config.Successors = &successors
-		}
+		config.Successors = &successors[config.MemberID-1]
 	})
-	waitUntil(t, "member 3 to know the record of member 2", func() bool {
-		record, _ := readRecordFile(filepath.Join(recordDirectory, RecordPrefix+"3"))
-		return record.PeerRecordIDs[1] != 0
+	// A follower that ignores a leading predecessor would commit nothing.
+	peer, followers := g.waitForLeader()
+	peerIndex, predecessorID := slices.Index(g.members, peer), uint64(slices.Index(g.members, followers[0])+1)
+	waitUntil(t, "the predecessor to know the peer's record", func() bool {
+		record, _ := readRecordFile(filepath.Join(recordDirectory, fmt.Sprint(RecordPrefix, predecessorID)))
+		return record.PeerRecordIDs[peerIndex] != 0
 	})
-	successors.successor.Store(&pb.MemberSuccessor{MemberId: 3, Generation: 1})
-	peer := g.members[1]
+	successors[peerIndex].successor.Store(&pb.MemberSuccessor{MemberId: predecessorID, Generation: 1})
 	commitIndex := peer.node.GetStatus().GetCommitIndex()
-	waitUntil(t, "a commit without member 3", func() bool { return peer.node.GetStatus().GetCommitIndex() > commitIndex+1 })
-	g.killMember(g.members[0])
+	waitUntil(t, "a commit without the predecessor", func() bool {
+		return peer.node.GetStatus().GetCommitIndex() > commitIndex+1
+	})
+	g.killMember(followers[1])
 	g.killMember(peer)
-	successors.successor.Store(nil)
+	successors[peerIndex].successor.Store(nil)
 	g.startMember(peer)
 
 	ctx, cancel := context.WithTimeout(t.Context(), 6*defaultElectionTimeout)
