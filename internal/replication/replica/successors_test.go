@@ -53,27 +53,32 @@ func TestPredecessorFormsNoMajorityWithAStalePeer(t *testing.T) {
 
 func TestPredecessorConfirmsNoRecordOfARestartedPeer(t *testing.T) {
 	t.Parallel()
-	var successors [3]testSuccessors
+	var successors testSuccessors
 	recordDirectory := t.TempDir()
 	g := startGroup(t, func(config *Config) {
 		config.RecordPath = filepath.Join(recordDirectory, fmt.Sprint(RecordPrefix, config.MemberID))
-		config.Successors = &successors[config.MemberID-1]
+		if config.MemberID == 2 {
+			config.Successors = &successors
+		}
 	})
-	// A follower that ignores a leading predecessor would commit nothing.
-	peer, followers := g.waitForLeader()
-	peerIndex, predecessorID := slices.Index(g.members, peer), uint64(slices.Index(g.members, followers[0])+1)
-	waitUntil(t, "the predecessor to know the peer's record", func() bool {
-		record, _ := readRecordFile(filepath.Join(recordDirectory, fmt.Sprint(RecordPrefix, predecessorID)))
-		return record.PeerRecordIDs[peerIndex] != 0
+	// Member 2 would commit nothing while it ignores its leader.
+	if leader, _ := g.waitForLeader(); leader == g.members[2] {
+		g.killMember(leader)
+		g.waitForLeader()
+		g.startMember(leader)
+		g.waitUntilCaughtUp()
+	}
+	waitUntil(t, "member 3 to know the record of member 2", func() bool {
+		record, _ := readRecordFile(filepath.Join(recordDirectory, RecordPrefix+"3"))
+		return record.PeerRecordIDs[1] != 0
 	})
-	successors[peerIndex].successor.Store(&pb.MemberSuccessor{MemberId: predecessorID, Generation: 1})
+	successors.successor.Store(&pb.MemberSuccessor{MemberId: 3, Generation: 1})
+	peer := g.members[1]
 	commitIndex := peer.node.GetStatus().GetCommitIndex()
-	waitUntil(t, "a commit without the predecessor", func() bool {
-		return peer.node.GetStatus().GetCommitIndex() > commitIndex+1
-	})
-	g.killMember(followers[1])
+	waitUntil(t, "a commit without member 3", func() bool { return peer.node.GetStatus().GetCommitIndex() > commitIndex+1 })
+	g.killMember(g.members[0])
 	g.killMember(peer)
-	successors[peerIndex].successor.Store(nil)
+	successors.successor.Store(nil)
 	g.startMember(peer)
 
 	ctx, cancel := context.WithTimeout(t.Context(), 6*defaultElectionTimeout)

@@ -83,8 +83,14 @@ func (g *Gateway) revokeRemovedMember(ctx context.Context, name string, earlierT
 // write to a ledger thus learns of the removal, also if it cannot reach the registry. The sequence is 0 if the
 // registry has not answered.
 func (g *Gateway) publishRemoval(ctx context.Context, name string) (removalSequence uint64, _ *pb.Error) {
+	totals, err := g.members.executeQuery(ctx,
+		&pb.RegistryQuery{Kind: &pb.RegistryQuery_FindMembers{FindMembers: &pb.MemberNames{}}})
+	if err != nil {
+		return 0, err
+	}
 	command := &pb.RegistryCommand{
 		Kind: &pb.RegistryCommand_RemoveMember{RemoveMember: name}, Action: newActionTemplate(ctx),
+		KnownRemovalSequence: &totals.RemovalSequence,
 	}
 	result, err := g.members.executeCommand(ctx, command)
 	if err != nil {

@@ -10,6 +10,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
@@ -165,22 +167,25 @@ func (g *Gateway) addRevocations(ledger uint32, revocations ...*pb.RevokedToken)
 // pollRevocations keeps the union of the ledgers' revocations, and copies each
 // to the ledgers that were down when it was made.
 func (g *Gateway) pollRevocations(ctx context.Context) {
+	var slowPoll errgroup.Group
+	slowPoll.SetLimit(1)
+	defer func() { _ = slowPoll.Wait() }()
 	for knownCount := 0; ; {
 		ledgers := g.listLedgers()
 		for ; knownCount < len(ledgers); knownCount++ {
 			g.tokens.markAllMissing(ledgers[knownCount].number)
 		}
 		startedAt := time.Now()
-		isRead := mapConcurrently(ledgers, func(ledger *ledgerGroup) bool {
-			isAnswered := g.readRevocations(ctx, ledger)
-			if isAnswered {
-				g.tokens.lastAnswer.setStart(startedAt)
-			}
-			return isAnswered
-		})
+		isRead := g.pollLedgers(ctx, ledgers, probeTimeout)
 		g.tokens.lastPoll.setStart(startedAt)
 		if slices.Contains(isRead, true) {
 			g.tokens.finishRefresh()
+		} else {
+			// Writes need an answer, which on a slow link takes longer than probeTimeout.
+			slowPoll.TryGo(func() error {
+				g.pollLedgers(ctx, ledgers, revocationDelay)
+				return nil
+			})
 		}
 		for index, ledger := range ledgers {
 			if !isRead[index] {
@@ -197,11 +202,26 @@ func (g *Gateway) pollRevocations(ctx context.Context) {
 	}
 }
 
+// pollLedgers returns the result of readRevocations for each of ledgers. timeout applies to each page.
+func (g *Gateway) pollLedgers(ctx context.Context, ledgers []*ledgerGroup, timeout time.Duration) []bool {
+	startedAt := time.Now()
+	return mapConcurrently(ledgers, func(ledger *ledgerGroup) bool {
+		isAnswered := g.readRevocations(ctx, ledger, timeout)
+		if isAnswered {
+			g.tokens.lastAnswer.setStart(startedAt)
+		}
+		return isAnswered
+	})
+}
+
 // readRevocations reads the revocations that ledger has added, and reports whether it has reached their end.
-func (g *Gateway) readRevocations(ctx context.Context, ledger *ledgerGroup) bool {
+func (g *Gateway) readRevocations(ctx context.Context, ledger *ledgerGroup, timeout time.Duration) bool {
 	for {
 		readSequence := ledger.revocationSequence.Load()
-		status := ledger.probeStatus(ctx, readSequence)
+		pageCtx, cancel := context.WithTimeout(ctx, timeout)
+		result, _ := ledger.executeQuery(pageCtx, newStatusQuery(readSequence))
+		cancel()
+		status := result.Status
 		if status == nil {
 			return false
 		}

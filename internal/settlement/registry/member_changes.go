@@ -68,6 +68,13 @@ func (s *state) removeMember(recorder changeRecorder, name string, version uint8
 	return match
 }
 
+// isRemovalOutdated reports whether the member has been removed and added again since command was built.
+func (s *state) isRemovalOutdated(history machine.History, command *pb.RegistryCommand) bool {
+	name := command.GetRemoveMember()
+	return command.KnownRemovalSequence != nil && *command.KnownRemovalSequence < getLastRemoval(history, name) &&
+		!s.members.removed[s.members.names.FindString(name)]
+}
+
 // getLastRemoval returns 0 once the removal has expired from history, by when no command can still precede it.
 func getLastRemoval(history machine.History, name string) uint64 {
 	if value := history.Get([]byte(removalKeyPrefix + name)); value != nil {

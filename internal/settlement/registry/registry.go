@@ -49,6 +49,10 @@ func (s *state) applyCommand(
 			s.members.importMember(member)
 		}
 	case *pb.RegistryCommand_RemoveMember:
+		if entry.Version >= removalOrderVersion && s.isRemovalOutdated(history, command) {
+			return &pb.RegistryResult{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+				"participant=%q has been removed and added again during this call", kind.RemoveMember)}
+		}
 		result.Matches = []string{s.removeMember(recorder, kind.RemoveMember, entry.Version)}
 	case *pb.RegistryCommand_RecordTokens:
 		if entry.Version >= 3 {

@@ -31,4 +31,13 @@ func TestAdditionUndoesOnlyTheRemovalsThatItsSenderKnew(t *testing.T) {
 	remove("bob")
 	expectMatches(t, addAgain(first), "")
 	expectMatches(t, addAgain(repeated), "alice")
+
+	delayed := &pb.RegistryCommand{
+		Kind: &pb.RegistryCommand_RemoveMember{RemoveMember: "alice"}, KnownRemovalSequence: &first,
+	}
+	if result := apply(newRequest(delayed)); result.Error == nil {
+		t.Errorf("a removal that predates the addition has result={%v}, expected an error", result)
+	}
+	delayed.KnownRemovalSequence = &repeated
+	expectMatches(t, apply(newRequest(delayed)), "alice")
 }

@@ -69,13 +69,20 @@ func (c prototypeCache) listCapitalSpellings(name string) []string {
 	return append(spellings[1:], strings.Map(c.replaceCapitalI, name))
 }
 
-// ValidateNewName is ValidateNewID for a member's name, which must also have a key for each of its readings.
+// ValidateNewName is ValidateNewID for a member's name, whose words with Latin letters must also have few readings.
 // Like GetLookalikeKeys, it is not for a state machine.
 func ValidateNewName(field, name string) *pb.Error {
 	if err := ValidateNewID(field, name); err != nil || isPrintableASCII(name) {
 		return err
 	}
-	if count := len(prototypeCache{}.findAmbiguousLetters(normalizeName(name))); count > maxAmbiguousLetters {
+	count := 0
+	for word := range strings.FieldsFuncSeq(normalizeName(name), endsWord) {
+		// Ordinary Greek and Cyrillic words in capitals look Latin, but have no Latin letter.
+		if strings.ContainsFunc(word, func(character rune) bool { return unicode.Is(unicode.Latin, character) }) {
+			count += len(prototypeCache{}.findAmbiguousLetters(word))
+		}
+	}
+	if count > maxAmbiguousLetters {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"%s=%+q has %d look-alikes of I and l in words that look Latin, expected at most %d",
 			field, name, count, maxAmbiguousLetters)

@@ -33,7 +33,7 @@ func TestLookalikeOfBothCapitalIAndSmallLSharesAKey(t *testing.T) {
 func TestNameWithManyLookalikesOfIIsRefusedOnlyIfItLooksLatin(t *testing.T) {
 	for name, isExpectedValid := range map[string]bool{
 		"\u0406\u0406\u0406inois \u0406nc": false, "Illinois Inc": true, "ФІНАНСОВІ ІНВЕСТИЦІЇ І ЛІЗИНГ": true,
-		"بنك الإمارات الإسلامي ABC": true,
+		"بنك الإمارات الإسلامي ABC": true, "ΒΙΟΜΗΧΑΝΙΚΗ ΕΤΑΙΡΕΙΑ": true, "ІНТЕРСІТІ ІНВЕСТ": true,
 	} {
 		if err := swap.ValidateNewName("name", name); (err == nil) != isExpectedValid {
 			t.Errorf("%+q has error=%v, expected valid=%t", name, err, isExpectedValid)

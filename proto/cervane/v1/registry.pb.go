@@ -147,9 +147,12 @@ type RegistryCommand struct {
 	Kind isRegistryCommand_Kind `protobuf_oneof:"kind"`
 	// The time and the actor of an operator's command. With it, the registry lists each addition or removal of a member
 	// and each new token in the same step as it makes the change.
-	Action        *OperatorAction `protobuf:"bytes,30,opt,name=action,proto3" json:"action,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Action *OperatorAction `protobuf:"bytes,30,opt,name=action,proto3" json:"action,omitempty"`
+	// For remove_member, from version 5: the removal_sequence that the sender has read. The command is refused if the
+	// name has been removed and added again since.
+	KnownRemovalSequence *uint64 `protobuf:"varint,31,opt,name=known_removal_sequence,json=knownRemovalSequence,proto3,oneof" json:"known_removal_sequence,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RegistryCommand) Reset() {
@@ -257,6 +260,13 @@ func (x *RegistryCommand) GetAction() *OperatorAction {
 		return x.Action
 	}
 	return nil
+}
+
+func (x *RegistryCommand) GetKnownRemovalSequence() uint64 {
+	if x != nil && x.KnownRemovalSequence != nil {
+		return *x.KnownRemovalSequence
+	}
+	return 0
 }
 
 type isRegistryCommand_Kind interface {
@@ -1003,7 +1013,7 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\x0elists_addition\x18\x06 \x01(\bR\rlistsAddition\x12#\n" +
 	"\rkeeps_removal\x18\a \x01(\bR\fkeepsRemoval\x129\n" +
 	"\x16known_removal_sequence\x18\b \x01(\x04H\x00R\x14knownRemovalSequence\x88\x01\x01B\x19\n" +
-	"\x17_known_removal_sequence\"\xf7\x03\n" +
+	"\x17_known_removal_sequence\"\xcd\x04\n" +
 	"\x0fRegistryCommand\x12D\n" +
 	"\x10register_members\x18\x01 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\x0fregisterMembers\x12@\n" +
 	"\x0eimport_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\rimportMembers\x12%\n" +
@@ -1012,8 +1022,10 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\rrecord_tokens\x18\x14 \x01(\v2\x18.cervane.v1.TokenRecordsH\x00R\frecordTokens\x12@\n" +
 	"\x0erecord_actions\x18\x15 \x01(\v2\x17.cervane.v1.ActionBatchH\x00R\rrecordActions\x12O\n" +
 	"\x15record_action_batches\x18\x16 \x01(\v2\x19.cervane.v1.ActionBatchesH\x00R\x13recordActionBatches\x122\n" +
-	"\x06action\x18\x1e \x01(\v2\x1a.cervane.v1.OperatorActionR\x06actionB\x06\n" +
-	"\x04kind\"B\n" +
+	"\x06action\x18\x1e \x01(\v2\x1a.cervane.v1.OperatorActionR\x06action\x129\n" +
+	"\x16known_removal_sequence\x18\x1f \x01(\x04H\x01R\x14knownRemovalSequence\x88\x01\x01B\x06\n" +
+	"\x04kindB\x19\n" +
+	"\x17_known_removal_sequence\"B\n" +
 	"\rActionBatches\x121\n" +
 	"\abatches\x18\x01 \x03(\v2\x17.cervane.v1.ActionBatchR\abatches\";\n" +
 	"\vMemberNames\x12,\n" +

@@ -155,6 +155,13 @@ func (m *RegistryCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.KnownRemovalSequence != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.KnownRemovalSequence))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Action != nil {
 		size, err := m.Action.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -985,6 +992,9 @@ func (m *RegistryCommand) SizeVT() (n int) {
 	if m.Action != nil {
 		l = m.Action.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KnownRemovalSequence != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.KnownRemovalSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1947,6 +1957,26 @@ func (m *RegistryCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownRemovalSequence", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnownRemovalSequence = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

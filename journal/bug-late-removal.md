@@ -1,0 +1,11 @@
+# A delayed removal undid a confirmed addition
+
+**Found by** an independent test of an earlier fix. A removal waited behind a cut link while the operator repeated it and added the member again. It then applied.
+
+**Cause.** `remove_member` was unconditional.
+
+**Fix.** It names the removal sequence that its sender has read, and is refused if the name has been removed and added since.
+
+**Cost.** A rule of version 5, and one more read for each removal.
+
+**Test.** The end of `TestAdditionUndoesOnlyTheRemovalsThatItsSenderKnew`.
