@@ -7,9 +7,5 @@
 **Cause.** HTTP/2 returns a connection's credit only when a handler reads, and two streams' windows filled the connection's.
 [The earlier fix](bug-sdk-stays-on-failed-gateway.md) gave each pipeline of the SDK a connection, which helps no other client.
 
-**Fix.** The connection's window is the sum of its streams' windows. `net/http` documents a limit of 4 MiB, but its source accepts
-2 GiB; the test fails if that changes. Dividing 4 MiB among 1,024 streams instead would limit each to 40 KB/s at a round trip of 100 ms.
-
-**Cost.** Each call that the gateway has admitted but is not reading can buffer 2 MiB, as it could before on a connection of its own.
-
-**Test.** `TestStalledWriteStreamsDoNotBlockTheirConnection`.
+**Failed attempt.** dcba7fd2, which also has a test, made the connection's window the sum of its streams' windows. In one independent run,
+cancelled streams then closed their connection, and one connection without a token took over 1 GiB. It was undone, so the bug is open.

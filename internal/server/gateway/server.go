@@ -34,7 +34,7 @@ const (
 	pingInterval = 15 * time.Second
 	pingTimeout  = 15 * time.Second
 	// receiveWindowBytes lets one stream carry 100,000 items/s at a round trip of 100 ms.
-	receiveWindowBytes = 2<<20 - 1
+	receiveWindowBytes = 4<<20 - 1
 	// shutdownTimeout is the time that calls get to report the shutdown to their clients.
 	shutdownTimeout = 2 * time.Second
 )
@@ -52,11 +52,9 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener, tlsConfig *t
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(g.config.Logger.Handler(), slog.LevelDebug),
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxConnectionStreams,
-			// Unread bytes count against the connection's window, so with less, stalled calls would block the others.
-			// net/http documents a limit of 4 MiB, but accepts math.MaxInt32.
-			MaxReceiveBufferPerConnection: maxConnectionStreams * receiveWindowBytes,
-			MaxReceiveBufferPerStream:     receiveWindowBytes,
+			MaxConcurrentStreams:          maxConnectionStreams,
+			MaxReceiveBufferPerConnection: receiveWindowBytes,
+			MaxReceiveBufferPerStream:     receiveWindowBytes / 2,
 			// Nothing is sent until a frame is complete, which on a slow link would look like a failure.
 			MaxReadFrameSize: 16 << 10,
 			SendPingTimeout:  pingInterval,
