@@ -209,6 +209,9 @@ var exemptKinds = map[string][]string{
 		"LedgerCommand.relay", "LedgerCommand.retain", "LedgerCommand.confirm_refusals",
 		"LedgerCommand.record_answers", "LedgerCommand.release_held", "LedgerCommand.record_digests",
 	},
+	"it is a precondition of remove_member, not a write": {
+		"RegistryCommand.known_removal_sequence",
+	},
 	"a restored cluster refuses every earlier token": {
 		"IssueToken", "RenewToken", "RevokeToken", "LedgerCommand.revoke_token", "RegistryCommand.record_tokens",
 	},
