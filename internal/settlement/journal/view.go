@@ -39,8 +39,14 @@ func (v *View) SetHistory(history machine.HistoryReader) { v.history, v.Source =
 // IsBudgetSpent reports whether the view has done the work of one page.
 func (v *View) IsBudgetSpent() bool { return v.cost >= maxReadCost }
 
+// GetIndexedFromMS returns the time from which FindCursor finds every batch of history: the horizon, rounded up to a
+// second. The time index has one record for each second, which expires with the first batch of that second.
+func GetIndexedFromMS(history machine.HistoryReader) int64 {
+	return int64(getSecond(history.GetHorizonMS()+999)) * 1000
+}
+
 // FindCursor returns a cursor after which lie all batches from fromMS on. With
-// fromMS = 0 these are the retained ones. It fails if a batch at or after a
+// fromMS = 0 these include all from GetIndexedFromMS on. It fails if a batch at or after a
 // bound that is not 0 has expired, because a balance at that bound is unknown.
 func (v *View) FindCursor(fromMS, untilMS int64) (uint64, error) {
 	record := &pb.TimeIndexRecord{PreviousCursor: &v.LastCursor, PreviousTimeMs: v.lastTimeMS}

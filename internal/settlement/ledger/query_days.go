@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -29,7 +30,8 @@ func (l *Ledger) readDays(query *pb.DayQuery, result *pb.LedgerQueryResult) hist
 	result.Day.IsPausedWithoutLease = l.paused && l.resumeAtMS == 0
 	maxLeadMS := l.retention.maxLeadMS
 	return func(history machine.HistoryReader) error {
-		result.CompleteFromMs = history.GetHorizonMS() + maxLeadMS
+		// readJournal finds its first batch in the time index.
+		result.CompleteFromMs = journal.GetIndexedFromMS(history) + maxLeadMS
 		return nil
 	}
 }
