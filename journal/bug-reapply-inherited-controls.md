@@ -1,9 +1,24 @@
-# An added ledger gets other controls after a restore
+# A ledger that was added again inherited other controls
 
-**Found by** an independent test of the restore tools, on real processes.
+**Found by** an independent test of the operator's tools. Format 4 had it too.
 
-**Symptom.** After `cluster reapply`, a ledger that was added since the backup has the other ledgers' final controls, so `--pay-due` can pay without a mandate.
+**Symptom.** A member had no mandate on a ledger that was added after the backup, and later gave one on ledger 1 only. After
+restore and `cluster reapply` it had a mandate on the added ledger, and `--pay-due` debited it there. Another member inherited a
+lifted suspension from a lost ledger, and its confirmed post was rejected.
 
-**Cause**, from reading. The loss report drops the controls that the ledger first inherited.
+**Cause.** The loss report dropped the events of the inheritance. The second addition read the earlier ledgers' final controls.
 
-**Open.** It has neither a fix nor a test yet.
+**Fix.** `loss.json` has `inherited_controls` for each added ledger that was read completely. `reapply` reads the second
+inheritance from the journal, and corrects each difference before the ledger's first write. No replicated rule changes.
+It leaves out:
+
+- a control that the ledger's own journal has changed, so that a repeated run undoes nothing;
+- a less strict value, if an earlier ledger's journal has a restriction of that control that is not from the report, or has a gap.
+
+Setting every account to the recorded values was rejected: it would lift a suspension that followed the restore.
+
+**Cost.** The report makes one query for each inherited control. `reapply` reads the added ledger's journal, and those of the
+earlier ledgers if it would lift a restriction. A restriction that is lifted between the restore and the second addition returns
+on the added ledger. Like a line of the report, a correction overwrites a change that is made while the command runs.
+
+**Test.** `TestReapplyRestoresInheritedControls`.

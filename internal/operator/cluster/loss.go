@@ -16,7 +16,10 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-var errEndOfRead = errors.New("reached the last record to read")
+var (
+	errEndOfRead     = errors.New("reached the last record to read")
+	errEventsExpired = errors.New("older than history_retention")
+)
 
 // Loss is what the previous cluster did after a backup, and a restore would undo.
 type Loss struct {
@@ -34,6 +37,8 @@ type Loss struct {
 	UnreadShards map[uint32]string `json:"unread_shards,omitempty"`
 	// openedNames lists the accounts that were opened after the backup.
 	openedNames []string
+	// inheritedControls becomes lossReport.InheritedControls.
+	inheritedControls map[uint32][]controlValue
 }
 
 // LostEvent is either a claimed leg or a write that a restore would undo.
@@ -53,7 +58,10 @@ func (a *Access) MeasureLoss(ctx context.Context, backup *Backup, visit func(Los
 		return Loss{}, fmt.Errorf("the backup has cluster_id=%s, but %s has cluster_id=%s",
 			backup.ClusterID, a.ClusterFile, a.Config.ID)
 	}
-	loss := Loss{UnreadLedgers: map[uint32]string{}, UnreadShards: map[uint32]string{}}
+	loss := Loss{
+		UnreadLedgers: map[uint32]string{}, UnreadShards: map[uint32]string{},
+		inheritedControls: map[uint32][]controlValue{},
+	}
 	for _, ledger := range a.Config.Settings.GetLedgers() {
 		position, err := backup.readGroupPosition(config.NodeID{Role: config.RoleLedger, Group: ledger.ID})
 		if err != nil {
@@ -73,7 +81,12 @@ func (a *Access) MeasureLoss(ctx context.Context, backup *Backup, visit func(Los
 				return err
 			}
 			backup.usedIndex = max(backup.usedIndex, estimateUsedIndex(status))
-			return readJournal(ctx, group, status, position, collector)
+			err = readJournal(ctx, group, status, position, collector)
+			if err != nil || position.cursor != 0 || status.AwaitsControls {
+				return err
+			}
+			loss.inheritedControls[ledger.ID] = append([]controlValue{}, collector.inheritedControls...)
+			return readControlScopes(ctx, group, loss.inheritedControls[ledger.ID])
 		}
 		if err := a.readWhileAnswering(ctx, config.RoleLedger, ledger.ID, read); err != nil {
 			loss.UnreadLedgers[ledger.ID] = err.Error()
@@ -174,7 +187,7 @@ func readJournal(
 			return err
 		}
 		afterCursor = findRetainedCursor(ctx, ledger, afterCursor+1, status.Cursor)
-		expiryErr = fmt.Errorf("its events up to cursor=%d are older than history_retention", afterCursor)
+		expiryErr = fmt.Errorf("its events up to cursor=%d are %w", afterCursor, errEventsExpired)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/atomicfile"
@@ -34,6 +35,9 @@ type lossReport struct {
 	Settings      []string     `json:"settings"`
 	LocalSettings []string     `json:"local_settings"`
 	Registry      registryLoss `json:"registry"`
+	// InheritedControls has a list, perhaps empty, for each ledger that was added after the backup and whose whole
+	// inheritance is known. Earlier releases wrote none.
+	InheritedControls map[uint32][]controlValue `json:"inherited_controls,omitempty"`
 }
 
 // WriteLossReport stores the result of MeasureLoss in a directory that is empty or absent: the
@@ -81,7 +85,7 @@ func (a *Access) writeLedgerLoss(ctx context.Context, backup *Backup, directory 
 	if err == nil && len(report.UnreadLedgers) > 0 {
 		err = a.writeUnreadLegs(ctx, backup, format, filepath.Join(directory, UnreadLegsDirectory), isListed, report)
 	}
-	report.WriteCounts = writeFiles.writeCounts
+	report.WriteCounts, report.InheritedControls = writeFiles.writeCounts, report.inheritedControls
 	return errors.Join(err, legsFile.Close(), writeFiles.closeFile())
 }
 
@@ -118,6 +122,14 @@ func loadLossReport(directory string) (*lossReport, error) {
 	}
 	if report.Version != lossReportVersion {
 		return nil, fmt.Errorf("%s: version=%d: expected %d", path, report.Version, lossReportVersion)
+	}
+	for ledger, values := range report.InheritedControls {
+		for _, value := range values {
+			if !slices.Contains(controlNames, value.Control) || value.Value <= 0 {
+				return nil, fmt.Errorf("%s: inherited_controls of ledger=%d has control=%q and value=%d: expected "+
+					"one of %q and a positive value", path, ledger, value.Control, value.Value, controlNames)
+			}
+		}
 	}
 	return report, nil
 }

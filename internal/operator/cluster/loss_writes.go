@@ -49,6 +49,8 @@ type writeCollector struct {
 	lastChange *pb.ObligationEvent
 	// openedNames lists the accounts that the lost records open.
 	openedNames []string
+	// inheritedControls lists the restrictions with which a ledger began that was added after the backup.
+	inheritedControls []controlValue
 }
 
 func newWriteCollector(backupCursor uint64, visit func(LostEvent)) *writeCollector {
@@ -129,6 +131,9 @@ func (c *writeCollector) collectRecord(reader *journal.Reader, fallbackID string
 	// resumed lock, or has the controls that an added ledger inherits.
 	isOwnRecord := event.GetAccount() != nil && reader.Actor == (journal.Actor{}) &&
 		(event.GetAccount().LockRecord != nil || c.backupCursor == 0)
+	if isOwnRecord && event.GetAccount().LockRecord == nil {
+		c.collectInheritance(event)
+	}
 	if fallbackID == "" || isOwnRecord {
 		return nil, nil
 	}

@@ -128,6 +128,9 @@ func (a *Access) ReapplyWrites(ctx context.Context, directory string, isDryRun b
 	if err := planControls(ctx, ledgers); err != nil {
 		return nil, fmt.Errorf("%w; nothing was applied", err)
 	}
+	if err := planInheritance(ctx, ledgers, report, origin); err != nil {
+		return nil, fmt.Errorf("%w; nothing was applied", err)
+	}
 	// A simulation holds a whole ledger in memory.
 	if err := runOnLedgers(ctx, ledgers, min(runtime.GOMAXPROCS(0), 4),
 		(*ledgerReapplication).simulateWrites); err != nil {

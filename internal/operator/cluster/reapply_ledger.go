@@ -43,6 +43,11 @@ type ledgerReapplication struct {
 	holdChanges []*pb.LedgerCommand
 	// firstWrites and lastWrites are the commands of planExtraWrites. The simulation keeps those that are new.
 	firstWrites, lastWrites []*pb.LedgerCommand
+	// corrections are the commands of planInheritance. They precede firstWrites.
+	corrections []*pb.LedgerCommand
+	// controlHistory and newRestrictions cache readControlHistory and findNewRestrictions.
+	controlHistory  *controlHistory
+	newRestrictions map[controlKey]bool
 	// suspensions are those in the file of an added ledger.
 	suspensions []*pb.ConfigureAccountCommand
 	// isInherited is keyed by line number, and has the values of pb.Reapplication.is_inherited.
@@ -63,7 +68,7 @@ func (r *ledgerReapplication) getPath() string { return getLostWritesPath(r.dire
 
 // simulateWrites runs the writes on a copy of the ledger's present state.
 func (r *ledgerReapplication) simulateWrites(ctx context.Context) error {
-	if r.writeCount+len(r.firstWrites)+len(r.lastWrites)+len(r.removedNames) == 0 {
+	if r.writeCount+len(r.corrections)+len(r.firstWrites)+len(r.lastWrites)+len(r.removedNames) == 0 {
 		return nil
 	}
 	status, err := getLedgerStatus(ctx, r.group)
@@ -101,6 +106,9 @@ func (r *ledgerReapplication) simulateWrites(ctx context.Context) error {
 
 // classifyRun applies every command of the run to state, in order, and then checks the removals of members.
 func (r *ledgerReapplication) classifyRun(ctx context.Context, state ledgerCopy) error {
+	if err := r.classifyCorrections(state); err != nil {
+		return err
+	}
 	resumptions, err := r.listResumptions(state)
 	if err == nil {
 		r.firstWrites, err = selectNewWrites(append(r.firstWrites, resumptions...), state.execute)
@@ -229,7 +237,7 @@ func (r *ledgerReapplication) submitWrites(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := r.submitExtraWrites(ctx, r.firstWrites); err != nil {
+	if err := r.submitExtraWrites(ctx, slices.Concat(r.corrections, r.firstWrites)); err != nil {
 		return err
 	}
 	var batch []*pb.LedgerCommand
