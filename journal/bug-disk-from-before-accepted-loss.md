@@ -6,9 +6,9 @@
 
 **Cause.** Raft never replaces a committed entry. It answers an append below its commit index without comparing the entries.
 
-**Fix.** A fenced member that receives a later term at an index that it has applied quarantines its files, and catches up as if wiped.
-The check covers appends. A snapshot below the member's commit index is not compared.
+**Fix.** A member whose leader's log contradicts its last commit quarantines its files, and catches up as if wiped.
+A first fix compared no snapshot, and [only applied entries](bug-acknowledgement-during-replay.md).
 
 **Cost.** None.
 
-**Test.** `TestDiskFromBeforeAnAcceptedLossIsQuarantined`.
+**Tests.** `TestDiskFromBeforeAnAcceptedLossIsQuarantined`, `TestSnapshotRevealsADiskFromBeforeAnAcceptedLoss`.

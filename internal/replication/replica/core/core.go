@@ -50,6 +50,7 @@ type Core struct {
 	state     raft.SoftState
 	hardState *raftpb.HardState
 	last      logPosition
+	terms     termLog
 
 	applied Position
 	// incoming is the snapshot that ReceiveSnapshot is offering to Raft.
@@ -126,6 +127,7 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 		now:       now,
 		hardState: raftStorage.getHardState(),
 		last:      last,
+		terms:     termLog{{term: applied.Term, index: applied.Index}},
 		applied:   applied,
 		progress:  newProgress(now.Monotonic),
 		settings:  newSettingsState(config),
@@ -196,7 +198,7 @@ func isPeerMessageType(messageType raftpb.MessageType) bool {
 }
 
 func (c *Core) receiveRaft(sender *peer, message *raftpb.Message) {
-	if !c.passesFence(message) || c.detectReplacedCommit(message) {
+	if !c.passesFence(message) || c.detectReplacedCommit(message) || c.isAcknowledgementBeyondLog(message) {
 		return
 	}
 	sender.lastHeardAt = c.now.Monotonic

@@ -99,6 +99,7 @@ func (c *Core) loadExclusions() error {
 			return fmt.Errorf("read entries from index=%d: %w", index, err)
 		}
 		c.exclusions.appendEntries(entries, c.hardState.GetCommit())
+		c.terms.appendEntries(entries)
 		c.loss.observeEntries(entries)
 		index += uint64(len(entries))
 	}

@@ -180,20 +180,44 @@ func (c *Core) describeDataLoss() string {
 	}
 }
 
-// detectReplacedCommit stops a fenced member whose disk is from before an accepted loss. Raft would acknowledge its
-// committed entries as the leader's. The entries after such a loss have later terms than all before it.
+// detectReplacedCommit stops a member whose last committed entry is not in its leader's log, as on a disk from before an
+// accepted loss. Raft answers an append or a snapshot below its commit index with that index, without a comparison.
+// See journal/bug-acknowledgement-during-replay.md.
 func (c *Core) detectReplacedCommit(message *raftpb.Message) bool {
-	entries := message.GetEntries()
-	if c.fence.isLifted || len(entries) == 0 || entries[0].GetIndex() > c.applied.Index {
+	committed := c.getCommittedPosition()
+	offered, isOffered := findNearestPosition(message, committed.index)
+	// The terms of a log never decrease.
+	isReplaced := offered.index <= committed.index && offered.term > committed.term ||
+		offered.index >= committed.index && offered.term < committed.term
+	// A deposed leader may lack a commit.
+	if !isOffered || !isReplaced || message.GetTerm() < c.hardState.GetTerm() {
 		return false
 	}
-	entry := entries[min(c.applied.Index-entries[0].GetIndex(), uint64(len(entries)-1))]
-	if entry.GetTerm() <= c.applied.Term {
-		return false
-	}
-	c.err = fmt.Errorf("the leader has term=%d at index=%d, but this member has applied term=%d at index=%d: %w",
-		entry.GetTerm(), entry.GetIndex(), c.applied.Term, c.applied.Index, storage.ErrCorrupt)
+	c.err = fmt.Errorf("the leader has term=%d at index=%d, but this member has committed term=%d at index=%d: %w",
+		offered.term, offered.index, committed.term, committed.index, storage.ErrCorrupt)
 	return true
+}
+
+// findNearestPosition returns, of the positions of the leader's log in an append or a snapshot, the nearest to index.
+func findNearestPosition(message *raftpb.Message, index uint64) (position logPosition, isFound bool) {
+	switch entries := message.GetEntries(); {
+	case message.GetType() == raftpb.MsgSnap:
+		metadata := message.GetSnapshot().GetMetadata()
+		return logPosition{term: metadata.GetTerm(), index: metadata.GetIndex()}, true
+	case message.GetType() != raftpb.MsgApp:
+		return logPosition{}, false
+	case len(entries) == 0 || message.GetIndex() >= index:
+		return logPosition{term: message.GetLogTerm(), index: message.GetIndex()}, true
+	default:
+		entry := entries[min(index-message.GetIndex(), uint64(len(entries)))-1]
+		return logPosition{term: entry.GetTerm(), index: entry.GetIndex()}, true
+	}
+}
+
+// isAcknowledgementBeyondLog selects a MsgAppResp that Raft would count for entries that it has yet to append.
+func (c *Core) isAcknowledgementBeyondLog(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgAppResp && !message.GetReject() &&
+		message.GetTerm() == c.hardState.GetTerm() && message.GetIndex() > c.last.index
 }
 
 // observeLeaderPause keeps a leader from stamping an entry after a pause, until it knows that it has not been deposed.

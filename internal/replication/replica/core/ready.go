@@ -58,11 +58,13 @@ func (c *Core) handleReady(ready raft.Ready) {
 		c.last = logPosition{
 			term: ready.Snapshot.GetMetadata().GetTerm(), index: ready.Snapshot.GetMetadata().GetIndex(),
 		}
+		c.terms = termLog{c.last}
 		c.exclusions = exclusionLog{{decodeConfState(c.incoming.Metadata.GetConfState()), c.last.index}}
 	}
 	if count := len(ready.Entries); count > 0 {
 		c.last = logPosition{term: ready.Entries[count-1].GetTerm(), index: ready.Entries[count-1].GetIndex()}
 		c.holdEntries(ready.Entries)
+		c.terms.appendEntries(ready.Entries)
 		c.loss.observeEntries(ready.Entries)
 		c.exclusions.appendEntries(ready.Entries, c.hardState.GetCommit())
 	}

@@ -114,12 +114,14 @@ func (v *votingState) observeRelease(entry *raftpb.Entry) {
 }
 
 // getRetainedLog returns the part of the member's log that a survey must require of a candidate. An entry that is only
-// in memory has committed nowhere with this member's help, unless it leads or has led.
+// in memory has committed nowhere with this member's help, unless it leads or has led. If it has committed without,
+// the member may have its last copy.
 func (c *Core) getRetainedLog() logPosition {
 	if c.state.RaftState == raft.StateLeader {
 		return c.last
 	}
-	return selectEarlierLog(c.last, selectLaterLog(c.voting.durable, c.voting.acknowledged))
+	retained := selectLaterLog(c.voting.durable, c.voting.acknowledged)
+	return selectEarlierLog(c.last, selectLaterLog(retained, c.getCommittedPosition()))
 }
 
 // isRecordCurrent is false in a group that a build without records may rejoin, because that would outdate the record.
