@@ -11,8 +11,8 @@ dates also ended after 100 other cells, and ignored a date that had no reading u
 
 **Fix.** Neither guard needs to know the spelling now.
 
-- A cell that has the fields of a date counts as one, and an unknown field takes its latest value: any word may be December.
-  Such cells stop the import if they are most of their column's cells with a digit. Every cell is examined. `Sept` is also read.
+- A cell that has the fields of a date counts as one, by a rule that was [narrowed later](bug-import-ordinary-text-as-dates.md).
+  Every cell is examined. `Sept` is also read.
 - A row is refused if its amount is the sum of the adjacent rows of its parties, above or below, and its ID is more like a label
   than each of theirs: it has no digit, or it has a space. After a skipped credit note, any lower amount counts.
 

@@ -7,43 +7,96 @@ import (
 	"time"
 )
 
-const monthName = `(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(?:r?uary|ch|il|e|y|ust|t|t?ember|ober)?`
+// dateContext orders the evidence that a cell gives for a date in it.
+type dateContext int
 
-// datePatterns rewrites text with the fields of a date to a spelling that parseDate reads. A field that is unknown
-// gets its latest value: any word may be December, and NEXT stands for the next year.
-var datePatterns = []struct {
-	pattern  *regexp.Regexp
+const (
+	contextText dateContext = iota
+	contextWholeCell
+	// contextDue is the position after a match of dueWord, or any position in a column that matches dateHeader.
+	contextDue
+)
+
+// datePattern rewrites the start of a result of normalizeWords to a spelling that parseDate reads.
+type datePattern struct {
+	minContext dateContext
+	// expression has a last group with the text after the date.
+	expression *regexp.Regexp
+	// template gives an unknown field its latest value: an unknown month is December, and NEXT is the next year.
 	template string
-}{
-	{regexp.MustCompile(`^\D*(\d{1,4})\D+(\d\d?)\D+(\d{1,4})(?:\D.*)?$`), "$1/$2/$3"},
-	{regexp.MustCompile(`^\D*(?:(\d\d?)\D*\pL\D*(\d{4})|(\d{4})\D*\pL\D*(\d\d?))(?:\D.*)?$`), "$1$4 Dec $2$3"},
-	{regexp.MustCompile(`^\D*(\d\d?)[^\pL\d]*\pL{3,}[^\pL\d]*(\d\d)(?:\D.*)?$`), "$1 Dec $2"},
-	{regexp.MustCompile(`^\D*\pL{3}\D*(\d\d?)[-,\pZ]+(\d{4}|\d\d)(?:\D.*)?$`), "$1 Dec $2"},
-	{regexp.MustCompile(`^(\d\d)(\d\d)(\d{4}|\d\d)$`), "$1/$2/$3"},
-	{regexp.MustCompile(`^(\d{8})[T ]?\d{6}Z?$`), "$1"},
-	{regexp.MustCompile(`(?i)^` + monthName + `\W*(\d{4})$`), "1 $1 $2"},
-	{regexp.MustCompile(`^(\d\d?)[-/](\d{4})$|^(\d{4})[-/](\d\d)$`), "$2$3/$1$4/1"},
-	{regexp.MustCompile(`(?i)^(\d\d?)\W*` + monthName + `\.?$|^` + monthName + `\W*(\d\d?)$`), "$1$4 $2$3 NEXT"},
-	{regexp.MustCompile(`^(\d\d?)(?:/(\d\d?)|\.(\d\d?)\.)$`), "$1/$2$3/NEXT"},
 }
 
-// isTextWithOneNumber keeps the date parsers, which take 20 µs a cell, off descriptions and order numbers.
-func isTextWithOneNumber(text string) bool {
-	number := strings.TrimFunc(text, func(character rune) bool { return character < '0' || character > '9' })
-	return number != text && strings.Trim(number, "0123456789") == "" &&
-		(len(number) > len("20270915") || len(text) > len("September, 2027"))
+func newDatePattern(minContext dateContext, expression, template string) datePattern {
+	expression = strings.NewReplacer("MONTH", monthPattern, "_", `[-/. ]*`).Replace(expression)
+	return datePattern{minContext, regexp.MustCompile(`^(?:` + expression + `)\.?($|[ +!?].*|t\d.*)$`), template}
 }
 
-// parsePossibleDate returns the readings that text, which parseDate cannot read, may have in any language.
+// datePatterns needs more context for a form that is more often no date.
+var datePatterns = []datePattern{
+	newDatePattern(contextText, `(\d\d?[-/.] ?\d\d?[-/.] ?\d{4}|\d{4}[-/.] ?\d\d?[-/.] ?\d\d?)`, "$1"),
+	newDatePattern(contextText, `(\d{4}) ?[年년] ?(\d\d?) ?[月월] ?(\d\d?) ?[日일]?`, "$1/$2/$3"),
+	newDatePattern(contextText, `(\d\d?)_MONTH_(\d{4})|MONTH_(\d\d?)[-/. ]+(\d{4})`, "$1$5 $2$4 $3$6"),
+
+	newDatePattern(contextWholeCell, `(\d\d?[-/.]\d\d?[-/.]\d\d)`, "$1"),
+	newDatePattern(contextWholeCell, `(\d\d?)_MONTH_(\d\d)|MONTH_(\d\d?)[-/. ]+(\d\d)`, "$1$5 $2$4 $3$6"),
+	newDatePattern(contextWholeCell, `(\d\d?)_MONTH|MONTH_(\d\d?)`, "$1$4 $2$3 NEXT"),
+	newDatePattern(contextWholeCell, `(\d\d?)\.(\d\d?)\.`, "$1.$2.NEXT"),
+	newDatePattern(contextWholeCell, `MONTH_(\d{4})`, "1 $1 $2"),
+	newDatePattern(contextWholeCell, `(\d\d?)[-/](\d{4})|(\d{4})[-/](\d\d)`, "$2$3/$1$4/1"),
+	newDatePattern(contextWholeCell, `(\d{8})(?:[t ]?\d{6}z?)?`, "$1"),
+	newDatePattern(contextWholeCell, `(\d\d)(\d\d)(\d{4})`, "$1/$2/$3"),
+	newDatePattern(contextWholeCell, `(\d\d?)_\pL+_(\d{4})|(\d{4})_\pL{3,}_(\d\d?)`, "$1$4 dec $2$3"),
+	newDatePattern(contextWholeCell, `(\d\d?)-\pL{3,}\.?-(\d\d)`, "$1 dec $2"),
+
+	newDatePattern(contextDue, `(\d\d)(\d\d)(\d\d)`, "$1/$2/$3"),
+	newDatePattern(contextDue, `(\d\d?)/(\d\d?)`, "$1/$2/NEXT"),
+}
+
+// parsePossibleDate returns the readings of the dates in text, which parseDate cannot read.
 // They are a reason to refuse a file, and never a value date.
-func parsePossibleDate(text string, today time.Time) (cell dateCell) {
-	text = removeDateExtras(text)
-	for _, candidate := range datePatterns {
-		if candidate.pattern.MatchString(text) {
-			template := strings.Replace(candidate.template, "NEXT", strconv.Itoa(today.Year()+1), 1)
-			rewritten := parseDate(candidate.pattern.ReplaceAllString(text, template), today)
-			cell.readings = append(cell.readings, rewritten.readings...)
+func parsePossibleDate(text string, hasDateHeader bool, today time.Time) (cell dateCell) {
+	context := contextWholeCell
+	for tail := normalizeWords(removeDateExtras(text)); tail != ""; {
+		if hasDateHeader {
+			context = contextDue
 		}
+		readings, nextTail := parseLeadingDate(tail, context, today)
+		cell.readings = append(cell.readings, readings...)
+		context = contextText
+		if dueWord.MatchString(strings.TrimSpace(tail[:len(tail)-len(nextTail)])) {
+			context = contextDue
+		}
+		tail = nextTail
 	}
 	return cell
+}
+
+// parseLeadingDate returns the readings of the first pattern that has any for the start of text, and the text after
+// that date. Without a date, tail is the text after the first word.
+func parseLeadingDate(text string, context dateContext, today time.Time) (readings []dateReading, tail string) {
+	for _, pattern := range datePatterns {
+		if pattern.minContext > context {
+			break
+		}
+		match := pattern.expression.FindStringSubmatchIndex(text)
+		if match == nil {
+			continue
+		}
+		tail = text[match[len(match)-2]:]
+		if tail != "" && pattern.minContext == context && context == contextWholeCell {
+			continue
+		}
+		template := strings.Replace(pattern.template, "NEXT", strconv.Itoa(today.Year()+1), 1)
+		cell := parseDate(string(pattern.expression.ExpandString(nil, template, text, match)), today)
+		for _, reading := range cell.readings {
+			if reading.order == 0 || reading.order&cell.getOrders() != 0 {
+				readings = append(readings, reading)
+			}
+		}
+		if len(readings) > 0 {
+			return readings, strings.TrimSpace(tail)
+		}
+	}
+	_, tail, _ = strings.Cut(text, " ")
+	return nil, tail
 }

@@ -26,8 +26,8 @@ type columnSurvey struct {
 	valueCount, currencyCount, debtorCount int
 	// numberCount counts the cells with a digit, and dateCount those of them that may be dates.
 	numberCount, dateCount int
-	// hasCertainDate is true if some cell can be nothing but a date.
-	hasCertainDate bool
+	// hasCertainDate is true if some date is not a plain number, and hasDateHeader if the header matches dateHeader.
+	hasCertainDate, hasDateHeader bool
 	// excludedOrders holds the orders under which some date has no reading.
 	excludedOrders DateOrder
 	// futureDates holds a cell that is after today, for each order that reads one so.
@@ -41,6 +41,9 @@ func (t *table) surveyRows() *survey {
 		columns: make([]columnSurvey, len(t.header)),
 	}
 	unusedIndexes := t.listUnusedIndexes()
+	for _, index := range unusedIndexes {
+		result.columns[index].hasDateHeader = dateHeader.MatchString(t.header[index])
+	}
 	for records := t.newRecordReader(); ; {
 		cells, _, err := records.readRecord()
 		if err != nil {

@@ -20,19 +20,21 @@ func (s *columnSurvey) addDate(t *table, value string) {
 		return
 	}
 	s.numberCount++
-	if isTextWithOneNumber(value) {
-		return
+	var cell dateCell
+	if !isTextWithOneNumber(value) {
+		cell = parseDate(value, t.options.Now)
 	}
-	cell := parseDate(value, t.options.Now)
-	isCertain := len(cell.readings) > 0 && strings.Trim(value, "0123456789") != "" && !serialDate.MatchString(value)
-	if len(cell.readings) == 0 {
-		cell = parsePossibleDate(value, t.options.Now)
-	}
-	if isCertain {
+	isNumber := strings.Trim(value, "0123456789") == "" || serialDate.MatchString(value)
+	if len(cell.readings) > 0 && !isNumber {
 		s.hasCertainDate = true
 		s.excludedOrders |= allDateOrders &^ cmp.Or(cell.getOrders(), allDateOrders)
 	} else {
+		if len(cell.readings) == 0 {
+			cell = parsePossibleDate(value, s.hasDateHeader, t.options.Now)
+		}
 		cell.readings = slices.DeleteFunc(cell.readings, t.isDistantDate)
+		isFuture := func(reading dateReading) bool { return reading.text > t.today }
+		s.hasCertainDate = s.hasCertainDate || !isNumber && slices.ContainsFunc(cell.readings, isFuture)
 	}
 	s.dateCount += min(len(cell.readings), 1)
 	statedOrder := cmp.Or(t.options.DateOrder, allDateOrders)
@@ -51,6 +53,13 @@ func (s *columnSurvey) addDate(t *table, value string) {
 	}
 }
 
+// isTextWithOneNumber keeps parseDate, which takes 20 µs a cell, off descriptions and order numbers.
+func isTextWithOneNumber(text string) bool {
+	number := strings.TrimFunc(text, func(character rune) bool { return character < '0' || character > '9' })
+	return number != text && strings.Trim(number, "0123456789") == "" &&
+		(len(number) > len("20270915") || len(text) > len("September, 2027"))
+}
+
 func (t *table) isDistantDate(reading dateReading) bool {
 	getDate := func(years int) string { return t.options.Now.AddDate(years, 0, 0).Format(time.DateOnly) }
 	return reading.text < getDate(-maxPossibleDateYears) || reading.text > getDate(maxPossibleDateYears)
@@ -59,7 +68,7 @@ func (t *table) isDistantDate(reading dateReading) bool {
 // findFutureDate returns a cell that is after today under statedOrder or, without one, under an order that the
 // column permits. It returns "" if there is none, or the column holds no dates.
 func (s *columnSurvey) findFutureDate(statedOrder DateOrder) string {
-	// A cell that may also be something else counts only if most cells with a digit may be dates.
+	// A plain number counts only if most cells with a digit may be dates.
 	if !s.hasCertainDate && 2*s.dateCount <= s.numberCount {
 		return ""
 	}

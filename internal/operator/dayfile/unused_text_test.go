@@ -1,0 +1,46 @@
+package dayfile
+
+import (
+	"strings"
+	"testing"
+)
+
+// buildHeaderCase returns a case whose unused column has header and one row for each of cells.
+func buildHeaderCase(header, expectedError string, cells ...string) fileCase {
+	content := strings.Replace(buildUnusedColumnFile(cells...), "Other", header, 1)
+	return fileCase{name: header + "=" + cells[0], content: content, expectedError: expectedError}
+}
+
+func TestUnusedTextWithoutADueDateLoads(t *testing.T) {
+	var testCases []fileCase
+	for _, header := range []string{"Other", "Payment terms", "Mandate", "Updated by"} {
+		for _, cell := range []string{
+			"2/10 net 30", "2/10, n/30", "100231", "2/3", "11/12", "Rent Q1 2027", "Week 12 2027", "10 x 20 x 30",
+			"Invoice 12 of 2027", "10 boxes 28 kg", "Part 10-12-30", "INV-2027-11-20", "PO 20270915", "10 set",
+			"Delivered 15 December", "Delivered 03.04.2026", "Delivered 09.03.2027", "5. Februar 2027", "Rent April 2027",
+			"paid by cheque 100231", "due in 30 days", "due 1 March 2027",
+		} {
+			testCases = append(testCases, buildHeaderCase(header, "", cell))
+		}
+	}
+	testCases = append(testCases, buildHeaderCase("Amount due", "", "100231", "12.50", "4000"))
+	runFileCases(t, testCases)
+}
+
+func TestDueDateInUnusedTextIsRefused(t *testing.T) {
+	const future = "has the future date"
+	var testCases []fileCase
+	for _, cell := range []string{
+		"15 März", "15 septembre", "due 20270915", "due by 15 September", "Order 7, pay by Sept 15th", "Due: 15/09",
+		"due on the 15th of May", "fällig am 15.09.", "Order 7 (due 15/09/27)", "Order 7, betala 2027-09-15 tack",
+		"Invoiced 01.02.2027, settle on 15 September 2027", "due Friday 17 Sept", "15 wrzesnia 2027",
+	} {
+		testCases = append(testCases, buildHeaderCase("Other", future, cell, "Order 1", "Order 2"))
+	}
+	for _, header := range []string{"Payment due", "DueOn", "Fälligkeit", "Zahldatum", "Pay by"} {
+		for _, cell := range []string{"15/09", "2/3", "270915", "150927", "Mi 15.09.27"} {
+			testCases = append(testCases, buildHeaderCase(header, future, cell))
+		}
+	}
+	runFileCases(t, testCases)
+}
