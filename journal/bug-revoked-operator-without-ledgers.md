@@ -1,9 +1,19 @@
-# A revoked token works on a gateway that reaches only shards
+# A revoked token worked on a gateway that reached only shards
 
 **Found by** an independent test of token revocation, on real processes.
 
-**Symptom.** A gateway that reaches a shard but no ledger accepts a revoked token's submissions and changes of members.
+**Symptom.** A gateway that reached a shard but no ledger accepted a revoked token's submissions and changes of members. Its
+`RevokeToken` ended other tokens on every gateway once a ledger returned.
 
-**Cause**, from reading. Only writes to ledgers pass the `revocationGate`.
+**Cause.** Each handler had to call the `revocationGate`, and only those of obligations and funds did.
 
-**Open.** It has neither a fix nor a test yet.
+**Fix.** The interceptor of unary calls and the receiver of streams pass every method that is not read-only through the gate, so a new
+method is covered too. A leaked token must stay revocable in an outage. A `RevokeToken` that the gate refuses therefore acts on its
+gateway only. When a ledger answers, it is passed on, or dropped if its caller is revoked.
+
+**Cost.** While a gateway hears no ledger at all, a submission is `UNAVAILABLE` after 3 s, where the shard used to refuse it.
+`AddMember` and `InjectFault` fail likewise. Reads still work, and so do the commands that use the cluster's files instead of a gateway.
+
+**Not built.** A copy of the revocations on a shard would miss those that were made while the shard was down.
+
+**Tests.** `TestRevokedTokenCallsNoWriteMethodOnAGatewayWithoutLedgers` and `TestRevocationDuringAnOutageOfEveryLedgerActsAndIsPassedOn`.

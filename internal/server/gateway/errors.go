@@ -49,20 +49,31 @@ func ensureRetryable(err *pb.Error) *pb.Error {
 	return pb.NewError(codeUnavailable, "%s", err.Message)
 }
 
-// resultInterceptor encodes the error of each call and counts the call.
-type resultInterceptor struct{ metrics *metrics }
+// resultInterceptor admits each unary call, encodes the error of each call and counts the call.
+type resultInterceptor struct {
+	metrics *metrics
+	tokens  *tokenRegistry
+}
 
 func (i resultInterceptor) WrapUnary(call connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		start := time.Now()
-		if tokenEnd := getTokenEnd(ctx); tokenEnd != nil {
-			// The token has ended while the request was being read.
-			return nil, i.finishCall(ctx, request.Spec().Procedure, tokenEnd)
+		if err := i.admitRequest(ctx, path.Base(request.Spec().Procedure)); err != nil {
+			return nil, i.finishCall(ctx, request.Spec().Procedure, err)
 		}
 		response, err := call(ctx, request)
 		i.metrics.observeDuration(request.Spec().Procedure, time.Since(start))
 		return response, i.finishCall(ctx, request.Spec().Procedure, err)
 	}
+}
+
+// admitRequest runs after the request has been read, during which its token may have ended.
+func (i resultInterceptor) admitRequest(ctx context.Context, method string) *pb.Error {
+	// RevokeToken passes the gate by itself, because it has a local effect even if the gate refuses it.
+	if isReadOnly(method) || method == "RevokeToken" {
+		return getTokenEnd(ctx)
+	}
+	return (&revocationGate{tokens: i.tokens}).admitWrites(ctx)
 }
 
 func (i resultInterceptor) WrapStreamingHandler(call connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {

@@ -112,6 +112,7 @@ func New(config Config) (*Gateway, error) {
 func (g *Gateway) runBackgroundTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { g.pollRevocations(ctx) })
+	tasks.Go(func() { g.confirmRevocationsPeriodically(ctx) })
 	tasks.Go(func() { g.advanceClosesPeriodically(ctx) })
 	tasks.Go(func() { g.members.pollMembers(ctx) })
 	tasks.Go(func() { g.openAddedLedgers(ctx) })

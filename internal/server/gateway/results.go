@@ -122,14 +122,19 @@ func validateBatchSize(field string, count int) *pb.Error {
 	return nil
 }
 
-// serveItemStream runs a stream of independent items. start begins the items of
-// one message, numbered from firstIndex, and returns their count; each later
-// adds one result to queue. The stream ends when its input or its token has ended,
+// itemStarter begins the items of one message, numbered from firstIndex, and returns their count. Each later adds one
+// result to queue. If gateError is not nil, it sends no item, and that is their result.
+type itemStarter[Request, Result any] func(
+	request *Request, firstIndex uint64, gateError *pb.Error, queue *resultQueue[Result],
+) (int, *pb.Error)
+
+// serveItemStream runs a stream of independent items. The stream ends when its input or its token has ended,
 // or the input was refused, and every item that began has been answered.
 func serveItemStream[Request, Response any, Result pb.Sizer](
 	ctx context.Context,
 	stream *connect.BidiStream[Request, Response],
-	start func(request *Request, firstIndex uint64, queue *resultQueue[Result]) (int, *pb.Error),
+	tokens *tokenRegistry,
+	start itemStarter[Request, Result],
 	newResponse func([]Result) *Response,
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -141,7 +146,7 @@ func serveItemStream[Request, Response any, Result pb.Sizer](
 	var inputError error
 	go func() {
 		defer close(inputDone)
-		startedCount, inputError = receiveItems(ctx, stream, queue, start)
+		startedCount, inputError = receiveItems(ctx, stream, &revocationGate{tokens: tokens}, queue, start)
 	}()
 	// What fails a send or ends ctx also fails the receiver's read.
 	defer func() { cancel(); <-inputDone }()
@@ -173,8 +178,9 @@ func serveItemStream[Request, Response any, Result pb.Sizer](
 func receiveItems[Request, Response, Result any](
 	ctx context.Context,
 	stream *connect.BidiStream[Request, Response],
+	gate *revocationGate,
 	queue *resultQueue[Result],
-	start func(*Request, uint64, *resultQueue[Result]) (int, *pb.Error),
+	start itemStarter[Request, Result],
 ) (startedCount uint64, err error) {
 	for {
 		if err := queue.waitForSpace(ctx); err != nil {
@@ -188,7 +194,11 @@ func receiveItems[Request, Response, Result any](
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return startedCount, err
 		}
-		count, refusal := start(request, startedCount, queue)
+		gateError := gate.admitWrites(ctx)
+		if tokenEnd := getTokenEnd(ctx); tokenEnd != nil {
+			return startedCount, tokenEnd
+		}
+		count, refusal := start(request, startedCount, gateError, queue)
 		if refusal != nil {
 			return startedCount, refusal
 		}

@@ -38,15 +38,15 @@ func (p *pollTime) waitUntilRecent(ctx context.Context, deadline time.Time) bool
 }
 
 // waitForPoll lets a gateway that was paused ask the ledgers before it trusts a token. It does not wait for an answer,
-// because cycles and the cluster's status need no ledger.
+// because reads of cycles and of the cluster's status need no ledger.
 func (r *tokenRegistry) waitForPoll(ctx context.Context) {
 	if r.lastPoll.startedAt.Load() != nil {
 		r.lastPoll.waitUntilRecent(ctx, time.Now().Add(revocationWaitTimeout))
 	}
 }
 
-// revocationGate holds back one call's writes while no ledger has recently reported its revocations. They would wait
-// for their ledger in this gateway, and apply on its return although their token has long been revoked.
+// revocationGate holds back one call's writes while no ledger has recently reported its revocations. They would apply
+// on a shard, or on a ledger when it returns, although their token has long been revoked.
 type revocationGate struct {
 	tokens *tokenRegistry
 	// deadline is shared by a stream's messages during one outage, and else zero.

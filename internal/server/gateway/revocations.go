@@ -50,15 +50,20 @@ func (r *tokenRegistry) isRevoked(claims auth.Claims) bool {
 }
 
 func (r *tokenRegistry) isRevokedLocked(claims auth.Claims) bool {
-	if len(r.revoked) == 0 {
+	return isCovered(claims, r.revoked) || isCovered(claims, r.provisional)
+}
+
+// isCovered reports whether one of revocations, which are keyed like tokenRegistry.revoked, ends the token with claims.
+func isCovered(claims auth.Claims, revocations map[string]*pb.RevokedToken) bool {
+	if len(revocations) == 0 {
 		return false
 	}
-	isListed := func(tokenID string) bool { return r.revoked[tokenID] != nil }
+	isListed := func(tokenID string) bool { return revocations[tokenID] != nil }
 	if isListed(claims.TokenID) || slices.ContainsFunc(claims.AncestorIDs, isListed) {
 		return true
 	}
 	// A member's revocation expires one MaxTokenLifetime after it was made.
-	revocation, isRevoked := r.revoked[getMemberRevocationID(claims.Subject)]
+	revocation, isRevoked := revocations[getMemberRevocationID(claims.Subject)]
 	return isRevoked && claims.Scope == auth.ScopeParticipant &&
 		claims.IssuedAtMS <= revocation.ExpiresAtMs-auth.MaxTokenLifetime.Milliseconds()
 }
@@ -95,13 +100,17 @@ func (r *tokenRegistry) addRevocations(ledger uint32, revocations ...*pb.Revoked
 		}
 	}
 	if len(added) > 0 {
-		for open := range r.sessions {
-			if r.isRevokedLocked(open.claims) {
-				open.cancel(errTokenRevoked)
-			}
-		}
+		r.cancelRevokedSessionsLocked()
 	}
 	return added
+}
+
+func (r *tokenRegistry) cancelRevokedSessionsLocked() {
+	for open := range r.sessions {
+		if r.isRevokedLocked(open.claims) {
+			open.cancel(errTokenRevoked)
+		}
+	}
 }
 
 // markAllMissing notes that ledger holds no revocation that has been read.
@@ -140,13 +149,6 @@ func (r *tokenRegistry) finishRefresh() {
 	for _, missing := range r.missing {
 		maps.DeleteFunc(missing, isExpired)
 	}
-}
-
-// isFresh reports whether the revocations were read within maxAge.
-func (r *tokenRegistry) isFresh(maxAge time.Duration) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return time.Since(r.refreshedAt) < maxAge
 }
 
 // addRevocations is tokenRegistry.addRevocations that also applies the removals and queues the actions.

@@ -94,7 +94,8 @@ func (g *Gateway) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	newService := func(extraOptions ...connect.HandlerOption) http.Handler {
 		_, service := cervanev1connect.NewClearingServiceHandler(g, options,
-			connect.WithConditionalHandlerOptions(getSizeLimit), connect.WithInterceptors(resultInterceptor{g.metrics}),
+			connect.WithConditionalHandlerOptions(getSizeLimit),
+			connect.WithInterceptors(resultInterceptor{metrics: g.metrics, tokens: g.tokens}),
 			connect.WithHandlerOptions(extraOptions...))
 		return explainMediaType(service)
 	}

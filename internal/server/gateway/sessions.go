@@ -36,6 +36,9 @@ type tokenRegistry struct {
 	// revoked is keyed by a token ID, or a result of getMemberRevocationID. A revocation
 	// expires when every token that it covers has expired.
 	revoked map[string]*pb.RevokedToken
+	// provisional holds the revocations of provisionalRequests, keyed like revoked.
+	provisional         map[string]*pb.RevokedToken
+	provisionalRequests []revocationRequest
 	// missing holds, by ledger number, the elements of revoked that have not been read from that ledger.
 	missing               map[uint32]map[string]*pb.RevokedToken
 	refreshedAt, purgedAt time.Time

@@ -49,13 +49,10 @@ func (g *Gateway) SubmitCycleStream(
 ) error {
 	actor := describeOperator(ctx)
 	start := func(
-		request *pb.SubmitCyclesRequest, firstIndex uint64, queue *resultQueue[*pb.SubmitResult],
+		request *pb.SubmitCyclesRequest, firstIndex uint64, gateError *pb.Error, queue *resultQueue[*pb.SubmitResult],
 	) (int, *pb.Error) {
-		g.tokens.waitForPoll(ctx)
-		if tokenEnd := getTokenEnd(ctx); tokenEnd != nil {
-			return 0, tokenEnd
-		}
 		plan := g.newSubmissionPlan(actor, queue)
+		plan.gateError = gateError
 		count, rejections, refusal := plan.addRequest(request, firstIndex)
 		if refusal != nil {
 			return 0, refusal
@@ -64,7 +61,7 @@ func (g *Gateway) SubmitCycleStream(
 		plan.submitCycles()
 		return count, nil
 	}
-	return serveItemStream(ctx, stream, start, func(results []*pb.SubmitResult) *pb.SubmitCyclesResponse {
+	return serveItemStream(ctx, stream, g.tokens, start, func(results []*pb.SubmitResult) *pb.SubmitCyclesResponse {
 		return &pb.SubmitCyclesResponse{Results: results}
 	})
 }
@@ -84,6 +81,8 @@ type submissionPlan struct {
 	shards  swap.Shards
 	// batches is indexed by shard - 1.
 	batches []outcome.Batch
+	// gateError, if not nil, is the result of each valid submission.
+	gateError *pb.Error
 }
 
 func (g *Gateway) newSubmissionPlan(actor *pb.Actor, queue *resultQueue[*pb.SubmitResult]) submissionPlan {
@@ -145,6 +144,9 @@ func (p submissionPlan) addSubmission(index uint64, submission *pb.CycleSubmissi
 	if strings.HasPrefix(submission.SubmissionId, swap.FinderPrefix) {
 		return pb.NewError(codeInvalidArgument, "submission_id=%q has the reserved prefix %q",
 			submission.SubmissionId, swap.FinderPrefix)
+	}
+	if p.gateError != nil {
+		return p.gateError
 	}
 	batch := &p.batches[p.shards.GetFirst(submission.SubmissionId)-1]
 	batch.Receiver, batch.Actor = resultReceiver{p.queue}, p.actor

@@ -12,10 +12,17 @@ import (
 
 // RevokeToken implements ClearingService.
 func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenRequest) (*pb.RevokeTokenResponse, error) {
+	gateError := (&revocationGate{tokens: g.tokens}).admitWrites(ctx)
+	if tokenEnd := getTokenEnd(ctx); tokenEnd != nil {
+		return nil, tokenEnd
+	}
 	revokedID, lookupError := g.findRevokedID(ctx, request)
 	// A leaked token must be revocable while the registry is down.
 	if lookupError != nil && !lookupError.Retryable {
 		return nil, lookupError
+	}
+	if gateError != nil {
+		return nil, g.revokeProvisionally(ctx, revokedID, request.Participant)
 	}
 	response, err := g.revokeTokens(ctx, revokedID, request.Participant)
 	if err != nil {
@@ -93,7 +100,7 @@ func (g *Gateway) listFurtherRevocations(
 		for _, record := range records {
 			claims := convertTokenRecord(record)
 			isPostdated := claims.Subject == participant && claims.Scope == auth.ScopeParticipant &&
-				!g.tokens.isRevoked(claims)
+				!isCovered(claims, map[string]*pb.RevokedToken{revocation.TokenId: revocation})
 			if isPostdated || slices.Contains(claims.AncestorIDs, revocation.TokenId) {
 				further = append(further, &pb.RevokedToken{
 					TokenId:     claims.TokenID,

@@ -10,12 +10,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const (
-	defaultTokenLifetime = 24 * time.Hour
-	// maxRevocationAge is how long a gateway that reaches no ledger still issues
-	// tokens. After that, the operator that asks may have been revoked.
-	maxRevocationAge = 5 * time.Second
-)
+const defaultTokenLifetime = 24 * time.Hour
 
 var tokenScopes = map[pb.TokenRole]auth.Scope{
 	pb.TokenRole_TOKEN_ROLE_PARTICIPANT: auth.ScopeParticipant,
@@ -61,9 +56,6 @@ func (g *Gateway) IssueToken(ctx context.Context, request *pb.IssueTokenRequest)
 		return nil, pb.NewError(codeInvalidArgument, "renewable_ms=%d, expected 0 to %d", renewableMS, maxLifetimeMS)
 	} else if request.RenewableMs != nil {
 		renewalPeriod = time.Duration(renewableMS) * time.Millisecond
-	}
-	if !g.tokens.isFresh(maxRevocationAge) {
-		return nil, errRevocationsUnknown
 	}
 	client := getCaller(ctx)
 	if count := len(client.claims.AncestorIDs); count >= auth.MaxAncestorCount {

@@ -66,17 +66,13 @@ func (g *Gateway) WriteStream(
 	ctx context.Context, stream *connect.BidiStream[pb.WriteBatchRequest, pb.WriteBatchResponse],
 ) error {
 	client, deferredWrites := getCaller(ctx), semaphore.NewWeighted(maxDeferredWrites)
-	gate := revocationGate{tokens: g.tokens}
-	start := func(request *pb.WriteBatchRequest, firstIndex uint64, queue *resultQueue[*pb.WriteResult]) (int,
-		*pb.Error) {
+	start := func(
+		request *pb.WriteBatchRequest, firstIndex uint64, gateError *pb.Error, queue *resultQueue[*pb.WriteResult],
+	) (int, *pb.Error) {
 		if err := validateBatchSize("writes", len(request.Writes)); err != nil {
 			return 0, err
 		}
-		refusal := gate.admitWrites(ctx)
-		if tokenEnd := getTokenEnd(ctx); tokenEnd != nil {
-			return 0, tokenEnd
-		}
-		refusal = getFirstError(g.quotas.chargeItems(client.quota, len(request.Writes)), refusal)
+		refusal := getFirstError(g.quotas.chargeItems(client.quota, len(request.Writes)), gateError)
 		plan := g.newWritePlan(client)
 		plan.prepareWrites(request.Writes)
 		for offset, write := range request.Writes {
@@ -92,7 +88,7 @@ func (g *Gateway) WriteStream(
 		plan.submitDeferredWrites(ctx, deferredWrites, queue)
 		return len(request.Writes), nil
 	}
-	return serveItemStream(ctx, stream, start, func(results []*pb.WriteResult) *pb.WriteBatchResponse {
+	return serveItemStream(ctx, stream, g.tokens, start, func(results []*pb.WriteResult) *pb.WriteBatchResponse {
 		return &pb.WriteBatchResponse{Results: results}
 	})
 }
@@ -246,9 +242,6 @@ func (p *writePlan) submitWrites(queue *resultQueue[*pb.WriteResult]) {
 }
 
 func (p *writePlan) executeWrites(ctx context.Context, writeCount int) ([]*pb.WriteResult, error) {
-	if err := (&revocationGate{tokens: p.gateway.tokens}).admitWrites(ctx); err != nil {
-		return nil, err
-	}
 	queue := newResultQueue[*pb.WriteResult]()
 	p.resolveDeferredWrites(ctx, queue)
 	if err := ctx.Err(); err != nil {
