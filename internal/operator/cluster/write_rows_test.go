@@ -167,7 +167,7 @@ var writeRows = []writeRow{
 	},
 	{
 		name:  "remove member",
-		kinds: []string{"RemoveMember", "RegistryCommand.remove_member"},
+		kinds: []string{"RemoveMember", "RegistryCommand.remove_member", "RegistryCommand.confirm_removal"},
 		prepare: func(s *writeSubject) error {
 			return dropResult(s.api.Deposit(s.ctx, newFundsRequest(s.thirdParty, s.thirdParty, 5)))
 		},

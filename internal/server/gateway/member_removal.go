@@ -52,7 +52,8 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 		err = cmp.Or(registryError, err)
 	}
 	if err == nil {
-		// This step cannot be undone, so it comes last.
+		// These steps cannot be undone, so they come last.
+		g.members.confirmRemoval(ctx, name, removalSequence)
 		err = g.revokeRemovedMember(ctx, name, earlierTokens)
 	}
 	if err != nil {

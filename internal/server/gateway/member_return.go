@@ -35,13 +35,26 @@ func (d *memberDirectory) addRemovedNames(
 	return nil
 }
 
-// undoRemoval fails if another call has repeated the removal with removalSequence, and may have confirmed it.
+// undoRemoval fails if another call has repeated the removal with removalSequence, and may have confirmed it,
+// or if a look-alike has been added since the removal ceased to be pending.
 func (d *memberDirectory) undoRemoval(ctx context.Context, name string, removalSequence uint64) *pb.Error {
 	addition := newMemberAddition(name)
 	addition.knownRemovalSequence = &removalSequence
 	matches, err := d.matchPage(ctx, []string{name}, map[string]memberReference{name: addition})
-	if matches[name].isContended {
-		return pb.NewError(codeUnavailable, "another call is removing participant=%+q", name)
+	switch match := matches[name]; {
+	case err != nil || match.member == name:
+		return err
+	case match.member != "":
+		return pb.NewError(codeUnavailable, "participant=%+q is in use, but stays removed while its look-alike %+q is a member",
+			name, match.member)
 	}
-	return err
+	return pb.NewError(codeUnavailable, "another call is removing participant=%+q", name)
+}
+
+// confirmRemoval lets the look-alikes of name be added. After a failure, the registry permits that at a timeout.
+func (d *memberDirectory) confirmRemoval(ctx context.Context, name string, removalSequence uint64) {
+	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
+	defer cancel()
+	kind := &pb.RegistryCommand_ConfirmRemoval{ConfirmRemoval: name}
+	_, _ = d.executeCommand(ctx, &pb.RegistryCommand{Kind: kind, KnownRemovalSequence: &removalSequence})
 }

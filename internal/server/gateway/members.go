@@ -129,7 +129,7 @@ func (d *memberDirectory) resolveMembers(
 			return nil
 		case match.isContended:
 			return pb.NewError(codeUnavailable,
-				"%s=%+q is being removed, or a concurrent deposit to another name has its request_id",
+				"%s=%+q or a look-alike is being removed, or a concurrent deposit to another name has its request_id",
 				reference.field, reference.name)
 		case registryError == nil:
 			reference.mayRegister = reference.mayRegister && !match.isRemoved

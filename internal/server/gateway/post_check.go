@@ -30,7 +30,8 @@ func (g *Gateway) CheckObligations(
 		write, result := &writes[index], &pb.WriteResult{Index: uint64(index)}
 		results[index] = result
 		post := write.post.BuildMessage()
-		post.Rejection = getFirstError(checkMember(write.references[0]), checkMember(write.references[1]))
+		rejection := getFirstError(checkMember(write.references[0]), checkMember(write.references[1]))
+		post.Rejection = shortenRejection(rejection, postCount)
 		queries[write.ledger-1].Posts = append(queries[write.ledger-1].Posts, post)
 		ledgerResults[write.ledger-1] = append(ledgerResults[write.ledger-1], result)
 	}

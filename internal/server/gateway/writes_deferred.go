@@ -65,7 +65,7 @@ func (p *writePlan) resolveDeferredWrites(ctx context.Context, queue *resultQueu
 			err = pb.NewError(codeUnavailable, "the call has ended before the write was sent")
 		}
 		if !err.GetRetryable() {
-			write.setRejection(err)
+			write.setRejection(shortenRejection(err, len(p.deferred)))
 			p.addCommand(write.index, &write.routedCommand)
 			continue
 		}

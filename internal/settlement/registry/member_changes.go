@@ -23,8 +23,16 @@ func (s *state) registerMember(
 ) {
 	match, wasRemoved := s.members.findMember(member), s.members.removed[s.members.names.FindString(member.Name)]
 	knowsRemoval := member.KnownRemovalSequence != nil && entry.Version >= removalOrderVersion
+	isPending := wasRemoved && entry.Version >= removalOrderVersion &&
+		getPendingRemoval(recorder.history, member.Name, entry.TimeMS) != 0
+	if isPending {
+		// Any look-alike was a member together with the name.
+		match = ""
+	}
 	switch {
 	case match != "":
+	case !isPending && s.hasReservedKey(recorder.history, member, entry):
+		result.ContendedNames = append(result.ContendedNames, member.Name)
 	case wasRemoved && knowsRemoval && *member.KnownRemovalSequence < getLastRemoval(recorder.history, member.Name):
 		result.ContendedNames = append(result.ContendedNames, member.Name)
 	case wasRemoved && member.KeepsRemoval && !knowsRemoval:
@@ -32,7 +40,11 @@ func (s *state) registerMember(
 	case member.RequestKey != "" && !claimRequestKey(recorder.history, member.RequestKey, entry.TimeMS):
 		result.ContendedNames = append(result.ContendedNames, member.Name)
 	default:
-		match = s.members.registerMember(member)
+		if isPending {
+			match = s.members.addMember(member)
+		} else {
+			match = s.members.registerMember(member)
+		}
 		if match != "" && (wasRemoved || member.ListsAddition) {
 			recorder.recordMemberChange(pb.ActionKind_ACTION_KIND_ADD_MEMBER, member.Name)
 		}
@@ -54,13 +66,17 @@ func claimRequestKey(history machine.History, requestKey string, timeMS int64) b
 	return true
 }
 
-func (s *state) removeMember(recorder changeRecorder, name string, version uint8) (match string) {
-	previousSequence := s.members.removalSequence
+func (s *state) removeMember(recorder changeRecorder, command *pb.RegistryCommand, entry *machine.Entry) (match string) {
+	name, previousSequence := command.GetRemoveMember(), s.members.removalSequence
 	match = s.members.removeMember(name)
 	if s.members.removalSequence != previousSequence {
 		recorder.recordMemberChange(pb.ActionKind_ACTION_KIND_REMOVE_MEMBER, name)
+		// A gateway that sends no sequence sends no confirmation.
+		if entry.Version >= removalOrderVersion && command.KnownRemovalSequence != nil {
+			s.beginPendingRemoval(recorder.history, name, entry.TimeMS)
+		}
 	}
-	if match != "" && version >= removalOrderVersion {
+	if match != "" && entry.Version >= removalOrderVersion {
 		// A repeated removal has its own sequence, which the first one's compensation does not know.
 		s.members.removalSequence = previousSequence + 1
 		recorder.history.Put([]byte(removalKeyPrefix+name), binary.BigEndian.AppendUint64(nil, previousSequence+1))

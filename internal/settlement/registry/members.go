@@ -53,6 +53,11 @@ func (t *memberTable) registerMember(member *pb.MemberName) string {
 	if match := t.findMember(member); match != "" || t.names.GetCount() >= MaxMembers {
 		return match
 	}
+	return t.addMember(member)
+}
+
+// addMember adds member, also if it was removed or has a look-alike, and returns its name.
+func (t *memberTable) addMember(member *pb.MemberName) string {
 	delete(t.removed, t.names.FindString(member.Name))
 	t.importMember(member)
 	return member.Name

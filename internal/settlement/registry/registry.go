@@ -53,7 +53,12 @@ func (s *state) applyCommand(
 			return &pb.RegistryResult{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 				"participant=%q has been removed and added again during this call", kind.RemoveMember)}
 		}
-		result.Matches = []string{s.removeMember(recorder, kind.RemoveMember, entry.Version)}
+		result.Matches = []string{s.removeMember(recorder, command, entry)}
+	case *pb.RegistryCommand_ConfirmRemoval:
+		if entry.Version < removalOrderVersion {
+			return &pb.RegistryResult{Error: newInvalidArgumentError("confirm_removal needs version 5 on every member")}
+		}
+		confirmRemoval(history, kind.ConfirmRemoval, command.GetKnownRemovalSequence(), entry.TimeMS)
 	case *pb.RegistryCommand_RecordTokens:
 		if entry.Version >= 3 {
 			s.recordIssues(recorder, kind.RecordTokens.GetTokens())

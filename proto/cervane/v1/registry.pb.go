@@ -141,6 +141,7 @@ type RegistryCommand struct {
 	//	*RegistryCommand_ImportMembers
 	//	*RegistryCommand_FinishImport
 	//	*RegistryCommand_RemoveMember
+	//	*RegistryCommand_ConfirmRemoval
 	//	*RegistryCommand_RecordTokens
 	//	*RegistryCommand_RecordActions
 	//	*RegistryCommand_RecordActionBatches
@@ -228,6 +229,15 @@ func (x *RegistryCommand) GetRemoveMember() string {
 	return ""
 }
 
+func (x *RegistryCommand) GetConfirmRemoval() string {
+	if x != nil {
+		if x, ok := x.Kind.(*RegistryCommand_ConfirmRemoval); ok {
+			return x.ConfirmRemoval
+		}
+	}
+	return ""
+}
+
 func (x *RegistryCommand) GetRecordTokens() *TokenRecords {
 	if x != nil {
 		if x, ok := x.Kind.(*RegistryCommand_RecordTokens); ok {
@@ -294,6 +304,12 @@ type RegistryCommand_RemoveMember struct {
 	RemoveMember string `protobuf:"bytes,4,opt,name=remove_member,json=removeMember,proto3,oneof"`
 }
 
+type RegistryCommand_ConfirmRemoval struct {
+	// From version 5: the removal of this name, up to known_removal_sequence, will not be undone. Until then, and for
+	// at most 2 minutes, a look-alike of the name is among the contended_names.
+	ConfirmRemoval string `protobuf:"bytes,5,opt,name=confirm_removal,json=confirmRemoval,proto3,oneof"`
+}
+
 type RegistryCommand_RecordTokens struct {
 	RecordTokens *TokenRecords `protobuf:"bytes,20,opt,name=record_tokens,json=recordTokens,proto3,oneof"`
 }
@@ -313,6 +329,8 @@ func (*RegistryCommand_ImportMembers) isRegistryCommand_Kind() {}
 func (*RegistryCommand_FinishImport) isRegistryCommand_Kind() {}
 
 func (*RegistryCommand_RemoveMember) isRegistryCommand_Kind() {}
+
+func (*RegistryCommand_ConfirmRemoval) isRegistryCommand_Kind() {}
 
 func (*RegistryCommand_RecordTokens) isRegistryCommand_Kind() {}
 
@@ -1013,12 +1031,13 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\x0elists_addition\x18\x06 \x01(\bR\rlistsAddition\x12#\n" +
 	"\rkeeps_removal\x18\a \x01(\bR\fkeepsRemoval\x129\n" +
 	"\x16known_removal_sequence\x18\b \x01(\x04H\x00R\x14knownRemovalSequence\x88\x01\x01B\x19\n" +
-	"\x17_known_removal_sequence\"\xcd\x04\n" +
+	"\x17_known_removal_sequence\"\xf8\x04\n" +
 	"\x0fRegistryCommand\x12D\n" +
 	"\x10register_members\x18\x01 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\x0fregisterMembers\x12@\n" +
 	"\x0eimport_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\rimportMembers\x12%\n" +
 	"\rfinish_import\x18\x03 \x01(\tH\x00R\ffinishImport\x12%\n" +
-	"\rremove_member\x18\x04 \x01(\tH\x00R\fremoveMember\x12?\n" +
+	"\rremove_member\x18\x04 \x01(\tH\x00R\fremoveMember\x12)\n" +
+	"\x0fconfirm_removal\x18\x05 \x01(\tH\x00R\x0econfirmRemoval\x12?\n" +
 	"\rrecord_tokens\x18\x14 \x01(\v2\x18.cervane.v1.TokenRecordsH\x00R\frecordTokens\x12@\n" +
 	"\x0erecord_actions\x18\x15 \x01(\v2\x17.cervane.v1.ActionBatchH\x00R\rrecordActions\x12O\n" +
 	"\x15record_action_batches\x18\x16 \x01(\v2\x19.cervane.v1.ActionBatchesH\x00R\x13recordActionBatches\x122\n" +
@@ -1149,6 +1168,7 @@ func file_cervane_v1_registry_proto_init() {
 		(*RegistryCommand_ImportMembers)(nil),
 		(*RegistryCommand_FinishImport)(nil),
 		(*RegistryCommand_RemoveMember)(nil),
+		(*RegistryCommand_ConfirmRemoval)(nil),
 		(*RegistryCommand_RecordTokens)(nil),
 		(*RegistryCommand_RecordActions)(nil),
 		(*RegistryCommand_RecordActionBatches)(nil),

@@ -243,6 +243,20 @@ func (m *RegistryCommand_RemoveMember) MarshalToSizedBufferVT(dAtA []byte) (int,
 	dAtA[i] = 0x22
 	return len(dAtA) - i, nil
 }
+func (m *RegistryCommand_ConfirmRemoval) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RegistryCommand_ConfirmRemoval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.ConfirmRemoval)
+	copy(dAtA[i:], m.ConfirmRemoval)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ConfirmRemoval)))
+	i--
+	dAtA[i] = 0x2a
+	return len(dAtA) - i, nil
+}
 func (m *RegistryCommand_RecordTokens) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -1044,6 +1058,16 @@ func (m *RegistryCommand_RemoveMember) SizeVT() (n int) {
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
+func (m *RegistryCommand_ConfirmRemoval) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.ConfirmRemoval)
+	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *RegistryCommand_RecordTokens) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1797,6 +1821,38 @@ func (m *RegistryCommand) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Kind = &RegistryCommand_RemoveMember{RemoveMember: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmRemoval", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kind = &RegistryCommand_ConfirmRemoval{ConfirmRemoval: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {

@@ -1,0 +1,63 @@
+package registry
+
+import (
+	"encoding/binary"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// From removalOrderVersion on, a removal is pending while its gateway may still undo it. The name then keeps its
+// look-alike keys: no name that shares one is added, and the name itself can return beside its imported look-alikes.
+
+const (
+	// pendingKeyPrefix and a name are the history key of the deadline and the sequence of its pending removal.
+	pendingKeyPrefix = "\x00pending"
+	// reservationKeyPrefix and a look-alike key are the history key of the last removed name that had it.
+	reservationKeyPrefix = "\x00reserved"
+	// pendingRemovalTimeoutMS is twice the timeout of a call of RemoveMember.
+	pendingRemovalTimeoutMS = 120_000
+)
+
+func putPendingRemoval(history machine.History, name string, deadlineMS int64, sequence uint64) {
+	value := binary.BigEndian.AppendUint64(nil, uint64(deadlineMS))
+	history.Put([]byte(pendingKeyPrefix+name), binary.BigEndian.AppendUint64(value, sequence))
+}
+
+// getPendingRemoval returns the sequence of name's removal if that is pending at timeMS, and else 0.
+func getPendingRemoval(history machine.History, name string, timeMS int64) uint64 {
+	value := history.Get([]byte(pendingKeyPrefix + name))
+	if value == nil || timeMS >= int64(binary.BigEndian.Uint64(value)) {
+		return 0
+	}
+	return binary.BigEndian.Uint64(value[8:])
+}
+
+// beginPendingRemoval runs after the removal of name.
+func (s *state) beginPendingRemoval(history machine.History, name string, timeMS int64) {
+	putPendingRemoval(history, name, timeMS+pendingRemovalTimeoutMS, s.members.removalSequence)
+	for _, keyNumber := range s.members.listKeyNumbers(s.members.names.FindString(name)) {
+		history.Put([]byte(reservationKeyPrefix+s.members.lookalikeKeys.GetString(keyNumber)), []byte(name))
+	}
+}
+
+// confirmRemoval ends the pending removal of name, unless that follows knownSequence.
+func confirmRemoval(history machine.History, name string, knownSequence uint64, timeMS int64) {
+	if sequence := getPendingRemoval(history, name, timeMS); sequence != 0 && sequence <= knownSequence {
+		putPendingRemoval(history, name, 0, sequence)
+	}
+}
+
+// hasReservedKey reports whether member shares a key with a name whose removal is pending.
+func (s *state) hasReservedKey(history machine.History, member *pb.MemberName, entry *machine.Entry) bool {
+	if entry.Version < removalOrderVersion || len(s.members.removed) == 0 {
+		return false
+	}
+	for _, key := range listKeys(member) {
+		name := history.Get([]byte(reservationKeyPrefix + key))
+		if name != nil && getPendingRemoval(history, string(name), entry.TimeMS) != 0 {
+			return true
+		}
+	}
+	return false
+}
