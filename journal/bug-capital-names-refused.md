@@ -8,6 +8,6 @@
 
 **Cost.** A name with more than three has keys only for all of them as I, and all as l.
 
-**Left.** U+2160, U+1D5A8 and U+FF29 become I before the look-up, so they are not recognised as l.
+**Found later.** [Compatibility characters](bug-compatibility-lookalikes.md) were not recognised as l.
 
 **Test.** `TestNameWithManyLookalikesOfIIsRefusedOnlyIfItLooksLatin`.

@@ -23,8 +23,8 @@ const registryTimeout = 2 * time.Second
 const (
 	// maxLookalikeKeyBytes is the size of the longest name. A longer key is replaced by its digest.
 	maxLookalikeKeyBytes = 128
-	// maxMatchedNames keeps a request below 8 MiB if each name has eleven keys of that size.
-	maxMatchedNames = 5000
+	// maxMatchedNames keeps a request below 8 MiB if each name has 20 keys of that size.
+	maxMatchedNames = 3000
 )
 
 // memberReference is a name in a request.

@@ -26,11 +26,15 @@ func GetLookalikeKeys(name string) []string {
 	if isPrintableASCII(name) {
 		return []string{collapseSpaces(strings.ToLower(name))}
 	}
-	name = normalizeName(name)
-	folded := foldCase(name)
+	normalized := normalizeName(name)
+	folded := foldCase(normalized)
 	keys := []string{collapseSpaces(folded)}
 	prototypes := prototypeCache{}
-	spellings := append([]string{name, folded, strings.ToUpper(folded)}, prototypes.listCapitalSpellings(name)...)
+	spellings := []string{normalized, folded, strings.ToUpper(folded)}
+	spellings = append(spellings, prototypes.listCapitalSpellings(normalized)...)
+	if canonical := normalizeCanonically(name); canonical != normalized {
+		spellings = append(append(spellings, canonical), prototypes.listCapitalSpellings(canonical)...)
+	}
 	for _, spelling := range spellings {
 		key := collapseSpaces(foldCase(prototypes.replaceConfusables(spelling)))
 		if !slices.Contains(keys, key) {
@@ -42,6 +46,15 @@ func GetLookalikeKeys(name string) []string {
 
 func normalizeName(name string) string {
 	return norm.NFKD.String(strings.Map(normalizeCharacter, name))
+}
+
+// numeralReplacer splits the Roman numerals II and III, each of whose strokes can stand for I or l.
+var numeralReplacer = strings.NewReplacer("\u2161", "\u2160\u2160", "\u2162", "\u2160\u2160\u2160")
+
+// normalizeCanonically is normalizeName that keeps the compatibility characters. Those may resemble another letter
+// than they decompose to: U+2160 decomposes to I, and resembles l.
+func normalizeCanonically(name string) string {
+	return numeralReplacer.Replace(norm.NFD.String(strings.Map(normalizeCharacter, name)))
 }
 
 func foldCase(name string) string { return norm.NFKD.String(cases.Fold().String(name)) }

@@ -69,19 +69,32 @@ func (c prototypeCache) listCapitalSpellings(name string) []string {
 	return append(spellings[1:], strings.Map(c.replaceCapitalI, name))
 }
 
+func isLatinLetter(character rune) bool { return unicode.Is(unicode.Latin, character) }
+
+func isASCIILetter(character rune) bool {
+	return character < utf8.RuneSelf && unicode.IsLetter(character)
+}
+
+// countAmbiguousLetters counts only in the words of name that have a character for which isRequired is true.
+func countAmbiguousLetters(name string, isRequired func(rune) bool) (count int) {
+	for word := range strings.FieldsFuncSeq(name, endsWord) {
+		if strings.ContainsFunc(word, isRequired) {
+			count += len(prototypeCache{}.findAmbiguousLetters(word))
+		}
+	}
+	return count
+}
+
 // ValidateNewName is ValidateNewID for a member's name, whose words with Latin letters must also have few readings.
 // Like GetLookalikeKeys, it is not for a state machine.
 func ValidateNewName(field, name string) *pb.Error {
 	if err := ValidateNewID(field, name); err != nil || isPrintableASCII(name) {
 		return err
 	}
-	count := 0
-	for word := range strings.FieldsFuncSeq(normalizeName(name), endsWord) {
-		// Ordinary Greek and Cyrillic words in capitals look Latin, but have no Latin letter.
-		if strings.ContainsFunc(word, func(character rune) bool { return unicode.Is(unicode.Latin, character) }) {
-			count += len(prototypeCache{}.findAmbiguousLetters(word))
-		}
-	}
+	// Ordinary Greek and Cyrillic words in capitals look Latin, but have no Latin letter. Roman numerals and ordinary
+	// words in full width have no ASCII letter.
+	count := max(countAmbiguousLetters(normalizeName(name), isLatinLetter),
+		countAmbiguousLetters(normalizeCanonically(name), isASCIILetter))
 	if count > maxAmbiguousLetters {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"%s=%+q has %d look-alikes of I and l in words that look Latin, expected at most %d",
