@@ -203,9 +203,13 @@ func (c *Core) recordAnswer(sender *peer, answer *pb.MemberReport) {
 // RestartSurvey discards the answers that a fenced member has, because a peer has restarted or has been replaced.
 func (c *Core) RestartSurvey(now Instant) {
 	c.now = now
-	c.fence.surveyStartedAt, c.fence.isSurveyComplete = now.Monotonic, false
-	c.fence.nextQuestionAt = now.Monotonic + time.Millisecond
 	c.loss.hasWitnessReport = false
+	c.discardAnswers()
+}
+
+func (c *Core) discardAnswers() {
+	c.fence.surveyStartedAt, c.fence.isSurveyComplete = c.now.Monotonic, false
+	c.fence.nextQuestionAt = c.now.Monotonic + time.Millisecond
 	for _, other := range c.peers {
 		other.answer = nil
 	}

@@ -46,6 +46,8 @@ type lossEvidence struct {
 	loggedTimeMS int64
 	// committed is what peers and witnesses know the group to have committed.
 	committed CommitBound
+	// suspected is the value of committed at which answers have suggested a loss, and were discarded. Otherwise it is nil.
+	suspected *CommitBound
 	// description is the loss that the survey shows, or empty.
 	description string
 	// isAccepted is true once the operator has accepted a loss.
@@ -102,16 +104,25 @@ func (c *Core) ReceiveWitnessReport(now Instant, report *pb.WitnessReport) {
 	c.evaluateSurvey()
 }
 
-// detectDataLoss reports whether the survey's answers show a loss that the operator has not accepted.
+// detectDataLoss reports whether the survey's answers show a loss that the operator has not accepted. The group may have
+// committed since an answer, so only answers that follow the evidence set the description.
 func (c *Core) detectDataLoss() bool {
-	description := ""
-	if !c.loss.isAccepted {
+	l, description := &c.loss, ""
+	if !l.isAccepted {
 		description = c.describeDataLoss()
 	}
-	if description != "" && c.loss.description == "" {
+	switch {
+	case description == "":
+		l.suspected = nil
+	case l.description != "":
+	case len(c.peers) > 0 && (l.suspected == nil || *l.suspected != l.committed):
+		l.suspected = new(l.committed)
+		c.discardAnswers()
+		return true
+	default:
 		c.config.Logger.Error("the group has lost data, and stays fenced", "evidence", description)
 	}
-	c.loss.description = description
+	l.description = description
 	return description != ""
 }
 
