@@ -20,6 +20,10 @@ type Snapshot struct {
 	EscrowCaps map[graph.Account]int64
 	// SelfLocking holds the accounts without a mandate.
 	SelfLocking map[graph.Account]bool
+	// Probed holds the participants whose next cycle may be a probe.
+	Probed map[int32]bool
+	// HasExposure is true if the finder may round any payer's funds to VisibleBitCount digits.
+	HasExposure bool
 }
 
 // accountState is the free funds of an account, and what limits their use.
@@ -44,10 +48,12 @@ type Book struct {
 	searcher *graph.Searcher
 	// dustyAccounts holds the accounts that have a dust record. The funds of any other equal its cash in network.
 	dustyAccounts map[graph.Account]accountState
-	// isRounded, escrowCaps and selfLocking are those of the snapshot.
+	// isRounded, escrowCaps, selfLocking, probed and hasExposure are those of the snapshot.
 	isRounded   []bool
 	escrowCaps  map[graph.Account]int64
 	selfLocking map[graph.Account]bool
+	probed      map[int32]bool
+	hasExposure bool
 	// hubSearch is set during the request of a hub.
 	hubSearch *hubSearch
 	// changes is the undo log.
@@ -60,6 +66,7 @@ func NewBook(snapshot *Snapshot) *Book {
 	b := &Book{problem: problem, network: problem.NewNetwork(), dustyAccounts: map[graph.Account]accountState{}}
 	b.searcher = graph.NewSearcher(b.network)
 	b.isRounded, b.escrowCaps, b.selfLocking = snapshot.IsRounded, snapshot.EscrowCaps, snapshot.SelfLocking
+	b.probed, b.hasExposure = snapshot.Probed, snapshot.HasExposure
 	for _, edge := range problem.Edges {
 		b.network.AddEdge(edge)
 	}
@@ -95,6 +102,25 @@ func (b *Book) reduceDebt(edge int32, amount int64) {
 	capacity := b.network.GetEdge(edge).Capacity
 	b.changes = append(b.changes, change{edge: edge, capacity: capacity})
 	b.network.SetCapacity(edge, capacity-amount)
+}
+
+// removeDebts takes debtor out of every cycle, and returns the number of its edges.
+func (b *Book) removeDebts(debtor int32) (edgeCount int) {
+	start, end := b.getEdgeRange(debtor)
+	for index := start; index < end; index++ {
+		b.reduceDebt(index, b.network.GetEdge(index).Capacity)
+	}
+	return int(end - start)
+}
+
+// hasLockWindow reports whether participant has a debt on a ledger on which it has no mandate.
+func (b *Book) hasLockWindow(participant int32) bool {
+	for ledger := range graph.Ledger(b.problem.LedgerCount) {
+		if b.selfLocking[graph.Account{Participant: participant, Ledger: ledger}] {
+			return true
+		}
+	}
+	return false
 }
 
 // undoChanges undoes all but the first keptCount changes.

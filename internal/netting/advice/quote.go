@@ -24,6 +24,8 @@ const (
 	maxCappedCycleCount = 64
 	// Each search for a wider cycle asks for 1/widthStepDivisor more.
 	widthStepDivisor = 16
+	// Funds of VisibleBitCount digits lose at most 1/roundingLossDivisor if any remainder of them is rounded again.
+	roundingLossDivisor = 1<<(VisibleBitCount-1) + 1
 )
 
 // widthSearch measures the cycles that account pays into.
@@ -39,6 +41,7 @@ type widthSearch struct {
 type quoter struct {
 	exclusiveWidth, firstRoundWidth int64
 	escrowCap                       int64
+	book                            *Book
 }
 
 // newQuoter takes the dry run of the largest deposit.
@@ -49,11 +52,11 @@ func (b *Book) newQuoter(full *dryRun, maxDeposit int64) quoter {
 	exclusive := widthSearch{book: b, account: account, ledgers: request.CycleLedgers[account.Ledger]}
 	firstRound := exclusive
 	firstRound.isFirstRound = true
-	q := quoter{escrowCap: request.EscrowCaps[account.Ledger], exclusiveWidth: exclusive.sumMutualWidths()}
+	q := quoter{book: b, escrowCap: request.EscrowCaps[account.Ledger], exclusiveWidth: exclusive.sumMutualWidths()}
 	if q.exclusiveWidth < maxDeposit && b.hasOnlyCyclesThrough(account.Participant) {
 		q.exclusiveWidth = max(q.exclusiveWidth, exclusive.findMaxWidth())
 	}
-	if q.exclusiveWidth < maxDeposit && !full.mayFillLockWindow() {
+	if q.exclusiveWidth < maxDeposit && !full.mayFillLockWindow() && !b.probed[account.Participant] {
 		// The finder takes the cycles of two hops first, and they share nothing with one another.
 		maxWidth, mutualWidth := firstRound.findMaxWidth(), firstRound.sumMutualWidths()
 		q.firstRoundWidth = maxWidth
@@ -68,7 +71,7 @@ func (b *Book) newQuoter(full *dryRun, maxDeposit int64) quoter {
 // getQuote returns the least that deposit clears.
 func (q quoter) getQuote(deposit int64) int64 {
 	return max(min(limitByCap(deposit, q.escrowCap), q.exclusiveWidth),
-		min(getFirstRoundFunds(deposit, q.escrowCap), q.firstRoundWidth))
+		min(q.book.getFirstRoundFunds(deposit, q.escrowCap), q.firstRoundWidth))
 }
 
 // roundToVisibleBits rounds funds down to VisibleBitCount binary digits.
@@ -78,11 +81,16 @@ func roundToVisibleBits(funds int64) int64 {
 }
 
 // getFirstRoundFunds returns the least that the finder takes from funds at once. escrowCap is 0 if there is none.
-func getFirstRoundFunds(funds, escrowCap int64) int64 {
+func (b *Book) getFirstRoundFunds(funds, escrowCap int64) int64 {
 	if escrowCap > 0 {
 		funds = min(funds, escrowCap)
 	}
-	return roundToVisibleBits(funds)
+	funds = roundToVisibleBits(funds)
+	if b.hasExposure {
+		// A cycle by mandate can take any part first, and one that awaits a lock gets the remainder rounded down.
+		funds -= funds / roundingLossDivisor
+	}
+	return funds
 }
 
 // limitByCap returns the part of funds that maxCappedCycleCount cycles take. escrowCap is 0 if there is none.
@@ -100,7 +108,7 @@ func (s *widthSearch) getMinFunds(account graph.Account) int64 {
 	case state.dust.LimitCash(1) == 0:
 		return 0
 	case s.isFirstRound:
-		return getFirstRoundFunds(state.funds, b.escrowCaps[account])
+		return b.getFirstRoundFunds(state.funds, b.escrowCaps[account])
 	case b.isRounded[b.problem.GetAccountIndex(account)]:
 		return limitByCap(roundToVisibleBits(state.funds), b.escrowCaps[account])
 	default:
@@ -117,9 +125,13 @@ func (s *widthSearch) listFirstEdges(visit func(index int32, edge graph.Edge)) {
 	}
 }
 
-// sumMutualWidths adds up the cycles of two hops. Unless isFirstRound, it skips a creditor that owes a third party.
+// sumMutualWidths adds up the cycles of two hops. If isFirstRound, it skips a creditor that awaits a probe, and
+// otherwise one that owes a third party.
 func (s *widthSearch) sumMutualWidths() (sum int64) {
 	s.listFirstEdges(func(_ int32, first graph.Edge) {
+		if s.isFirstRound && s.book.probed[first.Creditor] {
+			return
+		}
 		var width int64
 		for index, end := s.book.getEdgeRange(first.Creditor); index < end; index++ {
 			switch edge := s.book.network.GetEdge(index); {
@@ -153,6 +165,7 @@ func (s *widthSearch) removeMutualCycles() {
 
 // findMaxWidth returns the amount of about the widest cycle, or of the widest one found within runScanLimit.
 func (s *widthSearch) findMaxWidth() (maxWidth int64) {
+	defer s.book.undoChanges(len(s.book.changes))
 	network := s.book.network
 	query := graph.Query{
 		Payer: s.account, Edge: compact.None, Ledgers: s.ledgers, MinAmount: 1, ScanLimit: runScanLimit,
@@ -161,6 +174,11 @@ func (s *widthSearch) findMaxWidth() (maxWidth int64) {
 		found := s.book.searcher.FindCycle(query)
 		if found.Outcome != graph.OutcomeFound {
 			break
+		}
+		query.ScanLimit -= found.ScanCount
+		if delayed := s.findDelayedPayer(&found.Cycle); delayed != compact.None {
+			query.ScanLimit -= hopScanCount * s.book.removeDebts(delayed)
+			continue
 		}
 		width, _ := network.GetLimits(&found.Cycle)
 		for hopIndex, index := range found.Cycle.GetEdges() {
@@ -171,9 +189,20 @@ func (s *widthSearch) findMaxWidth() (maxWidth int64) {
 		maxWidth = max(maxWidth, width)
 		query.MinAmount = max(query.MinAmount, found.Amount)
 		query.MinAmount += query.MinAmount/widthStepDivisor + 1
-		query.ScanLimit -= found.ScanCount
 	}
 	return maxWidth
+}
+
+// findDelayedPayer returns a payer whose probe or lock window can keep cycle out of the first round, or compact.None.
+// How many cycles precede it in such a window depends on their order. Those of two hops go first, and
+// sumMutualWidths counts them.
+func (s *widthSearch) findDelayedPayer(cycle *graph.Cycle) int32 {
+	for _, index := range cycle.GetEdges() {
+		if payer := s.book.network.GetEdge(index).Debtor; s.isFirstRound && s.book.hasLockWindow(payer) {
+			return payer
+		}
+	}
+	return compact.None
 }
 
 // hasOnlyCyclesThrough reports whether it has proved that participant is on every cycle that its debts lead to.

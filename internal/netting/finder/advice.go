@@ -32,6 +32,7 @@ func (f *Finder) NewCopier(participantCount, debtCount int) *Copier {
 		},
 		Dust: map[graph.Account]graph.DustRecord{}, EscrowCaps: map[graph.Account]int64{},
 		IsRounded: make([]bool, participantCount*ledgerCount), SelfLocking: map[graph.Account]bool{},
+		Probed: map[int32]bool{},
 	}}
 }
 
@@ -49,6 +50,7 @@ func (c *Copier) CopyPart() (isComplete bool) {
 			c.unreachableLedgers |= graph.Ledger(index).AsSet()
 		}
 	}
+	c.Snapshot.HasExposure = len(f.participants.selfLocking) > 0
 	isUnknown := func(edge graph.Edge) bool { return int(edge.Creditor) >= problem.ParticipantCount }
 	for readCount := 0; readCount < copyStepCount && int(c.nextDebtor) < problem.ParticipantCount; c.nextDebtor++ {
 		start := len(problem.Edges)
@@ -86,6 +88,9 @@ func (c *Copier) copyAccount(account graph.Account) {
 	}
 	if c.finder.participants.selfLocking[account.Participant].Contains(account.Ledger) {
 		c.Snapshot.SelfLocking[account] = true
+	}
+	if c.finder.findProbed(account) != nil {
+		c.Snapshot.Probed[account.Participant] = true
 	}
 	if !record.coversDebts(funds) {
 		c.Snapshot.IsRounded[index] = true

@@ -38,12 +38,20 @@ func (f *fixture) followOption(participant string, option advice.Option) (cleare
 	f.settled = nil
 	f.depositFunds(uint32(option.Ledger)+1, participant, option.Deposit)
 	f.runUntilIdle()
+	return f.sumSettled(participant)
+}
+
+func (f *fixture) sumSettled(payer string) (sum int64) {
 	for _, submission := range f.settled {
-		if slices.ContainsFunc(submission.Legs, func(leg *pb.Leg) bool { return leg.Payer == participant }) {
-			cleared += submission.Amount
+		if hasPayer(submission, payer) {
+			sum += submission.Amount
 		}
 	}
-	return cleared
+	return sum
+}
+
+func hasPayer(submission *pb.CycleSubmission, payer string) bool {
+	return slices.ContainsFunc(submission.Legs, func(leg *pb.Leg) bool { return leg.Payer == payer })
 }
 
 // newScarceBook returns an idle finder whose firms, "0" to firmCount-1, have deposited for a part of their debts.
