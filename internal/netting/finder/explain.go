@@ -40,10 +40,16 @@ func (f *Finder) Explain(request *pb.FinderExplainRequest) *pb.ObligationExplana
 	view := f.loadFullView(f.ledgers[owed.ledger].sameCurrency)
 	payers := view.findShortestCycle(pair)
 	result.HopCount = uint32(len(payers))
-	switch {
+	switch unheardLedgers := f.getUnheardLedgers() & view.ledgers; {
 	case len(payers) > 0 && len(payers) <= swap.MaxHops:
 		route := f.chooseExplainedRoute(view, owed, payers)
 		f.explainRoute(result, &route)
+	case unheardLedgers != 0:
+		// Each cause below denies a chain, which may lead through debts that the view lacks.
+		result.Cause, result.HopCount = pb.OpenCause_OPEN_CAUSE_LEDGER_UNAVAILABLE, 0
+		result.BlockingLedger = getLedgerID(unheardLedgers.GetFirst())
+		result.Message = fmt.Sprintf("Ledger %d is unreachable, so it is unknown whether a cycle leads through it.",
+			result.BlockingLedger)
 	case f.explainIneligible(result, view, pair):
 	case result.HopCount == 0:
 		result.Cause = pb.OpenCause_OPEN_CAUSE_NO_CYCLE
@@ -55,6 +61,16 @@ func (f *Finder) Explain(request *pb.FinderExplainRequest) *pb.ObligationExplana
 			swap.MaxHops)
 	}
 	return result
+}
+
+// getUnheardLedgers returns the ledgers that are not loaded, or whose event stream is silent.
+func (f *Finder) getUnheardLedgers() (ledgers graph.LedgerSet) {
+	for index := range f.ledgers {
+		if state := &f.ledgers[index]; !state.isLoaded || state.isUnreachable {
+			ledgers |= graph.Ledger(index).AsSet()
+		}
+	}
+	return ledgers
 }
 
 // explainPlanned claims no amount, because only the ledger knows which obligations of a pair a leg will pay.

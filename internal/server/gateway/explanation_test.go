@@ -3,6 +3,8 @@ package gateway_test
 import (
 	"testing"
 
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/lab/fault"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -26,4 +28,16 @@ func TestExplanationStatesWhatLimitsADeposit(t *testing.T) {
 			&pb.HoldObligationRequest{Ledger: 1, Debtor: "alice", Id: "new", Party: party, RequestId: party})))
 	}
 	waitForExplanation(t, alice, request, "alice and bob have put the debt on hold.")
+}
+
+func TestExplanationNamesTheLedgerThatARestartedFinderLacks(t *testing.T) {
+	f := startFixture(t, "replica_count=1", "finder_count=1")
+	f.applyWrites(t, newPost(1, "alice", "debt", "bob", 500), newPost(2, "bob", "debt", "alice", 500))
+	_, restartFinder := f.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "finder-1"})
+	f.killNodes("ledger/2")
+	restartFinder()
+	request := &pb.GetObligationRequest{Ledger: 1, Debtor: "alice", Id: "debt"}
+	for _, c := range []*client.Client{f.operator, f.newParticipantClient("alice")} {
+		waitForExplanation(t, c, request, "Ledger 2 is unreachable, so it is unknown whether a cycle leads through it.")
+	}
 }

@@ -110,6 +110,10 @@ func (c *caller) redactExplanation(explanation *pb.ObligationExplanation) *pb.Ob
 		Remainder:      explanation.Remainder,
 		Creditor:       explanation.Creditor,
 	}
+	if explanation.Cause == pb.OpenCause_OPEN_CAUSE_LEDGER_UNAVAILABLE && explanation.HopCount == 0 {
+		// The finder knows no cycle, so its message names only the ledger.
+		redacted.Message = explanation.Message
+	}
 	blocker := "Another party"
 	if explanation.BlockingParticipant == c.claims.Subject {
 		redacted.BlockingParticipant, blocker = c.claims.Subject, "Your account"

@@ -28,6 +28,8 @@ type finderRole struct {
 	holdsLease atomic.Bool
 	// leaseAnswerCount counts the answers of shard 1.
 	leaseAnswerCount atomic.Uint64
+	// isLeaseSilent is true after electionPollCount polls without such an answer.
+	isLeaseSilent atomic.Bool
 	// isHandingOver keeps the finder from competing for the lease.
 	isHandingOver atomic.Bool
 	view          atomic.Pointer[finderView]

@@ -2,10 +2,8 @@ package node
 
 import (
 	"context"
-	"slices"
 
 	"github.com/cervane/cervane/internal/base/wait"
-	"github.com/cervane/cervane/internal/replication/replica"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -22,12 +20,15 @@ func (r *finderRole) electWithoutLease(ctx context.Context) error {
 		if current := r.leaseAnswerCount.Load(); current != answerCount || !canPlan {
 			answerCount, pollCount, isElected = current, 0, isElected && current == answerCount
 		}
-		if pollCount < electionPollCount || r.holdsLease.Load() && !isElected {
+		r.isLeaseSilent.Store(pollCount >= electionPollCount)
+		isHolder, hearsOtherShard := r.holdsLease.Load() && !isElected, view.hearsOtherShard.Load()
+		if pollCount < electionPollCount || isHolder && hearsOtherShard {
 			continue
 		}
 		hasActivePeer, hasPreferredPeer := r.comparePeers(ctx, view)
-		isElected = !hasActivePeer && (isElected || !hasPreferredPeer && r.hasOtherShard())
-		if r.leaseAnswerCount.Load() == answerCount {
+		isElected = !hasActivePeer && !isHolder && (isElected || !hasPreferredPeer && hearsOtherShard)
+		// The last holder of the lease keeps its role until a peer has replaced it.
+		if r.leaseAnswerCount.Load() == answerCount && (!isHolder || hasActivePeer) {
 			r.setActive(isElected)
 		}
 	}
@@ -35,21 +36,19 @@ func (r *finderRole) electWithoutLease(ctx context.Context) error {
 }
 
 // comparePeers reports whether another finder is active, and whether one hears more ledgers than view, or as many
-// with a lower number.
+// with a lower number. It ignores a finder that cannot submit cycles.
 func (r *finderRole) comparePeers(ctx context.Context, view *finderView) (hasActivePeer, hasPreferredPeer bool) {
 	ownNumber, ownCount := r.environment.ID.Member, int(view.heardLedgerCount.Load())
 	for index, connection := range r.environment.GetFinderConnections() {
 		if number := uint32(index + 1); number != ownNumber {
 			status := requestPeerStatus(ctx, pb.NewFinderServiceClient(connection))
+			if status.GetCannotSubmit() {
+				continue
+			}
 			count := countHeardLedgers(status)
 			hasActivePeer = hasActivePeer || status.GetActive() && count > 0
 			hasPreferredPeer = hasPreferredPeer || count > ownCount || count == ownCount && number < ownNumber
 		}
 	}
 	return hasActivePeer, hasPreferredPeer
-}
-
-// hasOtherShard reports whether a shard other than the first has a leader.
-func (r *finderRole) hasOtherShard() bool {
-	return slices.ContainsFunc(r.environment.GetShardClients()[1:], (*replica.Client).HasLeader)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/base/fairshare"
 	"github.com/cervane/cervane/internal/server/auth"
@@ -28,12 +29,15 @@ func (r *finderRole) GetStatus(ctx context.Context, _ *pb.GetFinderStatusRequest
 	}
 	view := r.view.Load()
 	if !view.isStarted.Load() {
-		return view.status.Load(), nil
+		loading := proto.CloneOf(view.status.Load())
+		loading.CannotSubmit = true
+		return loading, nil
 	}
 	var result *pb.FinderStatus
 	if err := view.executeInput(ctx, func() { result = view.core.GetStatus() }); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
+	result.CannotSubmit = r.isLeaseSilent.Load() && !view.hearsOtherShard.Load()
 	return result, nil
 }
 

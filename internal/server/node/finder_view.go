@@ -51,6 +51,8 @@ type finderView struct {
 	// isStarted is set once every source is heard or has no leader.
 	isStarted        atomic.Bool
 	heardLedgerCount atomic.Int32
+	// hearsOtherShard is about the shards after the first.
+	hearsOtherShard atomic.Bool
 	// status is a recent status, for readers that must not wait.
 	status atomic.Pointer[pb.FinderStatus]
 
@@ -296,4 +298,7 @@ func (v *finderView) checkSources() {
 		}
 	}
 	v.heardLedgerCount.Store(heardCount)
+	v.hearsOtherShard.Store(slices.ContainsFunc(v.shards[1:], func(source finderSource) bool {
+		return now.Sub(source.heardAt) < ledgerSilenceTimeout && source.client.HasLeader()
+	}))
 }

@@ -42,7 +42,8 @@ const (
 	OpenCause_OPEN_CAUSE_PARTICIPANT_SUSPENDED      OpenCause = 7
 	OpenCause_OPEN_CAUSE_ESCROW_CAP                 OpenCause = 8
 	OpenCause_OPEN_CAUSE_LEDGER_PAUSED              OpenCause = 9
-	OpenCause_OPEN_CAUSE_LEDGER_UNAVAILABLE         OpenCause = 10
+	// With a hop_count of 0, the finder knows no cycle and may lack debts of the blocking ledger.
+	OpenCause_OPEN_CAUSE_LEDGER_UNAVAILABLE OpenCause = 10
 	// The obligation itself is not eligible. A gateway gives these without asking a finder.
 	OpenCause_OPEN_CAUSE_ON_HOLD OpenCause = 11
 	OpenCause_OPEN_CAUSE_NOT_DUE OpenCause = 12
@@ -176,8 +177,10 @@ type FinderStatus struct {
 	StaleCycleCount uint64 `protobuf:"varint,12,opt,name=stale_cycle_count,json=staleCycleCount,proto3" json:"stale_cycle_count,omitempty"`
 	// The first 1,000 of the participants that backed_off_participant_count counts.
 	BackedOffParticipants []string `protobuf:"bytes,13,rep,name=backed_off_participants,json=backedOffParticipants,proto3" json:"backed_off_participants,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// True while the finder is loading, or if shard 1 has not answered it for 3 s and it hears no other shard.
+	CannotSubmit  bool `protobuf:"varint,14,opt,name=cannot_submit,json=cannotSubmit,proto3" json:"cannot_submit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinderStatus) Reset() {
@@ -299,6 +302,13 @@ func (x *FinderStatus) GetBackedOffParticipants() []string {
 		return x.BackedOffParticipants
 	}
 	return nil
+}
+
+func (x *FinderStatus) GetCannotSubmit() bool {
+	if x != nil {
+		return x.CannotSubmit
+	}
+	return false
 }
 
 type FinderLedgerStatus struct {
@@ -865,7 +875,7 @@ const file_cervane_v1_finder_proto_rawDesc = "" +
 	"\n" +
 	"\x17cervane/v1/finder.proto\x12\n" +
 	"cervane.v1\"\x18\n" +
-	"\x16GetFinderStatusRequest\"\xf3\x04\n" +
+	"\x16GetFinderStatusRequest\"\x98\x05\n" +
 	"\fFinderStatus\x12\x16\n" +
 	"\x06active\x18\x01 \x01(\bR\x06active\x12\x12\n" +
 	"\x04idle\x18\x02 \x01(\bR\x04idle\x128\n" +
@@ -880,7 +890,8 @@ const file_cervane_v1_finder_proto_rawDesc = "" +
 	" \x01(\x04R\x11settledCycleCount\x12.\n" +
 	"\x13refused_cycle_count\x18\v \x01(\x04R\x11refusedCycleCount\x12*\n" +
 	"\x11stale_cycle_count\x18\f \x01(\x04R\x0fstaleCycleCount\x126\n" +
-	"\x17backed_off_participants\x18\r \x03(\tR\x15backedOffParticipants\"\x92\x01\n" +
+	"\x17backed_off_participants\x18\r \x03(\tR\x15backedOffParticipants\x12#\n" +
+	"\rcannot_submit\x18\x0e \x01(\bR\fcannotSubmit\"\x92\x01\n" +
 	"\x12FinderLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x16\n" +

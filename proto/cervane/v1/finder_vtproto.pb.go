@@ -81,6 +81,16 @@ func (m *FinderStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CannotSubmit {
+		i--
+		if m.CannotSubmit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.BackedOffParticipants) > 0 {
 		for iNdEx := len(m.BackedOffParticipants) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.BackedOffParticipants[iNdEx])
@@ -711,6 +721,9 @@ func (m *FinderStatus) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.CannotSubmit {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1266,6 +1279,26 @@ func (m *FinderStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BackedOffParticipants = append(m.BackedOffParticipants, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CannotSubmit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CannotSubmit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
