@@ -31,7 +31,7 @@ An answer may rest on the absence of a leg, so a ledger that may have forgotten 
 |---|---|---|
 | Expired history | The first timeout must not precede `complete_from_ms` | `TestExpiredClaimOfAThirdLedgerRefundsNothing` |
 | A wiped or rolled-back group whose loss was accepted | The swap must have begun after the acceptance. That raises the Raft term to the seconds since 1970, so each entry's term bounds its time, and no state is needed | `TestLedgerExcludesNothingForASwapFromBeforeAnAcceptedLoss`, `TestEntriesTellTheTimeOfAnAcceptedLoss` |
-| A gateway derives a refusal from such a ledger, and copies its marker | It copies none to an escrow that was locked before the acceptance, or within 10 minutes after it | `TestLedgerThatLostItsClaimCausesNoRefundOnAnother` |
+| A gateway derives a refusal from such a ledger, and copies its marker | That ledger's answer [proves no refusal](bug-split-after-ledger-loss.md) by itself | `TestLedgerThatLostItsClaimCausesNoRefundOnAnother` |
 | A restore | A backup holds no cycle that can still be claimed | |
 | An earlier attempt hides a later one | Answers are by hashlock. An attempt reserves only after every ledger has recorded the cancellation of the preceding one, so they share one record | `TestEvidenceHasTheSecretOfEveryKindOfClaim` |
 

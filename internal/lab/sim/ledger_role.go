@@ -85,7 +85,7 @@ func (r *ledgerRole) pollUntilProgress(routes []watcher.Route, done func()) {
 			w.statistics["forwarded polls"]++
 		}
 		if answer != nil && (hasProgress || route.IsDirect()) {
-			relay, err := r.watcher.BuildRelay(source, answer)
+			relay, err := r.watcher.BuildRelay(source, answer, r.state.GetLossTimeMS())
 			w.requireNoError(err)
 			if relay != nil {
 				r.submitToSelf(relay, func(response []byte) { r.watcher.HandleResponse(source, response) })

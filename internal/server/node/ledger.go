@@ -116,8 +116,8 @@ func (r *ledgerRole) pollUntilProgress(ctx context.Context, routes []watcher.Rou
 // pollSource returns the result of watcher.Router.ObserveAnswer.
 func (r *ledgerRole) pollSource(ctx context.Context, route watcher.Route) (hasProgress bool) {
 	source := route.Ledger
-	var watermarkMS int64
-	r.member.WithState(func() { watermarkMS = r.state.GetWatermarkMS(source) })
+	var watermarkMS, lossMS int64
+	r.member.WithState(func() { watermarkMS, lossMS = r.state.GetWatermarkMS(source), r.state.GetLossTimeMS() })
 
 	r.watcherMutex.Lock()
 	timeout := r.router.GetQueryTimeout(route)
@@ -132,7 +132,7 @@ func (r *ledgerRole) pollSource(ctx context.Context, route watcher.Route) (hasPr
 	hasProgress = r.router.ObserveAnswer(route, answer, startedAt, r.readMonotonicClock())
 	// Another ledger may lack a route, or be of a release that forwards nothing.
 	if err == nil && (hasProgress || route.IsDirect()) {
-		relay, err = r.watcher.BuildRelay(source, answer)
+		relay, err = r.watcher.BuildRelay(source, answer, lossMS)
 	}
 	r.watcherMutex.Unlock()
 	if relay != nil {

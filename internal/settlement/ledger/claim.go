@@ -27,7 +27,7 @@ func (l *Ledger) claimSwap(state *swapState, command *wire.Command) swapResult {
 	}
 	result, isLate := swapResult{swap: state}, command.NotAfterMS != 0 && l.timeMS >= command.NotAfterMS
 	revealMS, cause := l.timeMS, pb.ReleaseCause_RELEASE_CAUSE_CLAIM
-	if command.FollowUp && l.timeMS >= state.firstTimeoutMS && l.hasProvenRelease(state) {
+	if command.FollowUp && l.timeMS >= state.firstTimeoutMS && l.hasProvenRelease(state) && !l.isFenced(state) {
 		// The shard has seen a claim, which preceded the first timeout (S3). It relays that in place of a watcher.
 		revealMS, cause = state.firstTimeoutMS-1, pb.ReleaseCause_RELEASE_CAUSE_RELAY
 	}

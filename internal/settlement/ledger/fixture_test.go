@@ -184,7 +184,7 @@ func (f *fixture) takeSnapshot() []byte {
 // restartLedger replaces the ledger with one restored from its snapshot.
 func (f *fixture) restartLedger() {
 	f.t.Helper()
-	restored := ledger.New(ledger.Config{ID: 1, LedgerCount: ledgerCount})
+	restored := ledger.New(ledger.Config{ID: f.ledger.GetStatus().Ledger, LedgerCount: ledgerCount})
 	if err := restored.Restore(bytes.NewReader(f.takeSnapshot())); err != nil {
 		f.t.Fatalf("Restore: %v", err)
 	}

@@ -69,7 +69,7 @@ type Ledger struct {
 	// laterChanges has, for each day between its cut-off and its fence, what later days have added to an account.
 	laterChanges map[dayAccount]int64
 	inheritance  inheritance
-	// lossAcceptedBeforeMS is that of the latest entry, or unknownLossTimeMS before the first. It affects only queries.
+	// lossAcceptedBeforeMS is that of the latest entry, or swap.UnknownLossTimeMS before the first. It affects only queries.
 	lossAcceptedBeforeMS int64
 
 	// The remaining fields are valid only during Apply.
@@ -122,7 +122,7 @@ func newEmpty(config Config) *Ledger {
 		heldSwaps:    map[int32]struct{}{},
 		queues:       map[int32]*waitQueue{},
 
-		lossAcceptedBeforeMS: unknownLossTimeMS,
+		lossAcceptedBeforeMS: swap.UnknownLossTimeMS,
 	}
 }
 

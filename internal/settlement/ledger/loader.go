@@ -56,14 +56,14 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 	l.totals.legCounts[pb.LegClaimed] = status.ClaimedLegCount
 	l.totals.legCounts[pb.LegRefunded] = status.RefundedLegCount
 	for _, source := range header.Peers {
-		if err := l.validatePeer(source.Ledger); err != nil {
+		if err := swap.ValidateLedger(source.Ledger, wire.MaxLedgers); err != nil {
 			return nil, err
 		}
 		reveals, err := wire.DecodeReveals(nil, source.Reveals)
 		if err != nil {
 			return nil, fmt.Errorf("decode the reveals for ledger=%d: %w", source.Ledger, err)
 		}
-		l.peers[source.Ledger] = peer{watermarkMS: source.WatermarkMs, reveals: reveals}
+		l.peers[source.Ledger] = peer{watermarkMS: source.WatermarkMs, lossMS: source.LossMs, reveals: reveals}
 	}
 	return &Loader{target: target, loaded: l}, nil
 }

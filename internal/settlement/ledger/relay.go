@@ -20,6 +20,9 @@ const maxRelayedReveals = 100_000
 type peer struct {
 	// watermarkMS is exclusive and on the peer's clock: each earlier reveal there has been applied here.
 	watermarkMS int64
+	// lossMS is the latest relayed time before which a loss of the peer's data was accepted. It is the only field
+	// that is used at the index of this ledger.
+	lossMS int64
 	// reveals happened here, concern the peer and lack its acknowledgement (S5).
 	// They are in time order and never modified, so a query may share them.
 	reveals []wire.Reveal
@@ -86,6 +89,7 @@ func (l *Ledger) readReveals(query *pb.RevealsQuery, result *pb.LedgerQueryResul
 		FromMs:         query.FromMs,
 		ToMs:           max(query.FromMs, l.timeMS-max(query.MinAgeMs, 0)),
 		AcknowledgedMs: destination.watermarkMS,
+		SourceLossMs:   l.lossAcceptedBeforeMS,
 	}
 	first := destination.findReveal(command.FromMs)
 	if limit := first + maxRelayedReveals; limit < len(destination.reveals) {
@@ -123,6 +127,7 @@ func (l *Ledger) relayReveals(command *pb.RelayCommand) *pb.LedgerResult {
 		}
 	})
 	source.reveals = source.reveals[source.findReveal(command.AcknowledgedMs):]
+	l.recordLossTimes(command)
 	if command.ToMs > source.watermarkMS {
 		source.watermarkMS = command.ToMs
 		l.refundHeldSwaps()

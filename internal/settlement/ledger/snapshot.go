@@ -56,9 +56,9 @@ func (l *Ledger) Snapshot() func(io.Writer) error {
 	}
 	return func(output io.Writer) error {
 		for ledger, source := range peers {
-			if source.watermarkMS != 0 || len(source.reveals) > 0 {
+			if source.watermarkMS != 0 || source.lossMS != 0 || len(source.reveals) > 0 {
 				header.Peers = append(header.Peers, &pb.PeerSnapshot{
-					Ledger: uint32(ledger), WatermarkMs: source.watermarkMS,
+					Ledger: uint32(ledger), WatermarkMs: source.watermarkMS, LossMs: source.lossMS,
 					Reveals: wire.EncodeReveals(source.reveals...),
 				})
 			}

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"math"
 	"slices"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -11,50 +10,53 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// unknownLossTimeMS follows every first timeout, and leaves room to add an interval.
-const unknownLossTimeMS = math.MaxInt64 / 2
-
 // evidenceBasis is the state on which one answer to a pb.HeldSwapsQuery rests, besides the records.
 type evidenceBasis struct {
 	ledger uint32
 	timeMS int64
-	// watermarksMS is indexed by ledger ID.
-	watermarksMS [wire.MaxLedgers + 1]int64
-	// completeFromMS is the earliest first timeout of a swap of which nothing has expired or been lost.
+	// watermarksMS and lossTimesMS are indexed by ledger ID.
+	watermarksMS, lossTimesMS [wire.MaxLedgers + 1]int64
+	maxLeadMS                 int64
+	// completeFromMS is the earliest first timeout of a swap of which nothing has been lost.
 	completeFromMS int64
 }
 
 // readSwapEvidence answers a pb.HeldSwapsQuery. It discloses only the secrets of claimed legs (S4).
 func (l *Ledger) readSwapEvidence(query *pb.HeldSwapsQuery, result *pb.LedgerQueryResult) (historyStep, *pb.Error) {
 	submissions, stored := &pb.SubmissionsQuery{}, &pb.LedgerQueryResult{}
-	for _, held := range query.Swaps {
+	isFenced := make([]bool, len(query.Swaps))
+	for index, held := range query.Swaps {
 		if len(held.Hashlock) != swap.SecretSize {
 			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 				"hashlock has %d bytes, expected %d", len(held.Hashlock), swap.SecretSize)
 		}
 		submissions.SubmissionIds = append(submissions.SubmissionIds, held.SubmissionId)
+		// No leg is locked from the first timeout on.
+		state := l.swaps.findSwap((*wire.Hash)(held.Hashlock))
+		isFenced[index] = l.timeMS >= held.FirstTimeoutMs &&
+			(state == nil || state.legsByState[pb.LegLocked] == 0 || l.isFenced(state))
 	}
 	readRecords, view := l.getSubmissions(submissions, stored), l.captureView("")
 	// A ledger that has lost its data has lost its maxLeadMS too.
 	basis := &evidenceBasis{
-		ledger: l.config.ID, timeMS: l.timeMS,
+		ledger: l.config.ID, timeMS: l.timeMS, maxLeadMS: l.retention.maxLeadMS,
 		completeFromMS: l.lossAcceptedBeforeMS + max(l.retention.maxLeadMS, query.MaxLeadMs),
 	}
 	for ledger := range l.peers {
-		basis.watermarksMS[ledger] = l.peers[ledger].watermarkMS
+		basis.watermarksMS[ledger], basis.lossTimesMS[ledger] = l.peers[ledger].watermarkMS, l.peers[ledger].lossMS
 	}
 	return func(history machine.HistoryReader) error {
 		if err := readRecords(history); err != nil {
 			return err
 		}
-		basis.completeFromMS = max(basis.completeFromMS, stored.CompleteFromMs)
 		answer, claimTimesMS := &pb.HeldSwapsAnswer{Ledger: basis.ledger}, map[wire.Hash]int64{}
 		for index, held := range query.Swaps {
 			evidence, record := &pb.SwapEvidence{}, stored.Submissions[index]
 			if claimed := findLegRecords(record, held.Hashlock, pb.LegClaimed); len(claimed) > 0 {
 				claimTimesMS[wire.Hash(held.Hashlock)] = claimed[0].Status.ReleasedAtMs
-			} else {
+			} else if held.FirstTimeoutMs >= stored.CompleteFromMs && !record.Expired && !hasOtherCycle(record, held) {
 				evidence.ExcludedLedgers = uint64(basis.selectExcludedLedgers(held, record))
+				evidence.IsFenced = isFenced[index]
 			}
 			answer.Evidence = append(answer.Evidence, evidence)
 		}
@@ -71,8 +73,7 @@ func (l *Ledger) readSwapEvidence(query *pb.HeldSwapsQuery, result *pb.LedgerQue
 // selectExcludedLedgers returns the ledgers that cannot be the first to claim held, of which record has no claim.
 func (b *evidenceBasis) selectExcludedLedgers(held *pb.HeldSwap, record *pb.SubmissionRecord) wire.LedgerSet {
 	cycleLedgers, excluded := wire.LedgerSet(held.Ledgers), wire.NewLedgerSet(b.ledger)
-	if cycleLedgers&excluded == 0 || b.timeMS < held.FirstTimeoutMs || held.FirstTimeoutMs < b.completeFromMS ||
-		record.Expired || hasOtherCycle(record, held) {
+	if cycleLedgers&excluded == 0 || b.timeMS < held.FirstTimeoutMs || held.FirstTimeoutMs < b.completeFromMS {
 		return 0
 	}
 	if record.Refusal != noRefusal || !b.hasEveryLegLocked(record, held.Hashlock) {
@@ -81,7 +82,8 @@ func (b *evidenceBasis) selectExcludedLedgers(held *pb.HeldSwap, record *pb.Subm
 	}
 	// The legs would have been claimed before the watermark of the first claim's ledger passed it (S5).
 	for _, ledger := range cycleLedgers.ListLedgers() {
-		if b.watermarksMS[ledger] >= held.FirstTimeoutMs {
+		if b.watermarksMS[ledger] >= held.FirstTimeoutMs &&
+			!mayHaveLostSwap(held.FirstTimeoutMs, b.maxLeadMS, b.lossTimesMS[ledger]) {
 			excluded |= wire.NewLedgerSet(ledger)
 		}
 	}

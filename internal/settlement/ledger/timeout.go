@@ -67,14 +67,14 @@ func (l *Ledger) hasProvenRelease(state *swapState) bool {
 
 // getAwaitedLedgers is the refund guard. The first claim of a cycle commits before
 // its first timeout (S3), so once a ledger's watermark has reached that time, a
-// secret revealed there has been relayed here.
+// secret revealed there has been relayed here, unless that ledger has lost it.
 func (l *Ledger) getAwaitedLedgers(state *swapState) (awaited wire.LedgerSet) {
 	for _, ledger := range state.getLedgers() {
 		if state.refundGuard && uint32(ledger) != l.config.ID && l.peers[ledger].watermarkMS < state.firstTimeoutMS {
 			awaited |= wire.NewLedgerSet(ledger)
 		}
 	}
-	return awaited
+	return awaited | l.selectLostLedgers(state)
 }
 
 func (t *swapTerms) getReleaseBoundMS() int64 { return t.getTimeoutMS(0) + swap.ReleaseBoundMS }

@@ -39,13 +39,19 @@ type gateway struct {
 
 func newGateway(t *testing.T, cluster *sim.Cluster) *gateway {
 	g := &gateway{t: t, cluster: cluster, role: machine.RoleGateway, beforeCall: func(any) {}}
-	g.resolver = outcome.NewResolver(g, cluster.Settings.LedgerCount, cluster.Settings.GetShards())
+	g.useEnvironment(g)
+	return g
+}
+
+// useEnvironment replaces the resolver and the tracker with ones that call environment.
+func (g *gateway) useEnvironment(environment outcome.Environment) {
+	cluster := g.cluster
+	g.resolver = outcome.NewResolver(environment, cluster.Settings.LedgerCount, cluster.Settings.GetShards())
 	g.tracker = g.resolver.NewTracker(outcome.TrackerConfig{
 		Shard: 1, GetSettings: cluster.Settings.BuildOutcomeSettings,
 		GetTracker:   func(int) *outcome.Tracker { return g.tracker },
 		OnRegistered: func(int) {}, OnAnswered: func(time.Duration) {}, OnDerived: func() {},
 	})
-	return g
 }
 
 // newIsolatedGateway returns a gateway that reaches neither the shard nor unreachableLedgers.

@@ -49,3 +49,35 @@ func TestLedgerThatLostItsClaimCausesNoRefundOnAnother(t *testing.T) {
 	cluster.GetLedger(1).IsDown = false
 	cluster.RunUntilLegs("cycle", 3, pb.LegClaimed, 5*time.Second)
 }
+
+func TestLedgerThatLostItsClaimCausesNoRefusal(t *testing.T) {
+	for name, unreachableLedgers := range map[string][]uint32{"claim": nil, "escrow": {1}, "no trace": {1, 3}} {
+		t.Run(name, func(t *testing.T) {
+			cluster := sim.NewCluster(t)
+			cluster.Intercept = func(message *sim.Message) {
+				message.IsLost = message.Ledger == 3 && message.HasCommand(wire.CommandClaim)
+			}
+			cluster.GetLedger(3).IsWatcherPaused = true
+			cluster.Deposit(100, sim.NewTriangle()...)
+			submission := cluster.PostCycle("cycle", 100, sim.NewTriangle()...)
+			cluster.Submit(submission)
+			cluster.RunUntilLegs("cycle", 2, pb.LegClaimed, 5*time.Second)
+			cluster.Shard.Kill()
+			g := newIsolatedGateway(t, cluster, unreachableLedgers...)
+			g.useEnvironment(emptiedLedgerGateway{g, cluster.GetNowMS()})
+			g.beforeCall = func(message any) {
+				if commands, _ := message.([]*pb.LedgerCommand); len(commands) > 0 && commands[0].GetAbandon() != nil {
+					t.Fatalf("commands=%v, expected no marker", commands)
+				}
+			}
+			received := g.startSubmissions(submission)
+			g.runFor(cluster.Settings.Stagger)
+			if result := g.waitForAnswer(received); result.Cycle.GetStatus().IsFinal() {
+				t.Errorf("result={%v}, expected no final status", result)
+			}
+			if cycle, _ := g.resolver.FindBySubmissionID(t.Context(), "cycle"); cycle.GetStatus().IsFinal() {
+				t.Errorf("cycle={%v}, expected no final status", cycle)
+			}
+		})
+	}
+}

@@ -164,14 +164,16 @@ func (d *derivation) addMarkerCommands(commands map[uint32][]*pb.LedgerCommand) 
 		}
 		abandon.Reason, abandon.FirstTimeoutMs = d.cycle.Reason, d.cycle.FirstTimeoutMs
 		if !isKnownByMarkerOnly(d.cycle) {
-			ledgers = slices.DeleteFunc(listLedgers(d.cycle), d.mayRefundWrongly)
+			ledgers = listLedgers(d.cycle)
 		}
 	case d.submission == nil || d.isUsed || d.isContested || status.IsFinal():
 		return false
 	case d.cycle == nil:
 		abandon.Digest, abandon.Submission, abandon.Shard = d.digest, d.submission, d.shard
+		ledgers = slices.DeleteFunc(slices.Clone(ledgers), d.mayHaveLostCycle)
 	case isKnown(d.cycle) && matchesSubmission(d.cycle, d.submission):
 		abandon.Digest = d.digest
+		ledgers = slices.DeleteFunc(slices.Clone(ledgers), d.mayHaveLostCycle)
 	default:
 		return false
 	}

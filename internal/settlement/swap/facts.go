@@ -16,8 +16,10 @@ type cycleFacts struct {
 	// earliestTimeMS and latestTimeMS span the clocks of the ledgers that answered.
 	earliestTimeMS, latestTimeMS int64
 	lastReleaseMS                int64
-	// awaitedLedgers did not answer, or are named by an OVERDUE leg.
-	awaitedLedgers             []uint32
+	// awaitedLedgers did not answer, are named by an OVERDUE leg, or have lost their legs of a claimed cycle.
+	awaitedLedgers []uint32
+	// lostLedgers is the result of findLostLedgers.
+	lostLedgers                []uint32
 	hasOpenLeg, mayHaveExpired bool
 }
 
@@ -40,6 +42,10 @@ func summarizeViews(attempts []*attempt, views map[uint32]LedgerView) *cycleFact
 			f.awaitedLedgers = append(f.awaitedLedgers, status.GetAwaitedLedgers()...)
 		}
 	}
+	f.lostLedgers = f.findLostLedgers()
+	if !f.hasOpenLeg && attempts[len(attempts)-1].countLegs(pb.LegClaimed) > 0 {
+		f.awaitedLedgers = append(f.awaitedLedgers, f.lostLedgers...)
+	}
 	slices.Sort(f.awaitedLedgers)
 	f.awaitedLedgers = slices.Compact(f.awaitedLedgers)
 	return f
@@ -48,15 +54,16 @@ func summarizeViews(attempts []*attempt, views map[uint32]LedgerView) *cycleFact
 func (f *cycleFacts) deriveStatus() (pb.CycleStatus, pb.RefusalReason) {
 	last, marker := f.attempts[len(f.attempts)-1], findRefusal(f.terms.Ledgers, f.views)
 	claimedCount := last.countLegs(pb.LegState_LEG_STATE_CLAIMED)
+	mayHaveClaim := f.mayHaveClaim(claimedCount)
 	// From the first timeout on, no leg is locked and no shard writes a marker.
-	isDecidable := claimedCount == 0 && f.earliestTimeMS >= f.terms.FirstTimeoutMs
+	isDecidable := !mayHaveClaim && f.earliestTimeMS >= f.terms.FirstTimeoutMs
 	candidate := f.findLastCandidate()
 	switch {
 	case claimedCount == len(last.legs):
 		return pb.CycleStatus_CYCLE_STATUS_SETTLED, noRefusal
 	case f.mayHaveExpired:
 		return pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED, noRefusal
-	case marker != noRefusal:
+	case marker != noRefusal && !mayHaveClaim:
 		return pb.CycleStatus_CYCLE_STATUS_REFUSED, marker
 	case claimedCount > 0 && last.countLegs(pb.LegState_LEG_STATE_REFUNDED) > 0 && !f.hasOpenLeg:
 		return pb.CycleStatus_CYCLE_STATUS_PARTIAL, noRefusal

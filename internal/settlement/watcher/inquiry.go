@@ -30,7 +30,8 @@ func GetInquiryAgeMS(injectedLag time.Duration) int64 {
 }
 
 // Inquiry asks each ledger of some held swaps, the holding one included, what it can prove about them. One secret
-// claims a swap, and answers that together exclude all its ledgers from the first claim refund it. Evidence never
+// claims a swap, and answers that together exclude all its ledgers from the first claim refund it. So do answers
+// that each of its ledgers is fenced, which need no knowledge of a lost first claim. Evidence never
 // becomes false, so any replica may answer, at any time. Different ledgers may be asked concurrently.
 type Inquiry struct {
 	maxLeadMS int64
@@ -40,6 +41,8 @@ type Inquiry struct {
 	mutex sync.Mutex
 	// uncertainLedgers has those of each swap that may have claimed first. It is empty once the swap is released.
 	uncertainLedgers []wire.LedgerSet
+	// fencedLedgers has those of each swap that have answered with is_fenced.
+	fencedLedgers []wire.LedgerSet
 	// progress is indexed by the asked ledger.
 	progress [wire.MaxLedgers + 1]inquiryProgress
 }
@@ -56,7 +59,7 @@ func NewInquiry(held *pb.HeldSwapsQuery) *Inquiry {
 		return cmp.Or(cmp.Compare(left.FirstTimeoutMs, right.FirstTimeoutMs),
 			bytes.Compare(left.Hashlock, right.Hashlock))
 	})
-	inquiry := &Inquiry{maxLeadMS: held.MaxLeadMs, swaps: held.Swaps}
+	inquiry := &Inquiry{maxLeadMS: held.MaxLeadMs, swaps: held.Swaps, fencedLedgers: make([]wire.LedgerSet, len(held.Swaps))}
 	for _, swap := range held.Swaps {
 		inquiry.uncertainLedgers = append(inquiry.uncertainLedgers, wire.LedgerSet(swap.Ledgers))
 	}
@@ -115,6 +118,12 @@ func (i *Inquiry) BuildRelease(ledger uint32, answer []byte) ([]byte, error) {
 			continue
 		}
 		*uncertain &^= wire.LedgerSet(evidence[position].ExcludedLedgers)
+		if evidence[position].IsFenced {
+			i.fencedLedgers[index] |= wire.NewLedgerSet(ledger)
+		}
+		if i.fencedLedgers[index] == wire.LedgerSet(i.swaps[index].Ledgers) {
+			*uncertain = 0
+		}
 		if secret := evidence[position].Secret; len(secret) > 0 {
 			command.Secrets, *uncertain = append(command.Secrets, secret), 0
 		} else if *uncertain == 0 {

@@ -25,7 +25,7 @@ func TestRelayOfOneMillisecondAboveTheCommandLimitIsAppliedInParts(t *testing.T)
 	}
 	relay, err := watcher.New(1, 2).BuildRelay(sourceID, pb.Encode(&pb.LedgerQueryResult{Relay: &pb.RelayCommand{
 		SourceLedger: sourceID, ToMs: revealMS + 1, Reveals: wire.EncodeReveals(expected...),
-	}}))
+	}}), 0)
 	require.NoError(t, err)
 
 	destination, history := ledger.New(ledger.Config{ID: 1, LedgerCount: 2}), memory.NewHistory()

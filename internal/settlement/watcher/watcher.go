@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -59,9 +60,9 @@ func (w *Watcher) BuildQuery(source uint32, watermarkMS int64, injectedLag time.
 
 // BuildRelay turns the answer to BuildQuery into a request for the watcher's
 // own ledger, to be sent with high priority. It returns nil if the answer's
-// range is empty. The caller passes the request to ApplyLeadingParts, and the
-// response to its last part to HandleResponse.
-func (w *Watcher) BuildRelay(source uint32, answer []byte) ([]byte, error) {
+// range is empty, or a loss time is unknown. The caller passes the request to ApplyLeadingParts, and the
+// response to its last part to HandleResponse. lossMS is the own ledger's GetLossTimeMS.
+func (w *Watcher) BuildRelay(source uint32, answer []byte, lossMS int64) ([]byte, error) {
 	var result pb.LedgerQueryResult
 	if err := result.UnmarshalVT(answer); err != nil {
 		return nil, fmt.Errorf("decode reveals of ledger=%d: %w", source, err)
@@ -72,10 +73,11 @@ func (w *Watcher) BuildRelay(source uint32, answer []byte) ([]byte, error) {
 		return nil, fmt.Errorf("read reveals of ledger=%d: %w", source, result.Error)
 	case relay.GetSourceLedger() != source:
 		return nil, fmt.Errorf("reveals are from ledger=%d, expected %d", relay.GetSourceLedger(), source)
-	case relay.ToMs <= relay.FromMs:
+	case relay.ToMs <= relay.FromMs || max(lossMS, relay.SourceLossMs) == swap.UnknownLossTimeMS:
 		return nil, nil
 	}
 	w.sentUntilMS[source] = max(w.sentUntilMS[source], relay.ToMs)
+	relay.DestinationLossMs = lossMS
 	return encodeRelay(relay), nil
 }
 

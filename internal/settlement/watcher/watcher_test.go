@@ -39,7 +39,7 @@ func TestWatermarkRecoversFromLostRelay(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		relay, err := relayer.BuildRelay(sourceID, answer)
+		relay, err := relayer.BuildRelay(sourceID, answer, 0)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -1774,6 +1774,8 @@ func (x *AbandonCommand) GetShard() uint32 {
 type RecordAnswersCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SubmissionIds []string               `protobuf:"bytes,1,rep,name=submission_ids,json=submissionIds,proto3" json:"submission_ids,omitempty"`
+	// The sender has read a claim of every leg of these cycles.
+	SettledIds    []string `protobuf:"bytes,2,rep,name=settled_ids,json=settledIds,proto3" json:"settled_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1811,6 +1813,13 @@ func (*RecordAnswersCommand) Descriptor() ([]byte, []int) {
 func (x *RecordAnswersCommand) GetSubmissionIds() []string {
 	if x != nil {
 		return x.SubmissionIds
+	}
+	return nil
+}
+
+func (x *RecordAnswersCommand) GetSettledIds() []string {
+	if x != nil {
+		return x.SettledIds
 	}
 	return nil
 }
@@ -2199,8 +2208,11 @@ type RelayCommand struct {
 	ToMs    int64  `protobuf:"varint,4,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
 	// The source's committed watermark of the receiving ledger, which may discard its own earlier reveals.
 	AcknowledgedMs int64 `protobuf:"varint,5,opt,name=acknowledged_ms,json=acknowledgedMs,proto3" json:"acknowledged_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From version 5 on: LedgerQueryResult.loss_accepted_before_ms of the source, and of the receiving ledger.
+	SourceLossMs      int64 `protobuf:"varint,6,opt,name=source_loss_ms,json=sourceLossMs,proto3" json:"source_loss_ms,omitempty"`
+	DestinationLossMs int64 `protobuf:"varint,7,opt,name=destination_loss_ms,json=destinationLossMs,proto3" json:"destination_loss_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RelayCommand) Reset() {
@@ -2264,6 +2276,20 @@ func (x *RelayCommand) GetToMs() int64 {
 func (x *RelayCommand) GetAcknowledgedMs() int64 {
 	if x != nil {
 		return x.AcknowledgedMs
+	}
+	return 0
+}
+
+func (x *RelayCommand) GetSourceLossMs() int64 {
+	if x != nil {
+		return x.SourceLossMs
+	}
+	return 0
+}
+
+func (x *RelayCommand) GetDestinationLossMs() int64 {
+	if x != nil {
+		return x.DestinationLossMs
 	}
 	return 0
 }
@@ -2947,8 +2973,10 @@ type SwapEvidence struct {
 	Secret []byte `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
 	// The wire.LedgerSet of those that have not made the swap's first claim, and no longer can.
 	ExcludedLedgers uint64 `protobuf:"varint,2,opt,name=excluded_ledgers,json=excludedLedgers,proto3" json:"excluded_ledgers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The ledger has claimed no leg, and from now on claims one only with the secret of another ledger's claim.
+	IsFenced      bool `protobuf:"varint,3,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SwapEvidence) Reset() {
@@ -2993,6 +3021,13 @@ func (x *SwapEvidence) GetExcludedLedgers() uint64 {
 		return x.ExcludedLedgers
 	}
 	return 0
+}
+
+func (x *SwapEvidence) GetIsFenced() bool {
+	if x != nil {
+		return x.IsFenced
+	}
+	return false
 }
 
 // ForwardedQuery reaches a ledger through others, while the direct link fails.
@@ -4622,8 +4657,10 @@ type SubmissionRecord struct {
 	AnsweredAtMs int64 `protobuf:"varint,62,opt,name=answered_at_ms,json=answeredAtMs,proto3" json:"answered_at_ms,omitempty"`
 	// Only in the answer to a query: the digest of the submission that swaps belong to, or 0 if that is unknown.
 	SubmissionDigest uint64 `protobuf:"fixed64,63,opt,name=submission_digest,json=submissionDigest,proto3" json:"submission_digest,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only in the answer to a query: the ledger has claimed a leg, and the ID is in RecordAnswersCommand.settled_ids.
+	IsSettled     bool `protobuf:"varint,64,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmissionRecord) Reset() {
@@ -4703,6 +4740,13 @@ func (x *SubmissionRecord) GetSubmissionDigest() uint64 {
 		return x.SubmissionDigest
 	}
 	return 0
+}
+
+func (x *SubmissionRecord) GetIsSettled() bool {
+	if x != nil {
+		return x.IsSettled
+	}
+	return false
 }
 
 type SwapRecord struct {
@@ -5029,9 +5073,11 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"submission\x18= \x01(\v2\x1b.cervane.v1.CycleSubmissionR\n" +
 	"submission\x12\x14\n" +
-	"\x05shard\x18> \x01(\rR\x05shard\"=\n" +
+	"\x05shard\x18> \x01(\rR\x05shard\"^\n" +
 	"\x14RecordAnswersCommand\x12%\n" +
-	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\"W\n" +
+	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x1f\n" +
+	"\vsettled_ids\x18\x02 \x03(\tR\n" +
+	"settledIds\"W\n" +
 	"\x14RecordDigestsCommand\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\"=\n" +
@@ -5058,13 +5104,15 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\fnot_after_ms\x18\x02 \x01(\x03R\n" +
 	"notAfterMs\x12#\n" +
 	"\rsubmission_id\x18\x03 \x01(\tR\fsubmissionId\x12\x1b\n" +
-	"\tfollow_up\x18\x04 \x01(\bR\bfollowUp\"\xa4\x01\n" +
+	"\tfollow_up\x18\x04 \x01(\bR\bfollowUp\"\xfa\x01\n" +
 	"\fRelayCommand\x12#\n" +
 	"\rsource_ledger\x18\x01 \x01(\rR\fsourceLedger\x12\x18\n" +
 	"\areveals\x18\x02 \x01(\fR\areveals\x12\x17\n" +
 	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x04 \x01(\x03R\x04toMs\x12'\n" +
-	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"c\n" +
+	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\x12$\n" +
+	"\x0esource_loss_ms\x18\x06 \x01(\x03R\fsourceLossMs\x12.\n" +
+	"\x13destination_loss_ms\x18\a \x01(\x03R\x11destinationLossMs\"c\n" +
 	"\x12ReleaseHeldCommand\x12\x18\n" +
 	"\asecrets\x18\x01 \x03(\fR\asecrets\x123\n" +
 	"\x15unclaimable_hashlocks\x18\x02 \x03(\fR\x14unclaimableHashlocks\"\xad\v\n" +
@@ -5106,10 +5154,11 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\aledgers\x18\x04 \x01(\x04R\aledgers\"_\n" +
 	"\x0fHeldSwapsAnswer\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x124\n" +
-	"\bevidence\x18\x02 \x03(\v2\x18.cervane.v1.SwapEvidenceR\bevidence\"Q\n" +
+	"\bevidence\x18\x02 \x03(\v2\x18.cervane.v1.SwapEvidenceR\bevidence\"n\n" +
 	"\fSwapEvidence\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12)\n" +
-	"\x10excluded_ledgers\x18\x02 \x01(\x04R\x0fexcludedLedgers\"\x86\x01\n" +
+	"\x10excluded_ledgers\x18\x02 \x01(\x04R\x0fexcludedLedgers\x12\x1b\n" +
+	"\tis_fenced\x18\x03 \x01(\bR\bisFenced\"\x86\x01\n" +
 	"\x0eForwardedQuery\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x14\n" +
 	"\x05query\x18\x02 \x01(\fR\x05query\x12'\n" +
@@ -5253,7 +5302,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fawaits_controls\x182 \x01(\bR\x0eawaitsControls\x1a?\n" +
 	"\x11WatermarksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xae\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xcd\x02\n" +
 	"\x10SubmissionRecord\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12,\n" +
 	"\x05swaps\x18\x02 \x03(\v2\x16.cervane.v1.SwapRecordR\x05swaps\x123\n" +
@@ -5261,7 +5310,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0erefusal_digest\x18< \x01(\x06R\rrefusalDigest\x12\x18\n" +
 	"\aexpired\x18= \x01(\bR\aexpired\x12$\n" +
 	"\x0eanswered_at_ms\x18> \x01(\x03R\fansweredAtMs\x12+\n" +
-	"\x11submission_digest\x18? \x01(\x06R\x10submissionDigest\"\xd4\x01\n" +
+	"\x11submission_digest\x18? \x01(\x06R\x10submissionDigest\x12\x1d\n" +
+	"\n" +
+	"is_settled\x18@ \x01(\bR\tisSettled\"\xd4\x01\n" +
 	"\n" +
 	"SwapRecord\x12+\n" +
 	"\x05terms\x18\x01 \x01(\v2\x15.cervane.v1.SwapTermsR\x05terms\x12)\n" +

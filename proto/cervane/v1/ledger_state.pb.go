@@ -268,8 +268,10 @@ type PeerSnapshot struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	WatermarkMs int64                  `protobuf:"varint,1,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
 	// The reveals that the peer has not acknowledged.
-	Reveals       []byte `protobuf:"bytes,2,opt,name=reveals,proto3" json:"reveals,omitempty"`
-	Ledger        uint32 `protobuf:"varint,3,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Reveals []byte `protobuf:"bytes,2,opt,name=reveals,proto3" json:"reveals,omitempty"`
+	Ledger  uint32 `protobuf:"varint,3,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// The greatest RelayCommand.source_loss_ms, or destination_loss_ms if ledger is the snapshot's own.
+	LossMs        int64 `protobuf:"varint,4,opt,name=loss_ms,json=lossMs,proto3" json:"loss_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +323,13 @@ func (x *PeerSnapshot) GetReveals() []byte {
 func (x *PeerSnapshot) GetLedger() uint32 {
 	if x != nil {
 		return x.Ledger
+	}
+	return 0
+}
+
+func (x *PeerSnapshot) GetLossMs() int64 {
+	if x != nil {
+		return x.LossMs
 	}
 	return 0
 }
@@ -515,11 +524,12 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\x16announced_ledger_count\x182 \x01(\rR\x14announcedLedgerCount\x122\n" +
 	"\x15has_begun_inheritance\x183 \x01(\bR\x13hasBegunInheritance\x128\n" +
 	"\x18has_finished_inheritance\x184 \x01(\bR\x16hasFinishedInheritance\x12-\n" +
-	"\x13backup_resume_at_ms\x18P \x01(\x03R\x10backupResumeAtMs\"c\n" +
+	"\x13backup_resume_at_ms\x18P \x01(\x03R\x10backupResumeAtMs\"|\n" +
 	"\fPeerSnapshot\x12!\n" +
 	"\fwatermark_ms\x18\x01 \x01(\x03R\vwatermarkMs\x12\x18\n" +
 	"\areveals\x18\x02 \x01(\fR\areveals\x12\x16\n" +
-	"\x06ledger\x18\x03 \x01(\rR\x06ledger\"m\n" +
+	"\x06ledger\x18\x03 \x01(\rR\x06ledger\x12\x17\n" +
+	"\aloss_ms\x18\x04 \x01(\x03R\x06lossMs\"m\n" +
 	"\x0fTombstoneBucket\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x12\x1e\n" +

@@ -314,6 +314,11 @@ func (m *PeerSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LossMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Ledger != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ledger))
 		i--
@@ -592,6 +597,9 @@ func (m *PeerSnapshot) SizeVT() (n int) {
 	}
 	if m.Ledger != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ledger))
+	}
+	if m.LossMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LossMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1452,6 +1460,25 @@ func (m *PeerSnapshot) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Ledger |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossMs", wireType)
+			}
+			m.LossMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1745,6 +1745,15 @@ func (m *RecordAnswersCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SettledIds) > 0 {
+		for iNdEx := len(m.SettledIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SettledIds[iNdEx])
+			copy(dAtA[i:], m.SettledIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SettledIds[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
 	if len(m.SubmissionIds) > 0 {
 		for iNdEx := len(m.SubmissionIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.SubmissionIds[iNdEx])
@@ -2097,6 +2106,16 @@ func (m *RelayCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DestinationLossMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DestinationLossMs))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.SourceLossMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceLossMs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.AcknowledgedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcknowledgedMs))
@@ -2865,6 +2884,16 @@ func (m *SwapEvidence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsFenced {
+		i--
+		if m.IsFenced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.ExcludedLedgers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcludedLedgers))
@@ -4413,6 +4442,18 @@ func (m *SubmissionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSettled {
+		i--
+		if m.IsSettled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.SubmissionDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SubmissionDigest))
@@ -5411,6 +5452,12 @@ func (m *RecordAnswersCommand) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.SettledIds) > 0 {
+		for _, s := range m.SettledIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5558,6 +5605,12 @@ func (m *RelayCommand) SizeVT() (n int) {
 	}
 	if m.AcknowledgedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AcknowledgedMs))
+	}
+	if m.SourceLossMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceLossMs))
+	}
+	if m.DestinationLossMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DestinationLossMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5945,6 +5998,9 @@ func (m *SwapEvidence) SizeVT() (n int) {
 	}
 	if m.ExcludedLedgers != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExcludedLedgers))
+	}
+	if m.IsFenced {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6586,6 +6642,9 @@ func (m *SubmissionRecord) SizeVT() (n int) {
 	}
 	if m.SubmissionDigest != 0 {
 		n += 10
+	}
+	if m.IsSettled {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10884,6 +10943,38 @@ func (m *RecordAnswersCommand) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SubmissionIds = append(m.SubmissionIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SettledIds = append(m.SettledIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11805,6 +11896,44 @@ func (m *RelayCommand) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AcknowledgedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceLossMs", wireType)
+			}
+			m.SourceLossMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceLossMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DestinationLossMs", wireType)
+			}
+			m.DestinationLossMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DestinationLossMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13364,6 +13493,26 @@ func (m *SwapEvidence) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFenced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFenced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17454,6 +17603,26 @@ func (m *SubmissionRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SubmissionDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSettled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSettled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,45 @@
+package ledger
+
+import (
+	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// A ledger whose loss of data was accepted may have lost a first claim that only some other ledgers have received. Its
+// watermark then proves nothing about a swap from before the loss, so only an inquiry refunds such a swap.
+
+// relayedLossVersion is the first version that applies the loss times of a pb.RelayCommand.
+const relayedLossVersion = 5
+
+// GetLossTimeMS returns machine.Entry.LossAcceptedBeforeMS of the latest entry.
+func (l *Ledger) GetLossTimeMS() int64 { return l.lossAcceptedBeforeMS }
+
+// recordLossTimes precedes the advance of the watermark of command's source.
+func (l *Ledger) recordLossTimes(command *pb.RelayCommand) {
+	if l.version >= relayedLossVersion {
+		source, own := &l.peers[command.SourceLedger], &l.peers[l.config.ID]
+		source.lossMS, own.lossMS = max(source.lossMS, command.SourceLossMs), max(own.lossMS, command.DestinationLossMs)
+	}
+}
+
+// mayHaveLostSwap reports whether a ledger with lossMS may have lost its legs of a swap with firstTimeoutMS.
+func mayHaveLostSwap(firstTimeoutMS, maxLeadMS, lossMS int64) bool {
+	return swap.MayPrecedeLoss(firstTimeoutMS-maxLeadMS, lossMS)
+}
+
+// selectLostLedgers returns the ledgers of a guarded swap, this one included, that may have lost their legs of it.
+func (l *Ledger) selectLostLedgers(state *swapState) (lost wire.LedgerSet) {
+	for _, ledger := range state.getLedgers() {
+		if state.refundGuard && mayHaveLostSwap(state.firstTimeoutMS, l.retention.maxLeadMS, l.peers[ledger].lossMS) {
+			lost |= wire.NewLedgerSet(ledger)
+		}
+	}
+	return lost
+}
+
+// isFenced reports whether state takes no more claims from a shard or a participant, which may
+// have their secret from a lost claim. Once true, it stays so: maxLeadMS and lossMS never decrease.
+func (l *Ledger) isFenced(state *swapState) bool {
+	return l.timeMS >= state.getTimeoutMS(0) && l.selectLostLedgers(state) != 0
+}
