@@ -83,14 +83,11 @@ func (r *tokenRegistry) addRevocations(ledger uint32, revocations ...*pb.Revoked
 	now := time.Now()
 	for _, revocation := range revocations {
 		id, knownExpiryMS := revocation.TokenId, r.revoked[revocation.TokenId].GetExpiresAtMs()
-		if isRevocationExpired(revocation, now) {
-			continue
-		}
 		if revocation.ExpiresAtMs != knownExpiryMS {
 			added = append(added, revocation)
 		}
 		if revocation.ExpiresAtMs > knownExpiryMS {
-			r.revoked[id] = revocation
+			r.revoked[id], r.revocationReadTimes[id] = revocation, now
 			for _, missing := range r.missing {
 				missing[id] = revocation
 			}
@@ -124,7 +121,12 @@ func (r *tokenRegistry) markAllMissing(ledger uint32) {
 func (r *tokenRegistry) buildCopyCommands(ledger uint32) (commands []*pb.LedgerCommand) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	now := time.Now()
 	for _, revocation := range r.missing[ledger] {
+		// The ledgers would otherwise get an expired revocation back from each other for good.
+		if isRevocationExpired(revocation, now) {
+			continue
+		}
 		if commands = append(commands, newRevokeCommand(revocation)); len(commands) == maxCopiedRevocations {
 			break
 		}
@@ -144,10 +146,16 @@ func (r *tokenRegistry) finishRefresh() {
 		return
 	}
 	r.purgedAt = now
-	isExpired := func(_ string, revocation *pb.RevokedToken) bool { return isRevocationExpired(revocation, now) }
-	maps.DeleteFunc(r.revoked, isExpired)
-	for _, missing := range r.missing {
-		maps.DeleteFunc(missing, isExpired)
+	for id, revocation := range r.revoked {
+		// The wall clock may be ahead, so the monotonic clock must agree.
+		if isRevocationExpired(revocation, now) &&
+			now.Sub(r.revocationReadTimes[id]) > auth.MaxTokenLifetime+revocationSlack {
+			delete(r.revoked, id)
+			delete(r.revocationReadTimes, id)
+			for _, missing := range r.missing {
+				delete(missing, id)
+			}
+		}
 	}
 }
 

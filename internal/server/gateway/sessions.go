@@ -36,6 +36,8 @@ type tokenRegistry struct {
 	// revoked is keyed by a token ID, or a result of getMemberRevocationID. A revocation
 	// expires when every token that it covers has expired.
 	revoked map[string]*pb.RevokedToken
+	// revocationReadTimes holds the time at which each element of revoked was added.
+	revocationReadTimes map[string]time.Time
 	// provisional holds the revocations of provisionalRequests, keyed like revoked.
 	provisional         map[string]*pb.RevokedToken
 	provisionalRequests []revocationRequest
@@ -66,6 +68,8 @@ func newTokenRegistry(verifier *auth.TokenVerifier) *tokenRegistry {
 		revoked:    map[string]*pb.RevokedToken{},
 		missing:    map[uint32]map[string]*pb.RevokedToken{},
 		sessions:   map[*session]struct{}{},
+
+		revocationReadTimes: map[string]time.Time{},
 	}
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
@@ -120,7 +121,7 @@ func (g *Gateway) buildRevocation(ctx context.Context, id, participant string) *
 	action := newActionTemplate(ctx)
 	action.Kind, action.Participant, action.Details = pb.ActionKind_ACTION_KIND_REVOKE_TOKEN, participant, "all tokens"
 	if participant == "" {
-		if previous != nil {
+		if previous != nil && !isRevocationExpired(previous, time.Now()) {
 			return previous
 		}
 		action.Details = "token_id=" + id

@@ -45,6 +45,7 @@ func NewHost(primary machine.StateMachine) *Host {
 
 // Apply implements machine.StateMachine.
 func (h *Host) Apply(entry *machine.Entry, history machine.History) [][]byte {
+	h.registry.tokens.advanceTime(entry)
 	if !slices.ContainsFunc(entry.Requests, isRegistryRequest) {
 		return h.primary.Apply(entry, history)
 	}

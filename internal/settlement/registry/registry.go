@@ -67,6 +67,7 @@ func (s *state) applyCommand(
 		if sentAtMS := kind.RecordTokens.GetSentAtMs(); sentAtMS != 0 && entry.Version >= 4 {
 			timeMS = min(timeMS, sentAtMS)
 		}
+		s.tokens.setSkippedTime(kind.RecordTokens.GetTokens(), entry, timeMS)
 		s.tokens.recordTokens(kind.RecordTokens.GetTokens(), timeMS)
 	case *pb.RegistryCommand_RecordActions:
 		if entry.Version < 3 {
@@ -151,6 +152,7 @@ func (s *state) captureSnapshot() (encode func() []byte) {
 	header := &pb.RegistrySnapshot{FormatVersion: snapshotFormatVersion, ImportedClusterId: s.importedClusterID}
 	header.RemovalSequence = s.members.removalSequence
 	header.Tokens, header.TokensPurgedAtMs = s.tokens.listRecords(), s.tokens.purgedAtMS
+	header.EntryTimeMs, header.SkippedMs = s.tokens.entryTimeMS, s.tokens.skippedMS
 	return func() []byte {
 		encoded := pb.Encode(header)
 		for member := range members {
@@ -172,6 +174,7 @@ func decodeSnapshot(encoded []byte) (*state, error) {
 	restored := &state{importedClusterID: snapshot.ImportedClusterId}
 	restored.tokens.recordTokens(snapshot.Tokens, 0)
 	restored.tokens.purgedAtMS = snapshot.TokensPurgedAtMs
+	restored.tokens.entryTimeMS, restored.tokens.skippedMS = snapshot.EntryTimeMs, snapshot.SkippedMs
 	restored.members.removalSequence = snapshot.RemovalSequence
 	for _, member := range snapshot.Members {
 		restored.members.importMember(member)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/google/btree"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -13,6 +14,8 @@ const (
 	// tokenPurgeIntervalMS separates the passes that drop expired tokens.
 	tokenPurgeIntervalMS = 3_600_000
 	tokenTreeDegree      = 32
+	// timeGapVersion is the first version in which a gap between entries does not count towards a record's expiry.
+	timeGapVersion = 5
 )
 
 // tokenTable holds the tokens that a gateway has issued or seen. Its records are replaced, never modified.
@@ -20,6 +23,33 @@ type tokenTable struct {
 	// Both trees hold every record. They are nil until the first call of recordTokens.
 	byID, bySubject *btree.BTreeG[*pb.TokenRecord]
 	purgedAtMS      int64
+	// entryTimeMS and skippedMS are the fields of pb.RegistrySnapshot.
+	entryTimeMS, skippedMS int64
+}
+
+// advanceTime runs before each entry.
+func (t *tokenTable) advanceTime(entry *machine.Entry) {
+	if entry.Version >= timeGapVersion {
+		t.skippedMS += machine.GetTimeGapMS(t.entryTimeMS, entry.TimeMS)
+		t.entryTimeMS = entry.TimeMS
+	}
+}
+
+// setSkippedTime prepares the records of a command for recordTokens with timeMS.
+func (t *tokenTable) setSkippedTime(records []*pb.TokenRecord, entry *machine.Entry, timeMS int64) {
+	if entry.Version >= timeGapVersion {
+		for _, record := range records {
+			record.SkippedBeforeMs = t.skippedMS - (entry.TimeMS - timeMS)
+		}
+	}
+}
+
+// isExpired requires that both timeMS and the entries' time without its gaps have passed the record's last renewal.
+func (t *tokenTable) isExpired(record *pb.TokenRecord, timeMS int64) bool {
+	// A gateway may have renewed the token without a record.
+	expiryMS := max(record.ExpiresAtMs, record.RenewableUntilMs)
+	isBeforeGapVersion := t.entryTimeMS == 0
+	return expiryMS < timeMS && (isBeforeGapVersion || expiryMS < t.entryTimeMS-t.skippedMS+record.SkippedBeforeMs)
 }
 
 func hasLowerID(left, right *pb.TokenRecord) bool { return left.TokenId < right.TokenId }
@@ -36,8 +66,7 @@ func (t *tokenTable) recordTokens(records []*pb.TokenRecord, timeMS int64) {
 	if timeMS >= t.purgedAtMS+tokenPurgeIntervalMS {
 		t.purgedAtMS = timeMS
 		for _, record := range t.listRecords() {
-			// A gateway may have renewed the token without a record.
-			if max(record.ExpiresAtMs, record.RenewableUntilMs) < timeMS {
+			if t.isExpired(record, timeMS) {
 				t.byID.Delete(record)
 				t.bySubject.Delete(record)
 			}

@@ -438,8 +438,11 @@ type TokenRecord struct {
 	// See auth.Claims. The record is kept while the token can be renewed.
 	AncestorIds      []string `protobuf:"bytes,7,rep,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
 	RenewableUntilMs int64    `protobuf:"varint,8,opt,name=renewable_until_ms,json=renewableUntilMs,proto3" json:"renewable_until_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set by the registry, from version 5: RegistrySnapshot.skipped_ms when it stored the record, less the lead of its
+	// time over the gateway's. The record expires later by the present skipped_ms less this value.
+	SkippedBeforeMs int64 `protobuf:"varint,9,opt,name=skipped_before_ms,json=skippedBeforeMs,proto3" json:"skipped_before_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TokenRecord) Reset() {
@@ -524,6 +527,13 @@ func (x *TokenRecord) GetAncestorIds() []string {
 func (x *TokenRecord) GetRenewableUntilMs() int64 {
 	if x != nil {
 		return x.RenewableUntilMs
+	}
+	return 0
+}
+
+func (x *TokenRecord) GetSkippedBeforeMs() int64 {
+	if x != nil {
+		return x.SkippedBeforeMs
 	}
 	return 0
 }
@@ -936,9 +946,12 @@ type RegistrySnapshot struct {
 	// In ID order.
 	Tokens           []*TokenRecord `protobuf:"bytes,20,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	TokensPurgedAtMs int64          `protobuf:"varint,21,opt,name=tokens_purged_at_ms,json=tokensPurgedAtMs,proto3" json:"tokens_purged_at_ms,omitempty"`
-	RemovalSequence  uint64         `protobuf:"varint,4,opt,name=removal_sequence,json=removalSequence,proto3" json:"removal_sequence,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From version 5: the time of the last entry, and the sum of the gaps between entries.
+	EntryTimeMs     int64  `protobuf:"varint,22,opt,name=entry_time_ms,json=entryTimeMs,proto3" json:"entry_time_ms,omitempty"`
+	SkippedMs       int64  `protobuf:"varint,23,opt,name=skipped_ms,json=skippedMs,proto3" json:"skipped_ms,omitempty"`
+	RemovalSequence uint64 `protobuf:"varint,4,opt,name=removal_sequence,json=removalSequence,proto3" json:"removal_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RegistrySnapshot) Reset() {
@@ -1006,6 +1019,20 @@ func (x *RegistrySnapshot) GetTokensPurgedAtMs() int64 {
 	return 0
 }
 
+func (x *RegistrySnapshot) GetEntryTimeMs() int64 {
+	if x != nil {
+		return x.EntryTimeMs
+	}
+	return 0
+}
+
+func (x *RegistrySnapshot) GetSkippedMs() int64 {
+	if x != nil {
+		return x.SkippedMs
+	}
+	return 0
+}
+
 func (x *RegistrySnapshot) GetRemovalSequence() uint64 {
 	if x != nil {
 		return x.RemovalSequence
@@ -1048,7 +1075,7 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\rActionBatches\x121\n" +
 	"\abatches\x18\x01 \x03(\v2\x17.cervane.v1.ActionBatchR\abatches\";\n" +
 	"\vMemberNames\x12,\n" +
-	"\x05names\x18\x01 \x03(\v2\x16.cervane.v1.MemberNameR\x05names\"\x87\x02\n" +
+	"\x05names\x18\x01 \x03(\v2\x16.cervane.v1.MemberNameR\x05names\"\xb3\x02\n" +
 	"\vTokenRecord\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x18\n" +
@@ -1058,7 +1085,8 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\rexpires_at_ms\x18\x05 \x01(\x03R\vexpiresAtMs\x12\x16\n" +
 	"\x06issuer\x18\x06 \x01(\tR\x06issuer\x12!\n" +
 	"\fancestor_ids\x18\a \x03(\tR\vancestorIds\x12,\n" +
-	"\x12renewable_until_ms\x18\b \x01(\x03R\x10renewableUntilMs\"]\n" +
+	"\x12renewable_until_ms\x18\b \x01(\x03R\x10renewableUntilMs\x12*\n" +
+	"\x11skipped_before_ms\x18\t \x01(\x03R\x0fskippedBeforeMs\"]\n" +
 	"\fTokenRecords\x12/\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\x12\x1c\n" +
 	"\n" +
@@ -1089,13 +1117,16 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\x13imported_cluster_id\x18\x05 \x01(\tR\x11importedClusterId\x12/\n" +
 	"\x06tokens\x18\x14 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\x124\n" +
 	"\aactions\x18\x15 \x03(\v2\x1a.cervane.v1.OperatorActionR\aactions\x12&\n" +
-	"\x0fnext_page_token\x18\x16 \x01(\fR\rnextPageToken\"\xa6\x02\n" +
+	"\x0fnext_page_token\x18\x16 \x01(\fR\rnextPageToken\"\xe9\x02\n" +
 	"\x10RegistrySnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x13imported_cluster_id\x18\x02 \x01(\tR\x11importedClusterId\x120\n" +
 	"\amembers\x18\x03 \x03(\v2\x16.cervane.v1.MemberNameR\amembers\x12/\n" +
 	"\x06tokens\x18\x14 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\x12-\n" +
-	"\x13tokens_purged_at_ms\x18\x15 \x01(\x03R\x10tokensPurgedAtMs\x12)\n" +
+	"\x13tokens_purged_at_ms\x18\x15 \x01(\x03R\x10tokensPurgedAtMs\x12\"\n" +
+	"\rentry_time_ms\x18\x16 \x01(\x03R\ventryTimeMs\x12\x1d\n" +
+	"\n" +
+	"skipped_ms\x18\x17 \x01(\x03R\tskippedMs\x12)\n" +
 	"\x10removal_sequence\x18\x04 \x01(\x04R\x0fremovalSequenceB\x9f\x01\n" +
 	"\x0ecom.cervane.v1B\rRegistryProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +

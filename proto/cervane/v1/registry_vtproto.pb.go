@@ -440,6 +440,11 @@ func (m *TokenRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkippedBeforeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedBeforeMs))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.RenewableUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewableUntilMs))
 		i--
@@ -901,6 +906,20 @@ func (m *RegistrySnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkippedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.EntryTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EntryTimeMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.TokensPurgedAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokensPurgedAtMs))
 		i--
@@ -1173,6 +1192,9 @@ func (m *TokenRecord) SizeVT() (n int) {
 	if m.RenewableUntilMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RenewableUntilMs))
 	}
+	if m.SkippedBeforeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkippedBeforeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1383,6 +1405,12 @@ func (m *RegistrySnapshot) SizeVT() (n int) {
 	}
 	if m.TokensPurgedAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TokensPurgedAtMs))
+	}
+	if m.EntryTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EntryTimeMs))
+	}
+	if m.SkippedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2467,6 +2495,25 @@ func (m *TokenRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RenewableUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedBeforeMs", wireType)
+			}
+			m.SkippedBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedBeforeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3596,6 +3643,44 @@ func (m *RegistrySnapshot) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TokensPurgedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryTimeMs", wireType)
+			}
+			m.EntryTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EntryTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedMs", wireType)
+			}
+			m.SkippedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

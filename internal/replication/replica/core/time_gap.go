@@ -1,13 +1,9 @@
 package core
 
-import "time"
+import "github.com/cervane/cervane/internal/replication/machine"
 
-const (
-	// timeGapVersion is the first state-machine version in which a gap does not count towards a retention.
-	timeGapVersion = 4
-	// minTimeGap is the least interval between two entries that is a gap.
-	minTimeGap = time.Hour
-)
+// timeGapVersion is the first state-machine version in which a gap does not count towards a retention.
+const timeGapVersion = 4
 
 // TimeGap is the time that the group's clock has skipped within one retention. It is an outage, or a start with wrong
 // clocks, which the group cannot tell apart.
@@ -21,7 +17,7 @@ type TimeGap struct {
 // That ends once all that precedes the gap has expired, so a gap adds nothing to the size of what is kept.
 func (g *TimeGap) advance(previousMS, timeMS, retentionMS int64) (extensionMS int64) {
 	switch {
-	case previousMS != 0 && timeMS-previousMS >= minTimeGap.Milliseconds():
+	case machine.GetTimeGapMS(previousMS, timeMS) > 0:
 		g.SkippedMS, g.EndMS = g.SkippedMS+timeMS-previousMS, timeMS
 	case timeMS-g.EndMS >= retentionMS:
 		*g = TimeGap{}
