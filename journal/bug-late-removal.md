@@ -9,3 +9,13 @@
 **Cost.** A rule of version 5, and one more read for each removal.
 
 **Test.** The end of `TestAdditionUndoesOnlyTheRemovalsThatItsSenderKnew`.
+
+## A delay before the read
+
+**Found by** an independent test of that fix, with a partition of 4 s during the first check of the member's funds.
+
+**Cause.** The sequence was read after that check, and so included the repeated removal.
+
+**Fix.** The read is the call's first step. `TestRemovalThatIsDelayedInItsFirstCheckUndoesNoLaterAddition` shows it.
+
+**Left.** `RemoveMember` has no request ID, so an attempt that is delayed before its gateway starts it looks like a new call.

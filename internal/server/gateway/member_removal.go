@@ -21,6 +21,12 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 	if err := swap.ValidateParticipant("participant", name); err != nil {
 		return nil, err
 	}
+	// This read comes first, because the client may repeat the call elsewhere and add the name again during any wait.
+	totals, err := g.members.executeQuery(ctx,
+		&pb.RegistryQuery{Kind: &pb.RegistryQuery_FindMembers{FindMembers: &pb.MemberNames{}}})
+	if err != nil {
+		return nil, err
+	}
 	matches, err := g.members.matchNames(ctx, []string{name}, nil)
 	if err != nil {
 		return nil, err
@@ -39,7 +45,7 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
 	defer cancel()
 	earlierTokens := g.buildRevocation(ctx, getMemberRevocationID(name), name)
-	removalSequence, err := g.publishRemoval(ctx, name)
+	removalSequence, err := g.publishRemoval(ctx, name, totals.RemovalSequence)
 	if err == nil {
 		time.Sleep(removalPropagationDelay)
 		err = g.checkUnused(ctx, name)
@@ -83,15 +89,12 @@ func (g *Gateway) revokeRemovedMember(ctx context.Context, name string, earlierT
 // publishRemoval removes name from the registry, and records that among every ledger's revocations. A gateway that can
 // write to a ledger thus learns of the removal, also if it cannot reach the registry. The sequence is 0 if the
 // registry has not answered.
-func (g *Gateway) publishRemoval(ctx context.Context, name string) (removalSequence uint64, _ *pb.Error) {
-	totals, err := g.members.executeQuery(ctx,
-		&pb.RegistryQuery{Kind: &pb.RegistryQuery_FindMembers{FindMembers: &pb.MemberNames{}}})
-	if err != nil {
-		return 0, err
-	}
+func (g *Gateway) publishRemoval(
+	ctx context.Context, name string, knownSequence uint64,
+) (removalSequence uint64, _ *pb.Error) {
 	command := &pb.RegistryCommand{
 		Kind: &pb.RegistryCommand_RemoveMember{RemoveMember: name}, Action: newActionTemplate(ctx),
-		KnownRemovalSequence: &totals.RemovalSequence,
+		KnownRemovalSequence: &knownSequence,
 	}
 	result, err := g.members.executeCommand(ctx, command)
 	if err != nil {
