@@ -113,11 +113,10 @@ func (g *Gateway) countOriginalLedgers(
 }
 
 // inferLedgerCount returns 0 for a new ID. For a used one without a stored count, as before version 4, it omits the
-// last added ledgers on which change would only undo a later one: they have the controls of a ledger that has
+// last added ledgers on which change would only undo a later one: they have the controls of every ledger that has
 // applied both.
 func inferLedgerCount(change *pb.ConfigureAccountCommand, answers []*pb.LedgerResult, initialCount int) int {
-	index := slices.IndexFunc(answers, (*pb.LedgerResult).GetDuplicate)
-	if index < 0 {
+	if !slices.ContainsFunc(answers, (*pb.LedgerResult).GetDuplicate) {
 		return 0
 	}
 	requested := &pb.Account{
@@ -126,8 +125,11 @@ func inferLedgerCount(change *pb.ConfigureAccountCommand, answers []*pb.LedgerRe
 	count := len(answers)
 	for ; count > initialCount; count-- {
 		last := answers[count-1]
+		hasOtherControls := func(answer *pb.LedgerResult) bool {
+			return answer.Duplicate && !hasEqualControls(change, last.Account, answer.Account)
+		}
 		if last.Duplicate || hasEqualControls(change, last.Account, requested) ||
-			!hasEqualControls(change, last.Account, answers[index].Account) {
+			slices.ContainsFunc(answers, hasOtherControls) {
 			break
 		}
 	}

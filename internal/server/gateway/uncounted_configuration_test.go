@@ -57,3 +57,15 @@ func TestKnownIssueUncountedRepetitionKeepsAChangeOfTheAddedLedger(t *testing.T)
 	f.setSuspension(t, "resume", false)
 	knownissue.ExpectFailure(t, "suspensions=[false false]", f.checkSuspensions(t, false, true))
 }
+
+func TestUncountedRepetitionCompletesAnAddedLedgerAfterAChangeOfOneOtherLedger(t *testing.T) {
+	f := startFixture(t, "ledger_count=2", "replica_count=1", "finder_count=0")
+	f.addGroup(t, config.RoleLedger, nil)
+	clustertest.WaitUntil(t, func() error {
+		return getError(f.operator.Deposit(newTestContext(t), newDeposit(3, "acme", "wire", 5).GetDeposit()))
+	})
+	f.setSuspension(t, "incomplete", true, 1, 2)
+	f.setSuspension(t, "resume", false, 1)
+	f.setSuspension(t, "incomplete", true)
+	requireNoError(t, f.checkSuspensions(t, false, true, true))
+}
