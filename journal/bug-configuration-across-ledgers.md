@@ -21,9 +21,9 @@ on which it has applied.
 **Found by** a review of that fix. An ID from before version 4 has no count, so its repetition still lifted an inherited suspension.
 
 **Fix.** The look-up also returns the account. Such a repetition skips the last added ledgers whose controls differ from the request
-and equal those of a ledger that has the ID. They already have the result of the later change.
+and equal those of every ledger that has the ID. They already have the result of the later change.
 
-**Left.** The repetition applies on an added ledger whose controls differ from that ledger's, or that misses the look-up. In E1, a
+**Left.** The repetition applies on an added ledger whose controls differ from one of those, or that misses the look-up. In E1, a
 resumption failed on ledger 2, and its repetition must complete it. In E2, ledger 2 was added afterwards, and the member was then
 suspended there. Both have the same controls and the same record of the ID, so a rule that skips ledger 2 in E2 confirms in E1 a change
 that it has not made. Version 3 stored neither the count nor the cursor at which a ledger was announced.
