@@ -36,10 +36,11 @@ func (s *Shard) SaveState() (rollBack func()) {
 	w.requireNoError(saved.stateMachine.Snapshot()(&snapshot))
 	w.requireNoError(state.Restore(&snapshot))
 	saved.stateMachine, saved.history, saved.leaderByTerm = state, saved.history.Clone(), maps.Clone(saved.leaderByTerm)
+	attemptCount := len(w.rules.attempts)
 	return func() {
 		s.Kill()
 		m.disk, m.votingRecord, *m.group.reference = disk, core.VotingRecord{}, saved
-		w.rules.forgetDecisions()
+		w.rules.forgetDecisions(attemptCount)
 		for _, record := range state.BeginChanges(nil).Records {
 			w.rules.observeRecord(record.BuildMessage())
 		}

@@ -42,6 +42,8 @@ type rules struct {
 	attempts     []*attempt
 	byHashlock   map[string]*attempt
 	bySubmission map[string][]*attempt
+	// lostBySubmission holds the attempts that a rollback has removed from their shard, and from bySubmission.
+	lostBySubmission map[string][]*attempt
 	// confidential holds the attempts of which no leg is claimed.
 	confidential []*attempt
 	outcomeRules
@@ -50,11 +52,12 @@ type rules struct {
 
 func newRules(w *world) *rules {
 	return &rules{
-		world:        w,
-		byHashlock:   map[string]*attempt{},
-		bySubmission: map[string][]*attempt{},
-		outcomeRules: newOutcomeRules(),
-		transferIDs:  map[string]bool{},
+		world:            w,
+		byHashlock:       map[string]*attempt{},
+		bySubmission:     map[string][]*attempt{},
+		lostBySubmission: map[string][]*attempt{},
+		outcomeRules:     newOutcomeRules(),
+		transferIDs:      map[string]bool{},
 	}
 }
 
@@ -74,7 +77,15 @@ func (r *rules) getLastRecord(submissionID string) *pb.CycleRecord {
 }
 
 // forgetDecisions follows a rollback of every replica of the shard, which S2 cannot survive.
-func (r *rules) forgetDecisions() {
+// The shard has lost each submission that began after the first keptCount attempts, and may admit it again.
+func (r *rules) forgetDecisions(keptCount int) {
+	for _, a := range r.attempts[keptCount:] {
+		if terms := a.record.GetTerms(); terms.GetAttempt() == 0 {
+			id := terms.GetSubmissionId()
+			r.lostBySubmission[id] = append(r.lostBySubmission[id], r.bySubmission[id]...)
+			delete(r.bySubmission, id)
+		}
+	}
 	for _, a := range r.attempts {
 		a.isRevealed, a.isAborted = false, false
 	}

@@ -131,7 +131,10 @@ func (d *Driver) deriveOutcome(c *cycle) {
 			return d.links[ledger].health.isUnavailable
 		})
 		derived := swap.DeriveCycle(c.record.terms.SubmissionID, c.views)
-		if c.record.hasDistantClocks {
+		if d.withdrawReuse(c, derived) {
+			return
+		}
+		if c.record.hasDistantClocks && !c.isEarlierCycle(derived) {
 			reason := cmp.Or(derived.GetReason(), c.record.reason)
 			derived = &pb.Cycle{Status: pb.CycleStatus_CYCLE_STATUS_REFUSED, Reason: reason}
 		}

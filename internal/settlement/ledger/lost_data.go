@@ -43,3 +43,26 @@ func (l *Ledger) selectLostLedgers(state *swapState) (lost wire.LedgerSet) {
 func (l *Ledger) isFenced(state *swapState) bool {
 	return l.timeMS >= state.getTimeoutMS(0) && l.selectLostLedgers(state) != 0
 }
+
+// earlierCycleVersion is the first version that rejects a swap for hasEarlierCycle.
+const earlierCycleVersion = 5
+
+// hasEarlierCycle reports whether first, the record of a client's submission, has another cycle than that of terms,
+// which has settled or still may. Only a shard that has lost its data starts a second one. That could pay twice, and
+// its marker would contradict the claims.
+func (l *Ledger) hasEarlierCycle(first *swapState, terms *wire.Terms) bool {
+	if l.version < earlierCycleVersion || isFinderID(terms.SubmissionID) {
+		return false
+	}
+	if !first.hasAttempt() {
+		used, _ := l.history.GetID(getSubmissionIDKey(terms.SubmissionID))
+		return used.Cursor != 0
+	}
+	for state := range l.swaps.listSwaps(first) {
+		if state.firstTimeoutMS != terms.FirstTimeoutMS &&
+			state.legsByState[pb.LegLocked]|state.legsByState[pb.LegClaimed] != 0 {
+			return true
+		}
+	}
+	return false
+}

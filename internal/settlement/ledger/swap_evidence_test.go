@@ -144,10 +144,10 @@ func TestOnlyTheWatcherOfVersion5ReleasesAHeldEscrow(t *testing.T) {
 	}
 }
 
-// A shard that has lost its data cancels the repetition of a submission under another hashlock.
+// A shard that has lost its data cancels the repetition of a submission under another hashlock. Version 5 rejects that.
 func TestMarkerOfAnotherCycleWithTheIDExcludesNothing(t *testing.T) {
 	for _, isClaimed := range []bool{true, false} {
-		f, escrow := newFundedFixture(t), buildEscrow("s")
+		f, escrow := newFundedFixtureInVersion(t, 4), buildEscrow("s")
 		f.requireAccepted(escrow)
 		if isClaimed {
 			f.requireAccepted(&pb.ClaimCommand{Secret: getSecret("s"), FollowUp: true})

@@ -133,7 +133,7 @@ func (t *Tracker) checkWithShard(ctx context.Context, waiters []*waiter) (expire
 
 // hasRival reports whether the shard, which has answered with cycle, may have the waiter's ID with other content.
 func (t *Tracker) hasRival(pending *waiter, cycle *pb.Cycle) bool {
-	isOther := !cycle.Status.IsFinal() && !matchesSubmission(cycle, pending.buildSubmission())
+	isOther := !cycle.Status.IsFinal() && !swap.MatchesSubmission(cycle, pending.buildSubmission())
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return pending.isContested || isOther && !pending.isAccepted
@@ -165,7 +165,7 @@ func (t *Tracker) checkWithLedgers(ctx context.Context, ledgers *ledgerRound, wa
 			t.config.OnDerived()
 			t.rememberRefusal(derived.submission, cycle)
 		}
-		if t.updateWaiter(pending, cycle) && cycle.Status.IsFinal() && matchesSubmission(cycle, derived.submission) {
+		if t.updateWaiter(pending, cycle) && cycle.Status.IsFinal() && swap.MatchesSubmission(cycle, derived.submission) {
 			t.addAnswer(derived)
 		}
 	}
@@ -198,7 +198,7 @@ func (t *Tracker) updateWaiter(pending *waiter, cycle *pb.Cycle) bool {
 	// A cycle that the waiter has not sent is an earlier submission's.
 	pending.isDuplicate = pending.isDuplicate || pending.isUnsent && cycle.CycleId != ""
 	switch {
-	case cycle.Status.IsFinal() || !matchesSubmission(cycle, submission):
+	case cycle.Status.IsFinal() || !swap.MatchesSubmission(cycle, submission):
 		t.answerCycleLocked(pending, cycle, now)
 	case now.Sub(pending.startedAt) <= t.getAnswerBound(submission, cycle):
 		t.requestCheckLocked(pending)

@@ -132,7 +132,7 @@ func (d *derivation) observeViews(views ledgerViews) {
 }
 
 // hasOtherContent reports whether the attempts in views are known to be of another submission than the waiter's.
-// matchesSubmission cannot tell that from a leg that no view has, or from no_wait.
+// swap.MatchesSubmission cannot tell that from a leg that no view has, or from no_wait.
 func (d *derivation) hasOtherContent(views ledgerViews) bool {
 	for _, view := range views {
 		if digest := view.Record.GetSubmissionDigest(); d.submission != nil && digest != 0 && digest != d.digest {
@@ -188,36 +188,3 @@ func listSilentLedgers(ledgers []uint32, views ledgerViews) []uint32 {
 // isKnownByMarkerOnly reports whether a derived cycle rests on an Abandon
 // command alone, which does not tell the ledgers of the cycle that it was for.
 func isKnownByMarkerOnly(cycle *pb.Cycle) bool { return cycle != nil && len(cycle.Legs) == 0 }
-
-// matchesSubmission reports whether cycle, of which some legs may be unknown,
-// can be a rotation of submission.
-func matchesSubmission(cycle *pb.Cycle, submission *pb.CycleSubmission) bool {
-	legCount := len(submission.Legs)
-	if len(cycle.Legs) == 0 {
-		return true
-	}
-	if cycle.Amount != submission.Amount || len(cycle.Legs) != legCount {
-		return false
-	}
-	for rotation := range legCount {
-		matchCount := 0
-		for matchCount < legCount &&
-			matchesLeg(cycle.Legs[matchCount], submission.Legs[(matchCount+rotation)%legCount]) {
-			matchCount++
-		}
-		if matchCount == legCount {
-			return true
-		}
-	}
-	return false
-}
-
-func matchesLeg(known, submitted *pb.Leg) bool {
-	if known.Ledger != submitted.Ledger {
-		return false
-	}
-	return known.Payer == "" || known.Payer == submitted.Payer && known.Payee == submitted.Payee &&
-		slices.EqualFunc(known.Allocations, submitted.Allocations, func(left, right *pb.Allocation) bool {
-			return left.ObligationId == right.ObligationId && left.Amount == right.Amount
-		})
-}

@@ -96,14 +96,15 @@ func (d *derivation) hasWithdrawnAttempt(cycle *pb.Cycle, views ledgerViews) boo
 		// The caller of a look-up by ID knows no content. It needs the legs if some ledger may hold an escrow.
 		return isStopped && d.ledgers == nil && !isAnyAdmitted
 	}
-	return isStopped && (d.hasRivalMarker(views) || d.hasOtherContent(views) || !matchesSubmission(cycle, d.submission))
+	return isStopped &&
+		(d.hasRivalMarker(views) || d.hasOtherContent(views) || !swap.MatchesSubmission(cycle, d.submission))
 }
 
 // mayHaveWithdrawnRival reports whether the waiter has a marker, whose copy on a silent ledger may have stopped cycle,
 // an attempt of other content. Only that ledger or the shard can then tell which of the two has the ID.
 func (d *derivation) mayHaveWithdrawnRival(cycle *pb.Cycle, views ledgerViews) bool {
 	isClaimed := func(status *pb.LegStatus) bool { return status.State == pb.LegClaimed }
-	return d.submission != nil && (d.hasOtherContent(views) || !matchesSubmission(cycle, d.submission)) &&
+	return d.submission != nil && (d.hasOtherContent(views) || !swap.MatchesSubmission(cycle, d.submission)) &&
 		d.summarizeMarkers(views).same != nil && len(listSilentLedgers(listLedgers(cycle), views)) > 0 &&
 		!slices.ContainsFunc(cycle.LegStatuses, isClaimed)
 }
@@ -171,7 +172,7 @@ func (d *derivation) addMarkerCommands(commands map[uint32][]*pb.LedgerCommand) 
 	case d.cycle == nil:
 		abandon.Digest, abandon.Submission, abandon.Shard = d.digest, d.submission, d.shard
 		ledgers = slices.DeleteFunc(slices.Clone(ledgers), d.mayHaveLostCycle)
-	case isKnown(d.cycle) && matchesSubmission(d.cycle, d.submission):
+	case isKnown(d.cycle) && swap.MatchesSubmission(d.cycle, d.submission):
 		abandon.Digest = d.digest
 		ledgers = slices.DeleteFunc(slices.Clone(ledgers), d.mayHaveLostCycle)
 	default:

@@ -285,7 +285,8 @@ func (t *Tracker) requestCheckLocked(pending *waiter) {
 
 // answerCycleLocked answers with the cycle that holds the waiter's ID, which may be another client's.
 func (t *Tracker) answerCycleLocked(pending *waiter, cycle *pb.Cycle, now time.Time) {
-	if pending.isAccepted && cycle.Reason != swap.ReasonAbandoned || matchesSubmission(cycle, pending.buildSubmission()) {
+	if pending.isAccepted && cycle.Reason != swap.ReasonAbandoned ||
+		swap.MatchesSubmission(cycle, pending.buildSubmission()) {
 		t.answerLocked(pending, cycle, nil, now)
 		return
 	}

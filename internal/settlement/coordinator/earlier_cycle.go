@@ -1,0 +1,33 @@
+package coordinator
+
+import (
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// A shard that has lost its data admits a used submission ID again. The ledgers that have a locked or claimed leg of the
+// earlier cycle reject the new one, and write no marker. So it is aborted, and its outcome is derived from the earlier one.
+
+// isEarlierCycle reports whether derived, which may be nil, has legs of another cycle than c.
+func (c *cycle) isEarlierCycle(derived *pb.Cycle) bool {
+	return len(derived.GetLegs()) > 0 && derived.FirstTimeoutMs != c.record.terms.FirstTimeoutMS
+}
+
+// withdrawReuse reports whether c.views show an earlier cycle that has expired, or has other content than c. It then
+// withdraws c. The digest of that content is unknown, so the ID is reserved for one that differs from that of c.
+func (d *Driver) withdrawReuse(c *cycle, derived *pb.Cycle) (isWithdrawn bool) {
+	if isFinderID(c.record.terms.SubmissionID) {
+		return false
+	}
+	isWithdrawn = c.isEarlierCycle(derived) && !swap.MatchesSubmission(derived, d.getSubmission(&c.record).BuildMessage())
+	for _, view := range c.views {
+		isWithdrawn = isWithdrawn || view.Record.GetExpired()
+	}
+	if isWithdrawn {
+		d.proposeDecision(c, proposal{
+			kind: proposalOutcome, status: pb.CycleStatus_CYCLE_STATUS_REFUSED, reason: c.record.reason,
+			rivalDigest: ^c.record.computeMarkerDigest(),
+		})
+	}
+	return isWithdrawn
+}

@@ -1,0 +1,95 @@
+package outcome_test
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cervane/cervane/internal/lab/sim"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// loseClaimedCycle runs a cycle that pays half of each debt until claimedCount legs are
+// claimed, and then replaces the shard with one that has no record of it.
+func loseClaimedCycle(t *testing.T, claimedCount int, outage time.Duration) (*sim.Cluster, *pb.CycleSubmission) {
+	cluster := sim.NewCluster(t)
+	cluster.Deposit(100, sim.NewTriangle()...)
+	submission := cluster.PostCycle("cycle", 100, sim.NewTriangle()...)
+	setAmount(submission, 50)
+	rollBack := cluster.Shard.SaveState()
+	cluster.GetLedger(3).IsWatcherPaused = claimedCount < 3
+	cluster.Intercept = func(message *sim.Message) {
+		message.IsLost = claimedCount < 3 && message.Ledger == 3 && message.HasCommand(wire.CommandClaim)
+	}
+	cluster.Submit(submission)
+	cluster.RunUntilLegs("cycle", claimedCount, pb.LegClaimed, 5*time.Second)
+	rollBack()
+	cluster.RunFor(outage)
+	cluster.Shard.Restart()
+	cluster.RunFor(3 * time.Second)
+	return cluster, submission
+}
+
+func setAmount(submission *pb.CycleSubmission, amount int64) {
+	submission.Amount = amount
+	for _, leg := range submission.Legs {
+		leg.Allocations[0].Amount = amount
+	}
+}
+
+func requireOneClaimOnEachLedger(t *testing.T, cluster *sim.Cluster) {
+	t.Helper()
+	cluster.RunFor(3 * time.Second)
+	for _, ledger := range cluster.GetLedgers()[:3] {
+		if status := ledger.GetStatus(); status.ClaimedLegCount != 1 || status.LockedLegCount != 0 {
+			t.Errorf("status={%v}, expected claimed_leg_count=1 and locked_leg_count=0", status)
+		}
+	}
+	if status := cluster.Shard.GetStatus(); status.InFlightCount != 0 {
+		t.Errorf("status={%v}, expected no cycle in flight", status)
+	}
+}
+
+func TestRepetitionAfterAShardsLossGetsTheFirstOutcome(t *testing.T) {
+	for _, outage := range []time.Duration{0, 40 * time.Second} {
+		t.Run(outage.String(), func(t *testing.T) {
+			cluster, submission := loseClaimedCycle(t, 3, outage)
+			newGateway(t, cluster).requireAnswer(submission, answerSettled)
+			requireOneClaimOnEachLedger(t, cluster)
+		})
+	}
+}
+
+func TestRepetitionAfterAShardsLossAwaitsTheLastClaim(t *testing.T) {
+	cluster, submission := loseClaimedCycle(t, 2, 40*time.Second)
+	g := newGateway(t, cluster)
+	received := g.startSubmissions(submission)
+	g.runFor(10 * time.Second)
+	if len(received.results) > 0 {
+		t.Fatalf("results=%v, expected none before the claim on ledger=3", received.results)
+	}
+	cluster.GetLedger(3).IsWatcherPaused = false
+	if answer := describeResult(g.waitForAnswer(received)); answer != answerSettled {
+		t.Errorf("answer=%s, expected %s", answer, answerSettled)
+	}
+	requireOneClaimOnEachLedger(t, cluster)
+}
+
+func TestReuseAfterAShardsLossConflicts(t *testing.T) {
+	for name, isExpired := range map[string]bool{"other amount": false, "expired": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster, submission := loseClaimedCycle(t, 3, 40*time.Second)
+			reuse := proto.CloneOf(submission)
+			setAmount(reuse, 20)
+			if isExpired {
+				for _, ledger := range cluster.GetLedgers() {
+					ledger.ExpireHistory()
+				}
+			}
+			newGateway(t, cluster).requireAnswer(reuse, answerConflict)
+			requireOneClaimOnEachLedger(t, cluster)
+		})
+	}
+}
