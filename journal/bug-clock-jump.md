@@ -12,7 +12,7 @@ A starting member sets its steady clock from a running peer, and is not counted 
 earlier of its own median and that of the other nodes' steady clocks.
 
 From version 4, an interval of an hour or more between two entries does not count towards the retention of history and used IDs.
-So even a jump that is adopted expires nothing. The extension ends when all that precedes the gap has expired, because a lasting
+So even a jump that is adopted expires nothing, and from version 5 [no revocation](bug-wrong-start-ends-revocations.md) either. The extension ends when all that precedes the gap has expired, because a lasting
 one would fill the disks after the restore of an old backup.
 
 A steady clock that is a minute behind the log is known to

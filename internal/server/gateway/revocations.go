@@ -35,7 +35,7 @@ func getMemberRevocationID(participant string) string {
 
 func newRevokeCommand(revocation *pb.RevokedToken) *pb.LedgerCommand {
 	sent := proto.CloneOf(revocation)
-	sent.SentAtMs = time.Now().UnixMilli()
+	sent.SentAtMs, sent.ExpiryDelayMs = time.Now().UnixMilli(), 0
 	return &pb.LedgerCommand{Kind: &pb.LedgerCommand_RevokeToken{RevokeToken: sent}}
 }
 

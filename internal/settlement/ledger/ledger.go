@@ -143,6 +143,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 	if followsBackup {
 		l.suspendPayments()
 	}
+	l.delayRevocationExpiries(entry.TimeMS)
 	l.advanceTime(entry.TimeMS)
 	l.markObligationsDue()
 	l.expirePauseLease()

@@ -27,6 +27,8 @@ const (
 	revocationPageSize = 2000
 	// revocationDigestVersion is the first version in which the members' digests cover the revocations.
 	revocationDigestVersion = 5
+	// revocationGapVersion is the first version in which a gap between entries does not count towards an expiry.
+	revocationGapVersion = 5
 )
 
 // revocationIndex is derived from Ledger.revokedTokens, from version 4 on.
@@ -80,6 +82,9 @@ func (l *Ledger) revokeToken(token *pb.RevokedToken) *pb.LedgerResult {
 	// Gateways end a token by their own clocks, and the ledger's can be far ahead after a start with wrong clocks.
 	sentAtMS := cmp.Or(token.SentAtMs, l.timeMS)
 	token.SentAtMs = 0
+	if l.version >= revocationGapVersion {
+		token.ExpiryDelayMs = max(l.timeMS-sentAtMS, 0)
+	}
 	isExpired := func(other *pb.RevokedToken) bool {
 		return l.isRevocationExpired(other) && other.ExpiresAtMs < sentAtMS-revocationSlackMS
 	}
@@ -96,7 +101,23 @@ func (l *Ledger) revokeToken(token *pb.RevokedToken) *pb.LedgerResult {
 }
 
 func (l *Ledger) isRevocationExpired(token *pb.RevokedToken) bool {
-	return token.ExpiresAtMs < l.timeMS-revocationSlackMS
+	return token.ExpiresAtMs < l.timeMS-revocationSlackMS-token.ExpiryDelayMs
+}
+
+// delayRevocationExpiries runs before the ledger's time advances to timeMS. A gap may be a start with every clock
+// ahead, after whose repair the tokens are unexpired again.
+func (l *Ledger) delayRevocationExpiries(timeMS int64) {
+	gapMS := machine.GetTimeGapMS(l.timeMS, timeMS)
+	if gapMS == 0 || l.version < revocationGapVersion {
+		return
+	}
+	l.revokedTokens = slices.Clone(l.revokedTokens)
+	for index, token := range l.revokedTokens {
+		if token.ExpiresAtMs > l.timeMS-token.ExpiryDelayMs {
+			l.revokedTokens[index] = proto.CloneOf(token)
+			l.revokedTokens[index].ExpiryDelayMs += gapMS
+		}
+	}
 }
 
 func (l *Ledger) revokeTokenVersion3(token *pb.RevokedToken) *pb.LedgerResult {

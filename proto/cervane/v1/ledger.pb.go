@@ -1596,7 +1596,9 @@ type RevokedToken struct {
 	// The operator's action that made the entry. Each gateway that reads it has the registry record it.
 	Action *OperatorAction `protobuf:"bytes,71,opt,name=action,proto3" json:"action,omitempty"`
 	// Set only in a command: the wall clock of the gateway that sends it. No revocation expires beyond that time.
-	SentAtMs      int64 `protobuf:"varint,40,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
+	SentAtMs int64 `protobuf:"varint,40,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
+	// Set by the ledger, from version 5: how much later than expires_at_ms the entry expires by the ledger's time.
+	ExpiryDelayMs int64 `protobuf:"varint,41,opt,name=expiry_delay_ms,json=expiryDelayMs,proto3" json:"expiry_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1676,6 +1678,13 @@ func (x *RevokedToken) GetAction() *OperatorAction {
 func (x *RevokedToken) GetSentAtMs() int64 {
 	if x != nil {
 		return x.SentAtMs
+	}
+	return 0
+}
+
+func (x *RevokedToken) GetExpiryDelayMs() int64 {
+	if x != nil {
+		return x.ExpiryDelayMs
 	}
 	return 0
 }
@@ -5055,7 +5064,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fresume_payments\x18\x04 \x01(\bR\x0eresumePayments\x12\x1d\n" +
 	"\n" +
 	"for_backup\x18P \x01(\bR\tforBackupB\v\n" +
-	"\t_lease_ms\"\x8d\x02\n" +
+	"\t_lease_ms\"\xb5\x02\n" +
 	"\fRevokedToken\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x12%\n" +
@@ -5064,7 +5073,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\bsequence\x18F \x01(\x04R\bsequence\x122\n" +
 	"\x06action\x18G \x01(\v2\x1a.cervane.v1.OperatorActionR\x06action\x12\x1c\n" +
 	"\n" +
-	"sent_at_ms\x18( \x01(\x03R\bsentAtMs\"\xfd\x01\n" +
+	"sent_at_ms\x18( \x01(\x03R\bsentAtMs\x12&\n" +
+	"\x0fexpiry_delay_ms\x18) \x01(\x03R\rexpiryDelayMs\"\xfd\x01\n" +
 	"\x0eAbandonCommand\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x12(\n" +

@@ -1604,6 +1604,13 @@ func (m *RevokedToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.ExpiryDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryDelayMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.SentAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentAtMs))
 		i--
@@ -5398,6 +5405,9 @@ func (m *RevokedToken) SizeVT() (n int) {
 	}
 	if m.SentAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SentAtMs))
+	}
+	if m.ExpiryDelayMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiryDelayMs))
 	}
 	if m.Sequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Sequence))
@@ -10615,6 +10625,25 @@ func (m *RevokedToken) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SentAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryDelayMs", wireType)
+			}
+			m.ExpiryDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryDelayMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
