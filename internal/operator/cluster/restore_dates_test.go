@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cervane/cervane/internal/operator/audit/days"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -40,7 +41,7 @@ func TestRestoreDatesNoCycleAfterACutOffThatALedgerLacks(t *testing.T) {
 			profile := append(slices.Clone(minimalProfile), "ledger_count=2")
 			original := clustertest.Start(t, profile...)
 			api, lastIndex := original.NewOperatorClient(), len(testCase.closedDates)-1
-			depositFunds(t, api, "alice", "deposit")
+			s := startCycleSubject(t, original, "member")
 			for _, date := range testCase.closedDates[:lastIndex] {
 				closeDay(t, api, date, false)
 			}
@@ -57,6 +58,28 @@ func TestRestoreDatesNoCycleAfterACutOffThatALedgerLacks(t *testing.T) {
 			restored, _ := restoreBackup(t, backup, profile)
 			if actual := readBusinessDate(t, restored); actual != testCase.expectedDate {
 				t.Errorf("business_date=%q, expected %q", actual, testCase.expectedDate)
+			}
+
+			// Each withdrawal is funded by the cycle alone, so its account closes negative if the cycle has a later date.
+			s.api = restored.NewOperatorClient()
+			for ledger := range uint32(2) {
+				resumption := &pb.PauseLedgerRequest{Ledger: ledger + 1, RequestId: "resume"}
+				requireNoError(t, dropResult(s.api.PauseLedger(s.ctx, resumption)))
+			}
+			s.settleCycle("cycle")
+			for _, withdrawal := range []*pb.FundsRequest{
+				{Ledger: 1, Participant: s.creditor, RequestId: "spend", Amount: 300},
+				{Ledger: 2, Participant: s.debtor, RequestId: "spend", Amount: 300},
+			} {
+				requireNoError(t, dropResult(s.api.Withdraw(s.ctx, withdrawal)))
+			}
+			dates := append(slices.Clone(testCase.closedDates), addDays(closedDate, lastIndex+1))
+			for _, date := range dates[lastIndex:] {
+				closeDay(t, s.api, date, false)
+			}
+			report, err := days.VerifyDays(t.Context(), s.api.ReadArchive, dates)
+			if err != nil || report.CycleCount != 1 {
+				t.Errorf("VerifyDays = %+v, %v; expected cycle_count=1", report, err)
 			}
 		})
 	}
