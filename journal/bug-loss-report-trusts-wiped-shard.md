@@ -8,6 +8,7 @@
 
 **Fix.** The report checks that the shard still has the last outcome of its snapshot. As for a ledger, that shows nothing once the outcome has
 expired, or after a rollback to a point after the backup. Nor does it if the snapshot has no outcome.
+[The group's term](bug-loss-report-trusts-rollback.md) shows those.
 
 **Cost.** One more record is read from each shard.
 

@@ -28,7 +28,7 @@ type Loss struct {
 	OtherChangeCount int `json:"other_change_count"`
 	// UnreadLedgers maps each ledger whose loss is not fully known to the cause.
 	UnreadLedgers map[uint32]string `json:"unread_ledgers"`
-	// UnreadRegistry is the cause if only the members with a lost account are known.
+	// UnreadRegistry is the cause if changes of members without a lost account may be missing.
 	UnreadRegistry string `json:"unread_registry,omitempty"`
 
 	// UnreadLegCount counts the further legs on UnreadLedgers that the shards have settled.
@@ -82,6 +82,9 @@ func (a *Access) MeasureLoss(ctx context.Context, backup *Backup, visit func(Los
 			}
 			backup.usedIndex = max(backup.usedIndex, estimateUsedIndex(status))
 			err = readJournal(ctx, group, status, position, collector)
+			if err == nil {
+				err = position.checkAcceptedLoss(ctx, group)
+			}
 			if err != nil || position.cursor != 0 || status.AwaitsControls {
 				return err
 			}
@@ -97,20 +100,23 @@ func (a *Access) MeasureLoss(ctx context.Context, backup *Backup, visit func(Los
 	return loss, ctx.Err()
 }
 
-// groupPosition is the end of a group's snapshot. It is zero for a group that was added after the backup.
+// groupPosition is the end of a group's snapshot. A group that was added after the backup has only wallTimeMS.
 type groupPosition struct {
 	// cursor divides the events in the snapshot from the later ones, and timeMS is the group's time at it.
 	cursor uint64
 	timeMS int64
 	// eventCursor is a ledger's GroupSnapshot.EventCursor, or the cursor of a shard's last outcome. It is 0 if unknown.
 	eventCursor uint64
+	term        uint64
+	// wallTimeMS is the earlier of timeMS and the backup's captured_at, because either clock may be ahead.
+	wallTimeMS int64
 }
 
 // readGroupPosition takes the ID of a ledger's or a shard's group.
 func (b *Backup) readGroupPosition(id config.NodeID) (position groupPosition, err error) {
 	index := slices.IndexFunc(b.Groups, func(entry GroupSnapshot) bool { return entry.Group == id.GetGroupName() })
 	if index < 0 {
-		return position, nil
+		return groupPosition{wallTimeMS: b.CapturedAt.UnixMilli()}, nil
 	}
 	entry := b.Groups[index]
 	file, err := os.Open(entry.getPath(b.directory))
@@ -122,7 +128,10 @@ func (b *Backup) readGroupPosition(id config.NodeID) (position groupPosition, er
 	if err != nil {
 		return position, fmt.Errorf("%s: %w", file.Name(), err)
 	}
-	position = groupPosition{cursor: exported.Index, timeMS: exported.TimeMS, eventCursor: entry.EventCursor}
+	position = groupPosition{
+		cursor: exported.Index, timeMS: exported.TimeMS, eventCursor: entry.EventCursor, term: exported.Term,
+		wallTimeMS: min(exported.TimeMS, b.CapturedAt.UnixMilli()),
+	}
 	if id.Role == config.RoleCoordinator && b.Version > 1 {
 		position.eventCursor = exported.EventCursor
 	}

@@ -30,6 +30,24 @@ type controlValue struct {
 	IsForAllLedgers bool  `json:"is_for_all_ledgers,omitempty"`
 }
 
+// isLessStrict compares two values of one control.
+func isLessStrict(value, other int64) bool { return other != 0 && (value == 0 || value > other) }
+
+func (v controlValue) setControl(change *pb.ConfigureAccountCommand) {
+	switch v.Control {
+	case controlSelfLocking:
+		change.SelfLocking = new(v.Value != 0)
+	case controlSuspended:
+		change.Suspended = new(v.Value != 0)
+	case controlEscrowCap:
+		change.EscrowCap = &v.Value
+	}
+}
+
+func buildConfiguration(change *pb.ConfigureAccountCommand) *pb.LedgerCommand {
+	return &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: change}}
+}
+
 // listControlValues returns the controls that change sets, without IsForAllLedgers.
 func listControlValues(change *pb.ConfigureAccountCommand) (values []controlValue) {
 	addValue := func(control string, value int64) {

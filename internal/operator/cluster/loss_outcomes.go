@@ -34,7 +34,10 @@ func (a *Access) readSettledLegs(ctx context.Context, backup *Backup, number uin
 				return err
 			}
 		}
-		return readOutcomes(ctx, shard, position, a.Config.Settings.RefundGuard, visit)
+		if err := readOutcomes(ctx, shard, position, a.Config.Settings.RefundGuard, visit); err != nil {
+			return err
+		}
+		return position.checkAcceptedLoss(ctx, shard)
 	}
 	return a.readWhileAnswering(ctx, config.RoleCoordinator, number, read)
 }

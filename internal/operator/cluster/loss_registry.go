@@ -18,6 +18,18 @@ import (
 type registryLoss struct {
 	AddedMembers   []string `json:"added_members"`
 	RemovedMembers []string `json:"removed_members"`
+	// SupersededByKind has the changes of earlier reports that the previous cluster, a restored one, had applied.
+	SupersededByKind map[string][]string `json:"superseded_by_kind,omitempty"`
+}
+
+// supersedeChanges makes the report decide on the names in appliedByKind, whether an earlier report runs before or
+// after it. It adds the reversal of each such change that members, the previous cluster's, no longer reflect.
+func (l *registryLoss) supersedeChanges(appliedByKind map[string][]string, members []string) {
+	added, removed := appliedByKind[addMemberKind], appliedByKind[removeMemberKind]
+	returned := subtractNames(removed, subtractNames(removed, members))
+	l.AddedMembers = append(l.AddedMembers, subtractNames(returned, l.AddedMembers)...)
+	l.RemovedMembers = append(l.RemovedMembers, subtractNames(subtractNames(added, members), l.RemovedMembers)...)
+	l.SupersededByKind = appliedByKind
 }
 
 // memberList is the content of a registry.
@@ -57,20 +69,44 @@ func (a *Access) measureRegistryLoss(ctx context.Context, backup *Backup, direct
 	kept := stored.listNames()
 	// A restored cluster takes the name of any account for a member, also that of one that was added and removed.
 	slices.Sort(report.openedNames)
-	known := slices.Concat(kept, subtractNames(slices.Compact(report.openedNames), kept))
+	opened := subtractNames(slices.Compact(report.openedNames), kept)
+	known := slices.Concat(kept, opened)
 	surviving, err := a.listMembers(ctx)
 	if err == nil {
 		err = surviving.checkDescent(stored)
 	}
 	previous := surviving.listNames()
 	if err != nil {
-		report.UnreadRegistry, previous = err.Error(), known
+		previous = known
+	} else if err = a.checkRegistryLoss(ctx, backup); err != nil {
+		// The registry may have lost the addition of a name with an account.
+		previous = append(previous, subtractNames(opened, previous)...)
 	}
 	report.Registry = registryLoss{
 		AddedMembers: subtractNames(previous, kept), RemovedMembers: subtractNames(known, previous),
 	}
+	if err != nil {
+		report.UnreadRegistry = err.Error()
+	} else if backup.ClusterID != a.Config.ID {
+		applied, err := a.loadAppliedMembers()
+		if err != nil {
+			return err
+		}
+		report.Registry.supersedeChanges(applied, previous)
+	}
 	report.OtherChangeCount += len(report.Registry.AddedMembers) + len(report.Registry.RemovedMembers)
 	return ctx.Err()
+}
+
+// checkRegistryLoss is checkAcceptedLoss for the registry's shard.
+func (a *Access) checkRegistryLoss(ctx context.Context, backup *Backup) error {
+	position, err := backup.readGroupPosition(config.NodeID{Role: config.RoleCoordinator, Group: registry.HostShard})
+	if err != nil {
+		return err
+	}
+	shard := a.NewGroupClient(config.RoleCoordinator, registry.HostShard)
+	defer shard.Close()
+	return position.checkAcceptedLoss(ctx, shard)
 }
 
 // subtractNames returns the names that are not in excluded, in their order.

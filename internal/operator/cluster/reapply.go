@@ -76,14 +76,19 @@ func (r *ReapplyResult) addWrite(path string, lineNumber int, command *pb.Ledger
 	} else if command.GetTransfer().GetPayee() == swap.Issuer {
 		kind = "withdrawal"
 	}
-	rejection := result.Error
+	write := RejectedWrite{File: path, Line: lineNumber, Kind: kind}
+	r.addResult(write, result.Duplicate, explainRejection(command, result.Error))
+}
+
+// explainRejection replaces a ledger's advice to repeat command where no later run could apply it. rejection may be nil.
+func explainRejection(command *pb.LedgerCommand, rejection *pb.Error) *pb.Error {
 	if control := command.GetConfigureAccount(); control.GetLedgerCount() != 0 && rejection.GetRetryable() {
 		rejection = pb.NewError(rejection.Code,
 			"it changes participant=%q on all ledger_count=%d ledgers, but another "+
 				"ledger has been added or awaits its controls; repeat the change by hand", control.Participant,
 			control.LedgerCount)
 	}
-	r.addResult(RejectedWrite{File: path, Line: lineNumber, Kind: kind}, result.Duplicate, rejection)
+	return rejection
 }
 
 // ReapplyWrites repeats the writes that WriteLossReport stored in directory, on the cluster that was
@@ -126,6 +131,9 @@ func (a *Access) ReapplyWrites(ctx context.Context, directory string, isDryRun b
 		return nil, fmt.Errorf("%w; nothing was applied", err)
 	}
 	if err := planControls(ctx, ledgers); err != nil {
+		return nil, fmt.Errorf("%w; nothing was applied", err)
+	}
+	if err := planSharedChanges(ctx, ledgers, report.UnreadLedgers); err != nil {
 		return nil, fmt.Errorf("%w; nothing was applied", err)
 	}
 	if err := planInheritance(ctx, ledgers, report, origin); err != nil {

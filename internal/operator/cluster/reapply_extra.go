@@ -58,8 +58,7 @@ func (r *ledgerReapplication) listResumptions(state ledgerCopy) (commands []*pb.
 			RequestId: fmt.Sprintf("reapply-%s-%d", r.config.ClusterID, index), Participant: change.Participant,
 			Suspended: new(false),
 		}
-		kind := &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: resumption}
-		commands = append(commands, &pb.LedgerCommand{Kind: kind})
+		commands = append(commands, buildConfiguration(resumption))
 	}
 	return commands, nil
 }

@@ -123,8 +123,7 @@ func (h *controlHistory) listDifferences(expected []controlValue) (differences [
 	}
 	for _, value := range expected {
 		if actual := actualValues[value.controlKey]; !isDecided[value.controlKey] && actual != value.Value {
-			isLessStrict := actual != 0 && (value.Value == 0 || value.Value > actual)
-			differences = append(differences, controlDifference{value, isLessStrict})
+			differences = append(differences, controlDifference{value, isLessStrict(value.Value, actual)})
 		}
 		isDecided[value.controlKey] = true
 	}
@@ -157,6 +156,11 @@ func (r *ledgerReapplication) findNewRestrictions(history *controlHistory) (map[
 		}
 		return nil
 	})
+	for _, shared := range r.sharedChanges {
+		for _, change := range listControlChanges(shared.command) {
+			isInFile[change] = true
+		}
+	}
 	for change := range history.changes {
 		if change.Value != 0 && !isInFile[change] && change.requestID != r.getCorrectionID(change.Control) {
 			restrictions[change.controlKey] = true
@@ -172,18 +176,11 @@ func (r *ledgerReapplication) getCorrectionID(control string) string {
 
 func (r *ledgerReapplication) buildCorrection(value controlValue) *pb.LedgerCommand {
 	change := &pb.ConfigureAccountCommand{RequestId: r.getCorrectionID(value.Control), Participant: value.Participant}
-	switch value.Control {
-	case controlSelfLocking:
-		change.SelfLocking = new(value.Value != 0)
-	case controlSuspended:
-		change.Suspended = new(value.Value != 0)
-	case controlEscrowCap:
-		change.EscrowCap = &value.Value
-	}
+	value.setControl(change)
 	if value.IsForAllLedgers {
 		change.LedgerCount = uint32(r.clusterLedgerCount)
 	}
-	return &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: change}}
+	return buildConfiguration(change)
 }
 
 // classifyCorrections runs the corrections on state, counts them, and keeps those that are new.

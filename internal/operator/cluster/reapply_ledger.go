@@ -45,6 +45,8 @@ type ledgerReapplication struct {
 	firstWrites, lastWrites []*pb.LedgerCommand
 	// corrections are the commands of planInheritance. They precede firstWrites.
 	corrections []*pb.LedgerCommand
+	// sharedChanges is the result of planSharedChanges. The simulation prepends those that are new to lastWrites.
+	sharedChanges []loggedChange
 	// controlHistory and newRestrictions cache readControlHistory and findNewRestrictions.
 	controlHistory  *controlHistory
 	newRestrictions map[controlKey]bool
@@ -68,7 +70,8 @@ func (r *ledgerReapplication) getPath() string { return getLostWritesPath(r.dire
 
 // simulateWrites runs the writes on a copy of the ledger's present state.
 func (r *ledgerReapplication) simulateWrites(ctx context.Context) error {
-	if r.writeCount+len(r.corrections)+len(r.firstWrites)+len(r.lastWrites)+len(r.removedNames) == 0 {
+	extraCount := len(r.corrections) + len(r.firstWrites) + len(r.sharedChanges) + len(r.lastWrites)
+	if r.writeCount+extraCount+len(r.removedNames) == 0 {
 		return nil
 	}
 	status, err := getLedgerStatus(ctx, r.group)
@@ -116,8 +119,13 @@ func (r *ledgerReapplication) classifyRun(ctx context.Context, state ledgerCopy)
 	if err == nil {
 		err = r.classifyWrites(ctx, state)
 	}
+	var sharedWrites []*pb.LedgerCommand
+	if err == nil {
+		sharedWrites, err = r.classifySharedChanges(state)
+	}
 	if err == nil {
 		r.lastWrites, err = selectNewWrites(r.lastWrites, state.execute)
+		r.lastWrites = append(sharedWrites, r.lastWrites...)
 	}
 	r.removalErrors = map[string]*pb.Error{}
 	for _, name := range r.removedNames {

@@ -20,6 +20,24 @@ import (
 // no request IDs, and a later run must not undo what an operator has changed since.
 const appliedMembersFileName = "reapplied-members.json"
 
+// The keys of appliedMembersFileName.
+const (
+	addMemberKind    = "add_member"
+	removeMemberKind = "remove_member"
+)
+
+func (a *Access) getAppliedMembersPath() string {
+	return filepath.Join(a.layout.getDirectory(), appliedMembersFileName)
+}
+
+func (a *Access) loadAppliedMembers() (map[string][]string, error) {
+	appliedByKind := map[string][]string{}
+	if err := loadJSON(a.getAppliedMembersPath(), &appliedByKind); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return appliedByKind, nil
+}
+
 // memberChange adds or removes names through a gateway, and returns the rejections by name.
 type memberChange func(ctx context.Context, api *client.Client, names []string) (map[string]*pb.Error, error)
 
@@ -29,8 +47,8 @@ func (a *Access) reapplyRegistry(
 	ctx context.Context, loss registryLoss, path string, ledgers []*ledgerReapplication, isDryRun bool,
 	result *ReapplyResult,
 ) error {
-	appliedPath, appliedByKind := filepath.Join(a.layout.getDirectory(), appliedMembersFileName), map[string][]string{}
-	if err := loadJSON(appliedPath, &appliedByKind); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	appliedByKind, err := a.loadAppliedMembers()
+	if err != nil {
 		return err
 	}
 	members, err := a.listMembers(ctx)
@@ -54,14 +72,14 @@ func (a *Access) reapplyRegistry(
 		predictedRejections     map[string]*pb.Error
 	}{
 		{
-			kind: "remove_member", lostNames: loss.RemovedMembers, pendingNames: loss.RemovedMembers,
+			kind: removeMemberKind, lostNames: loss.RemovedMembers, pendingNames: loss.RemovedMembers,
 			apply: func(ctx context.Context, api *client.Client, names []string) (map[string]*pb.Error, error) {
 				return a.removeLostMembers(ctx, api, names, present)
 			},
 			predictedRejections: predictRemovalErrors(ledgers),
 		},
 		{
-			kind: "add_member", lostNames: loss.AddedMembers, apply: addMembers,
+			kind: addMemberKind, lostNames: loss.AddedMembers, apply: addMembers,
 			pendingNames: subtractNames(loss.AddedMembers, present),
 		},
 	}
@@ -74,9 +92,10 @@ func (a *Access) reapplyRegistry(
 				return err
 			}
 			applied := subtractNames(step.lostNames, slices.Collect(maps.Keys(rejections)))
+			applied = append(applied, subtractNames(loss.SupersededByKind[step.kind], step.lostNames)...)
 			earlier := appliedByKind[step.kind]
 			appliedByKind[step.kind] = append(earlier, subtractNames(applied, earlier)...)
-			if err := saveJSON(appliedPath, appliedByKind); err != nil {
+			if err := saveJSON(a.getAppliedMembersPath(), appliedByKind); err != nil {
 				return err
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -13,6 +14,7 @@ import (
 // ExportedPosition describes the last entry of a snapshot.
 type ExportedPosition struct {
 	Index  uint64
+	Term   uint64
 	TimeMS int64
 	// EventCursor is that of the last record of machine.StreamEvents, or 0 if the snapshot holds none.
 	EventCursor uint64
@@ -25,7 +27,11 @@ func ReadExportedPosition(reader io.Reader) (ExportedPosition, error) {
 		return ExportedPosition{}, fmt.Errorf("read snapshot manifest: %w", err)
 	}
 	history := manifest.GetHistory()
-	position := ExportedPosition{Index: history.GetIndex(), TimeMS: history.GetTimeMs()}
+	metadata := new(raftpb.SnapshotMetadata)
+	if err := proto.Unmarshal(manifest.GetRaftMetadata(), metadata); err != nil {
+		return ExportedPosition{}, fmt.Errorf("decode raft_metadata of the snapshot manifest: %w", err)
+	}
+	position := ExportedPosition{Index: history.GetIndex(), Term: metadata.GetTerm(), TimeMS: history.GetTimeMs()}
 	if streams := history.GetStreams(); len(streams) > int(machine.StreamEvents) {
 		for _, segment := range streams[machine.StreamEvents].GetSegments() {
 			if cursors := segment.GetLastCursors(); len(cursors) > 0 {

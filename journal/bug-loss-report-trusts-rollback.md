@@ -1,0 +1,17 @@
+# A loss report trusted a group that was rolled back to a point after the backup
+
+**Found by** an independent test of the fix for a [wiped shard](bug-loss-report-trusts-wiped-shard.md).
+
+**Symptom.** After such a rollback and `cluster accept-loss`, the report lacked the shard's settled legs and named no unread shard. A ledger's lost
+writes were missing in the same way. `cluster reapply` even removed a member that the registry had lost.
+
+**Cause.** The report compared only the history up to the backup, which such a group still has.
+
+**Fix.** An accepted loss raises the group's term above the seconds since 1970. The report still reads each group, and then names it if its term
+exceeds both the snapshot's and the backup's time. If that is the registry's shard, each name with an account since the backup stays a member.
+
+**Cost.** One status call for each group. A member that was added, had an account and was removed is added again after such a loss. A loss that
+is accepted while the members' clocks are behind the time of the backup is missed.
+
+**Tests.** `TestLossReportNamesAShardThatLostALaterOutcome`, `TestLossReportNamesALedgerThatLostALaterWrite`,
+`TestReapplyRemovesNoMemberThatARolledBackRegistryLacks`.
