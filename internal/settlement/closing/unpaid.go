@@ -42,6 +42,7 @@ func (c *dayCollector) selectUnpaidDebts(table *debtTable, accounts []*pb.Accoun
 		if closed := later.closed; closed != nil {
 			debt := openDebt{
 				sequence: closed.Sequence, dueAtMS: closed.DueAtMS,
+				isHeld:   closed.IsHeldByDebtor || closed.IsHeldByCreditor,
 				debtor:   table.addName(accounts[key.debtor].Participant),
 				creditor: table.addName(accounts[later.creditor].Participant),
 			}
