@@ -13,10 +13,14 @@ import (
 const closePollInterval = 200 * time.Millisecond
 
 // CloseDayAndWait begins the close of a day, unless that has been done, and returns once its statements are final.
-// The close continues if ctx ends.
+// The close continues if ctx ends. Once it has begun, any other failure is UNAVAILABLE.
 func (c *Client) CloseDayAndWait(ctx context.Context, request *pb.CloseDayRequest) (*pb.BusinessDay, error) {
-	for {
+	for hasBegun := false; ; hasBegun = true {
 		day, err := c.CloseDay(ctx, request)
+		if err != nil && hasBegun && ctx.Err() == nil {
+			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+				"the close of date=%s has begun and continues, and a poll of its phase failed with %v", request.Date, err)
+		}
 		if err != nil || day.Phase == pb.DayClosed {
 			return day, err
 		}

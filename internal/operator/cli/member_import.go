@@ -110,7 +110,10 @@ func (j *memberImportJob) addMembers(rows []dayfile.Member) (added []dayfile.Mem
 			request.Participants = append(request.Participants, member.Participant)
 		}
 		response, err := j.api.AddMembers(j.ctx, request)
-		if err != nil {
+		if err != nil && len(added) > 0 {
+			return nil, fmt.Errorf("%w; at least member_count=%d rows have applied, so repeat the command to add the rest",
+				err, len(added))
+		} else if err != nil {
 			return nil, explainWriteError(err, sameArguments)
 		}
 		rejections := map[int]*pb.Error{}

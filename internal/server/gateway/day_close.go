@@ -158,11 +158,11 @@ func (g *Gateway) CloseDay(ctx context.Context, request *pb.CloseDayRequest) (*p
 		newAction = swap.DescribeClose(begun)
 	}
 	g.recordDayActions(ctx, newAction)
-	calendar, err := closing.ReadCalendar(ctx, closingEnvironment{g}, date)
+	day, err := closing.ReadBegunDay(ctx, closingEnvironment{g}, date)
 	if err != nil {
 		return nil, err
 	}
-	return calendar.ListDays()[0], nil
+	return day, nil
 }
 
 func parseRequiredDate(field, text string) (uint32, *pb.Error) {

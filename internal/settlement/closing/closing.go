@@ -202,6 +202,17 @@ func BeginClose(ctx context.Context, environment Environment, request *pb.Ledger
 	return isNew, nil
 }
 
+// ReadBegunDay describes date after BeginClose has succeeded. Every error is UNAVAILABLE, because OVERLOADED would say
+// that the call had no effect.
+func ReadBegunDay(ctx context.Context, environment Environment, date uint32) (*pb.BusinessDay, *pb.Error) {
+	calendar, err := ReadCalendar(ctx, environment, date)
+	if err != nil {
+		return nil, newUnavailableError("the close of date=%s has begun, and the read of its phase failed with %v",
+			swap.FormatDate(date), err)
+	}
+	return calendar.ListDays()[0], nil
+}
+
 func (c *Calendar) checkNewDate(date uint32) *pb.Error {
 	// No date can follow a close, so a mistyped year must not pass. Tomorrow has begun in some time zones.
 	switch tomorrow, lastDate := uint32(c.timeMS/swap.DayMS)+1, c.getLastDate(); {
