@@ -1,9 +1,23 @@
-# A settled cycle reads as IN_DOUBT
+# A settled cycle read as IN_DOUBT
 
 **Found by** an independent test of the protocol, on real processes.
 
-**Symptom.** A `SETTLED` cycle reads `IN_DOUBT` if a ledger that its shard could not reach then stops.
+**Symptom.** A gateway reported `SETTLED` from the ledgers while the shard could not reach one of them. When that ledger stopped, the
+cycle read `IN_DOUBT`, and `PENDING` in lists.
 
-**Cause**, from reading. `deriveStatus` needs every leg's view, and takes no recorded answer as evidence.
+**Cause.** `SETTLED` needs every leg's view, and only the gateway had seen them all.
 
-**Open.** It has neither a fix nor a test yet.
+**Fix.** From version 5 on, a gateway records a settlement that the shard has not confirmed on each of the cycle's ledgers, before it answers.
+One such record gives `SETTLED`. A submission gets that answer only if the shard has accepted it or a reachable ledger has its digest,
+because a reuse of the ID could differ on the unreachable ledger alone.
+
+**Cost.** Such an answer waits for one commit, at most 1 s. A query reads one more history key for each claimed submission.
+
+**Tests.** `settlements_test.go` in `internal/settlement/outcome`.
+
+## Still open
+
+A settlement that only the shard has logged reads `IN_DOUBT` while both the shard and one of its ledgers are down
+(`TestKnownIssueLoggedSettlementIsReadWithoutItsShardAndOneLedger`). The other ledgers then hold the same as if that ledger had not
+claimed, in which case `SETTLED` would be false. A fix needs a third write on every ledger of every cycle before the shard reports it,
+which has not been tried.

@@ -209,7 +209,10 @@ func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQue
 			}
 			ids, result.Submissions = append(ids, id), append(result.Submissions, nil)
 		}
-		if err := readEndedSubmissions(&view.Lookup, ids, result.Submissions); err != nil || !query.WithAnswerTimes {
+		if err := readEndedSubmissions(&view.Lookup, ids, result.Submissions); err != nil {
+			return err
+		}
+		if err := addSettlements(history, ids, result.Submissions); err != nil || !query.WithAnswerTimes {
 			return err
 		}
 		return addAnswerTimes(history, ids, result.Submissions)

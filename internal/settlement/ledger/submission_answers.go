@@ -15,18 +15,20 @@ const (
 	lateRefusalVersion = 5
 	// keyAnswer, submission ID: the time of the first pb.RecordAnswersCommand with that ID, as 8 bytes.
 	keyAnswer = 'w'
+	// keySettlement, submission ID: one byte, if the ID was among the settled_ids of such a command.
+	keySettlement = 'z'
 )
 
 // isOutcomeCommandAllowed reports whether caller, which is no gateway, may send command about a cycle's outcome.
 // A finder can mark only a found cycle that this ledger has not seen, because its command names no first timeout.
 func (l *Ledger) isOutcomeCommandAllowed(caller machine.Role, command *pb.LedgerCommand) bool {
-	abandon := command.GetAbandon()
+	abandon, answers := command.GetAbandon(), command.GetRecordAnswers()
 	switch caller {
 	case machine.RoleCoordinator:
 		return l.version >= lateRefusalVersion && abandon != nil ||
 			l.version >= submissionDigestVersion && command.GetRecordDigests() != nil
 	case machine.RoleFinder:
-		return l.version >= answerTimeVersion && command.GetRecordAnswers() != nil ||
+		return l.version >= answerTimeVersion && answers != nil && len(answers.SettledIds) == 0 ||
 			l.version >= swap.FoundDeadlineVersion && isFinderID(abandon.GetSubmissionId()) && abandon.FirstTimeoutMs == 0
 	}
 	return false
@@ -37,12 +39,33 @@ func (l *Ledger) recordAnswers(command *pb.RecordAnswersCommand) *pb.LedgerResul
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "command has no known kind")
 	}
 	value := binary.BigEndian.AppendUint64(nil, uint64(l.timeMS))
-	for _, id := range command.GetSubmissionIds() {
-		if key := l.buildKey(keyAnswer, id); swap.ValidateID("submission_id", id) == nil && l.history.Get(key) == nil {
+	l.storeFirstValue(keyAnswer, command.GetSubmissionIds(), value)
+	l.storeFirstValue(keySettlement, command.GetSettledIds(), []byte{1})
+	return accepted
+}
+
+// storeFirstValue stores value for each valid one of ids that has no key of kind.
+func (l *Ledger) storeFirstValue(kind byte, ids []string, value []byte) {
+	for _, id := range ids {
+		if key := l.buildKey(kind, id); swap.ValidateID("submission_id", id) == nil && l.history.Get(key) == nil {
 			l.history.Put(key, value)
 		}
 	}
-	return accepted
+}
+
+// addSettlements sets IsSettled in the record of each of ids that has a claimed leg.
+func addSettlements(history machine.HistoryReader, ids []string, records []*pb.SubmissionRecord) error {
+	for index, id := range ids {
+		if !swap.HasLegInState(records[index], pb.LegClaimed) {
+			continue
+		}
+		value, err := history.Get(appendKey(nil, keySettlement, id))
+		if err != nil {
+			return err
+		}
+		records[index].IsSettled = value != nil
+	}
+	return nil
 }
 
 // addAnswerTimes sets AnsweredAtMs in the record of each of ids.

@@ -34,11 +34,20 @@ func (d *derivation) findLatestLedger() (latest uint32) {
 
 // recordAnswers makes one attempt. An answer that stays unrecorded can only fail an audit.
 func (r *Resolver) recordAnswers(ctx context.Context, answers answerLog) {
+	r.sendAnswerLog(ctx, answers, func(ids []string) *pb.RecordAnswersCommand {
+		return &pb.RecordAnswersCommand{SubmissionIds: ids}
+	})
+}
+
+// sendAnswerLog sends each ledger of answers the results of buildRecord for its IDs.
+func (r *Resolver) sendAnswerLog(
+	ctx context.Context, answers answerLog, buildRecord func(ids []string) *pb.RecordAnswersCommand,
+) {
 	ledgers := slices.Sorted(maps.Keys(answers))
 	r.environment.RunConcurrently(len(ledgers), len(ledgers), func(index int) {
 		chunks := slices.Collect(slices.Chunk(answers[ledgers[index]], maxIDsPerQuery))
 		r.environment.RunConcurrently(len(chunks), len(chunks), func(chunkIndex int) {
-			record := &pb.RecordAnswersCommand{SubmissionIds: chunks[chunkIndex]}
+			record := buildRecord(chunks[chunkIndex])
 			command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_RecordAnswers{RecordAnswers: record}}
 			r.environment.ExecuteOnLedger(ctx, ledgers[index], []*pb.LedgerCommand{command}, probeTimeout)
 		})

@@ -153,6 +153,7 @@ func (t *Tracker) checkWithLedgers(ctx context.Context, ledgers *ledgerRound, wa
 		derivations[index] = t.newDerivation(pending)
 	}
 	t.deriveCycles(ctx, ledgers, derivations)
+	t.recordDerivedSettlements(ctx, derivations...)
 	for index, pending := range waiters {
 		derived := derivations[index]
 		if derived.isConflict {

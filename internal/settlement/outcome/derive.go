@@ -96,6 +96,7 @@ func (r *Resolver) deriveCycles(ctx context.Context, ledgers *ledgerRound, pendi
 
 func (d *derivation) observeViews(views ledgerViews) {
 	cycle := swap.DeriveCycle(d.submissionID, views)
+	d.applyRecordedSettlement(cycle, views)
 	isAccepted := d.isAccepted && !d.hasRivalMarker(views)
 	if d.hasWithdrawnAttempt(cycle, views) {
 		views = removeAttempts(views)

@@ -57,7 +57,7 @@ func (r *Resolver) deriveListed(ctx context.Context, shard int, cycles []*pb.Cyc
 }
 
 // waitUntilLogged gives shard probeTimeout to end cycles, which it had in flight and whose outcomes the
-// ledgers prove. It returns those that the shard has withdrawn.
+// ledgers prove, and otherwise records the settled ones on their ledgers. It returns those that the shard has withdrawn.
 func (r *Resolver) waitUntilLogged(ctx context.Context, shard int, cycles []*pb.Cycle) (withdrawn []*pb.Cycle) {
 	if len(cycles) == 0 {
 		return nil
@@ -73,9 +73,17 @@ func (r *Resolver) waitUntilLogged(ctx context.Context, shard int, cycles []*pb.
 	query := &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Status{Status: status}}
 	deadline := r.environment.GetTime().Add(probeTimeout)
 	for interval := logPollInterval; ; interval *= 2 {
-		unfinishedIDs := r.environment.QueryShard(ctx, shard, query, probeTimeout).GetUnfinishedIds()
+		result := r.environment.QueryShard(ctx, shard, query, probeTimeout)
 		remaining := deadline.Sub(r.environment.GetTime())
-		if remaining <= 0 || !slices.ContainsFunc(unfinishedIDs, func(id string) bool { return isAwaited[id] }) {
+		isUnlogged := slices.ContainsFunc(result.GetUnfinishedIds(), func(id string) bool { return isAwaited[id] })
+		if remaining <= 0 || !isUnlogged {
+			if isUnlogged || result == nil {
+				settlements := answerLog{}
+				for _, cycle := range cycles {
+					settlements.addSettlement(cycle, nil)
+				}
+				r.recordSettlements(ctx, settlements)
+			}
 			return r.selectWithdrawn(ctx, shard, cycles)
 		}
 		r.environment.Sleep(ctx, min(interval, remaining))

@@ -57,6 +57,7 @@ func (r *Resolver) findInLedgers(ctx context.Context, submissionID string, isUnk
 	}
 	setUnconfirmedLedgers(found.cycle, found.views)
 	found.cycle.AnsweredAtMs = findAnswerTime(found.views)
+	r.recordDerivedSettlements(ctx, found)
 	r.recordLookUp(ctx, found)
 	return found.cycle, isUnknownToShard && haveAllAnswered
 }
