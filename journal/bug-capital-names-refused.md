@@ -6,8 +6,9 @@
 
 **Fix.** Only words with a Latin letter count.
 
-**Cost.** A name with more than three has keys only for all of them as I, and all as l.
+**Cost.** A name with more than three has keys only for all of them as I, all as l, and I at the start of each word. The last reading was
+added after an independent test had registered a Cyrillic `Bill Ill`, whose U+04CF now counts as l.
 
 **Found later.** [Compatibility characters](bug-compatibility-lookalikes.md) were not recognised as l.
 
-**Test.** `TestNameWithManyLookalikesOfIIsRefusedOnlyIfItLooksLatin`.
+**Tests.** `TestNameWithManyLookalikesOfIIsRefusedOnlyIfItLooksLatin` and `TestCapitalizedNameWithManyLookalikesOfISharesAKey`.

@@ -11,6 +11,6 @@ resembles another letter than it decomposes to escaped likewise, such as a mathe
 so Roman numerals and names in full width stay valid. Stored members get the new keys at the first start.
 
 **Cost.** A name has up to 20 keys instead of 11, so one request to the registry holds 3,000 names instead of 5,000. A name with more than three
-such characters in words without an ASCII letter has keys only for all of them as I, and all as l.
+such characters in words without an ASCII letter has keys only for [three readings](bug-capital-names-refused.md).
 
 **Tests.** `TestCompatibilityCharacterSharesAKeyWithItsConfusable` and `TestOrdinaryNameWithCompatibilityCharactersIsValidAndDistinct`.

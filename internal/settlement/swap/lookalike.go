@@ -16,6 +16,9 @@ import (
 // brailleBlank is drawn as a space, but belongs to none of Unicode's space or ignorable classes.
 const brailleBlank = '\u2800'
 
+// smallPalochka is drawn as l, although the confusables data has only i for it.
+const smallPalochka = '\u04cf'
+
 // GetLookalikeKeys returns the distinct keys of name. Two names share a key if they differ only in letter case,
 // Unicode normalization, the kind or number of spaces, padding, invisible characters, or characters that Unicode's
 // confusables data (UTS #39) equates. ASCII letters and digits stay distinct from each other. The result depends on
@@ -86,6 +89,9 @@ type prototypeCache map[rune]string
 func (c prototypeCache) getPrototype(character rune) string {
 	if character < utf8.RuneSelf {
 		return string(character)
+	}
+	if character == smallPalochka {
+		return "l"
 	}
 	prototype, isCached := c[character]
 	if !isCached {

@@ -56,7 +56,7 @@ func (c prototypeCache) findAmbiguousLetters(name string) (offsets []int) {
 }
 
 // listCapitalSpellings returns name with I for all of its ambiguous characters, and for each subset of those that
-// findAmbiguousLetters returns, unless they are more than maxAmbiguousLetters.
+// findAmbiguousLetters returns, unless they are more than maxAmbiguousLetters. It then has I for those that begin a word.
 func (c prototypeCache) listCapitalSpellings(name string) []string {
 	spellings, offsets := []string{name}, c.findAmbiguousLetters(name)
 	// A replacement moves only the offsets after it.
@@ -66,7 +66,22 @@ func (c prototypeCache) listCapitalSpellings(name string) []string {
 			spellings = append(spellings, spelling[:offsets[index]]+"I"+spelling[offsets[index]+size:])
 		}
 	}
+	if len(offsets) > maxAmbiguousLetters {
+		spellings = append(spellings, c.replaceInitials(name))
+	}
 	return append(spellings[1:], strings.Map(c.replaceCapitalI, name))
+}
+
+// replaceInitials returns name with I for each ambiguous character that begins a word.
+func (c prototypeCache) replaceInitials(name string) string {
+	previous := ' '
+	return strings.Map(func(character rune) rune {
+		isInitial := endsWord(previous)
+		if previous = character; isInitial {
+			return c.replaceCapitalI(character)
+		}
+		return character
+	}, name)
 }
 
 func isLatinLetter(character rune) bool { return unicode.Is(unicode.Latin, character) }

@@ -44,3 +44,17 @@ func TestOrdinaryNameWithCompatibilityCharactersIsValidAndDistinct(t *testing.T)
 		}
 	}
 }
+
+func TestCapitalizedNameWithManyLookalikesOfISharesAKey(t *testing.T) {
+	for lookalike, name := range map[string]string{
+		"\u0412\u0456\u04c0\u04c0 \u0406\u04c0\u04c0": "Bill Ill",
+		"\u0412\u0456\u04cf\u04cf \u0406\u04cf\u04cf": "Bill Ill",
+		"B\u04cfll": "Bill",
+		"\u0406\u0455\u04c0\u0430 \u0406\u04c0\u0435\u0430\u04c0":       "Isla Ileal",
+		"\uff29\uff29\uff29\uff49\uff4e\uff4f\uff49\uff53 \uff29\uff4e": "Illinois In",
+	} {
+		if !hasSharedKey(lookalike, name) {
+			t.Errorf("%+q has keys=%+q, expected the key of %q", lookalike, swap.GetLookalikeKeys(lookalike), name)
+		}
+	}
+}
