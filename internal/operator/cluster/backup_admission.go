@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -26,7 +27,7 @@ func (j *backupJob) drainShards(ctx context.Context) (release func(), err error)
 	var drains errgroup.Group
 	for index, shard := range j.groups[j.ledgerCount:] {
 		drains.Go(func() error {
-			isHeld, err := holdAdmission(ctx, shard, coordinator.MaxAdmissionHoldMS)
+			isHeld, err := beginHold(ctx, shard)
 			if err == nil && isHeld {
 				renewals.Go(func() { renewHold(holdContext, shard) })
 				err = waitUntilDecided(ctx, shard)
@@ -53,8 +54,26 @@ func renewHold(ctx context.Context, shard *replica.Client) {
 	_, _ = holdAdmission(ctx, shard, 0)
 }
 
-// holdAdmission returns false for a shard whose version has no hold, which may never be without a cycle.
-func holdAdmission(ctx context.Context, shard *replica.Client, durationMS int64) (isHeld bool, err error) {
+// shardClient is the part of replica.Client that a hold needs.
+type shardClient interface {
+	GetStatus(ctx context.Context) []*pb.MemberStatus
+	Execute(ctx context.Context, payload []byte, priority replica.Priority) ([]byte, error)
+}
+
+// beginHold returns false for a shard of an earlier version, which refuses every command of this build and may never be
+// without a cycle.
+func beginHold(ctx context.Context, shard shardClient) (isHeld bool, err error) {
+	var version uint32
+	for _, member := range shard.GetStatus(ctx) {
+		version = max(version, member.Version)
+	}
+	if version != 0 && version < machine.NewestVersion {
+		return false, nil
+	}
+	return holdAdmission(ctx, shard, coordinator.MaxAdmissionHoldMS)
+}
+
+func holdAdmission(ctx context.Context, shard shardClient, durationMS int64) (isHeld bool, err error) {
 	encoded, err := shard.Execute(ctx, pb.Encode(&pb.CoordinatorRequest{AdmissionHoldMs: &durationMS}),
 		replica.PriorityHigh)
 	if err != nil {

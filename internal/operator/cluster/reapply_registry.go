@@ -13,6 +13,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/settlement/registry"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -65,28 +66,40 @@ func (a *Access) reapplyRegistry(
 		return err
 	}
 	defer api.Close()
+	// remaining has the members after the removals of a dry run.
+	var remaining []string
 	steps := []struct {
 		kind                    string
 		lostNames, pendingNames []string
 		apply                   memberChange
-		predictedRejections     map[string]*pb.Error
+		predictRejections       func(names []string) map[string]*pb.Error
 	}{
 		{
 			kind: removeMemberKind, lostNames: loss.RemovedMembers, pendingNames: loss.RemovedMembers,
 			apply: func(ctx context.Context, api *client.Client, names []string) (map[string]*pb.Error, error) {
 				return a.removeLostMembers(ctx, api, names, present)
 			},
-			predictedRejections: predictRemovalErrors(ledgers),
+			predictRejections: func(names []string) map[string]*pb.Error {
+				rejections := predictRemovalErrors(ledgers)
+				keptNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return rejections[name] == nil })
+				remaining = append(subtractNames(present, names), keptNames...)
+				return rejections
+			},
 		},
 		{
 			kind: addMemberKind, lostNames: loss.AddedMembers, apply: addMembers,
 			pendingNames: subtractNames(loss.AddedMembers, present),
+			predictRejections: func(names []string) map[string]*pb.Error {
+				return predictAdditionErrors(names, remaining)
+			},
 		},
 	}
 	for _, step := range steps {
 		step.pendingNames = subtractNames(step.pendingNames, appliedByKind[step.kind])
-		rejections := step.predictedRejections
-		if !isDryRun {
+		var rejections map[string]*pb.Error
+		if isDryRun {
+			rejections = step.predictRejections(step.pendingNames)
+		} else {
 			rejections, err = step.apply(ctx, api, step.pendingNames)
 			if err != nil {
 				return err
@@ -116,6 +129,24 @@ func predictRemovalErrors(ledgers []*ledgerReapplication) map[string]*pb.Error {
 	for _, simulated := range ledgers {
 		for name, rejection := range simulated.removalErrors {
 			rejections[name] = cmp.Or(rejections[name], rejection)
+		}
+	}
+	return rejections
+}
+
+// predictAdditionErrors returns an error for each of names that looks like one of members, or like an earlier addition.
+func predictAdditionErrors(names, members []string) map[string]*pb.Error {
+	rejections, membersByKey := map[string]*pb.Error{}, map[string]string{}
+	for index, name := range slices.Concat(members, names) {
+		keys := swap.GetLookalikeKeys(name)
+		keyIndex := slices.IndexFunc(keys, func(key string) bool { return membersByKey[key] != "" })
+		if index >= len(members) && keyIndex >= 0 {
+			rejections[name] = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+				"participant=%q looks like the member %q", name, membersByKey[keys[keyIndex]])
+			continue
+		}
+		for _, key := range keys {
+			membersByKey[key] = name
 		}
 	}
 	return rejections
