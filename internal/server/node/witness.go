@@ -29,6 +29,7 @@ type witnessServer struct {
 	// watermarkHistories is indexed by ledger. The replica's state lock guards it.
 	watermarkHistories [config.MaxLedgerCount + 1]witnessHistory
 	appliedTimeMS      atomic.Int64
+	file               *witnessFile
 
 	mutex sync.Mutex
 	clock core.SteadyClock
@@ -43,6 +44,7 @@ type witnessedCommits struct {
 
 func newWitnessServer(environment *Environment) *witnessServer {
 	server := &witnessServer{environment: environment, commits: map[string]witnessedCommits{}}
+	server.file = loadWitnessFile(environment.file.DataDirectory, environment.Cluster.ID, environment.Logger)
 	server.clock = core.NewSteadyClock(server.readClocks())
 	return server
 }
@@ -63,6 +65,7 @@ func (s *witnessServer) readSteadyTime() time.Duration {
 }
 
 func (s *witnessServer) observeCommit(group string, committed core.CommitBound) {
+	s.file.observeCommit(group, committed)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	commits := s.commits[group]
@@ -104,6 +107,7 @@ func (s *witnessServer) GetWitnessReport(ctx context.Context, query *pb.WitnessQ
 	report := watermark.Merge(commits.latest).BuildReport()
 	report.EarlierTimeMs = max(earlierTimeMS, commits.history.findEarlierTimeMS(query.GetRestartTimeMs(), 0))
 	s.mutex.Unlock()
+	report.SavedCommit = s.file.loaded[caller.GetGroupName()]
 	report.SteadyTimeNs, report.IsReplaying = int64(s.readSteadyTime()), isReplaying
 	if member != nil {
 		if median := member.GetMedianTime(); median != 0 {

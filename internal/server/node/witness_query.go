@@ -35,6 +35,7 @@ type witnessReports struct {
 
 	mutex     sync.Mutex
 	committed core.CommitBound
+	saved     *pb.SavedCommit
 	// The offsets are the witnesses' clocks less the time since startTime.
 	nodeOffsets, groupOffsets []time.Duration
 	silent                    []replica.Witness
@@ -51,6 +52,7 @@ func (r *witnessReports) addReport(report *pb.WitnessReport) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.committed = r.committed.Merge(core.GetCommitBound(report))
+	r.saved = core.SelectLaterCommit(r.saved, report.SavedCommit)
 	r.nodeOffsets = append(r.nodeOffsets, offset)
 	if report.IsGroupTime {
 		r.groupOffsets = append(r.groupOffsets, offset)
@@ -61,6 +63,7 @@ func (r *witnessReports) addReport(report *pb.WitnessReport) {
 // because cycles need the groups' clocks to agree.
 func (r *witnessReports) mergeReports() *pb.WitnessReport {
 	merged, offsets := r.committed.BuildReport(), r.groupOffsets
+	merged.SavedCommit = r.saved
 	if len(offsets) == 0 {
 		offsets = r.nodeOffsets
 	}
@@ -145,7 +148,7 @@ func (e *Environment) newLateWitness(id config.NodeID) replica.Witness {
 func (e *Environment) fetchWitnessReport(ctx context.Context, id config.NodeID) *pb.WitnessReport {
 	connection := e.network.NewConnection(id)
 	defer connection.Close()
-	// Only a ledger's watermarks outlast a restart, so no other witness is awaited.
+	// Any other witness is asked later, because a gateway or a finder starts only once a group serves.
 	isAwaited := e.isWatermarkHolder(id)
 	for wasStarting := false; ; {
 		callCtx, cancel := context.WithTimeout(ctx, witnessTimeout)

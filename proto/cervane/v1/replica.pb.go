@@ -202,6 +202,8 @@ type WitnessReport struct {
 	EarlierTimeMs int64 `protobuf:"varint,6,opt,name=earlier_time_ms,json=earlierTimeMs,proto3" json:"earlier_time_ms,omitempty"`
 	// Set only in a member's marker file: the starts about which some witness has not answered.
 	UncheckedGaps []*RestartGap `protobuf:"bytes,7,rep,name=unchecked_gaps,json=uncheckedGaps,proto3" json:"unchecked_gaps,omitempty"`
+	// The last commit that the node had saved when it started.
+	SavedCommit   *SavedCommit `protobuf:"bytes,8,opt,name=saved_commit,json=savedCommit,proto3" json:"saved_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +287,120 @@ func (x *WitnessReport) GetUncheckedGaps() []*RestartGap {
 	return nil
 }
 
+func (x *WitnessReport) GetSavedCommit() *SavedCommit {
+	if x != nil {
+		return x.SavedCommit
+	}
+	return nil
+}
+
+// SavedCommit came with a reply. It can outlast an accepted loss, so a log with a later term supersedes it.
+type SavedCommit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedCommit) Reset() {
+	*x = SavedCommit{}
+	mi := &file_cervane_v1_replica_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedCommit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedCommit) ProtoMessage() {}
+
+func (x *SavedCommit) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_replica_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedCommit.ProtoReflect.Descriptor instead.
+func (*SavedCommit) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SavedCommit) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *SavedCommit) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+// StoredWitnessCommits is the content of a node's witness file.
+type StoredWitnessCommits struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The key is the name of a group.
+	Commits       map[string]*SavedCommit `protobuf:"bytes,2,rep,name=commits,proto3" json:"commits,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredWitnessCommits) Reset() {
+	*x = StoredWitnessCommits{}
+	mi := &file_cervane_v1_replica_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredWitnessCommits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredWitnessCommits) ProtoMessage() {}
+
+func (x *StoredWitnessCommits) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_replica_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredWitnessCommits.ProtoReflect.Descriptor instead.
+func (*StoredWitnessCommits) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StoredWitnessCommits) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *StoredWitnessCommits) GetCommits() map[string]*SavedCommit {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
 // RestartGap lies between two consecutive entries of a group's log, of which the second follows a start.
 type RestartGap struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -292,13 +408,15 @@ type RestartGap struct {
 	EndMs   int64                  `protobuf:"varint,2,opt,name=end_ms,json=endMs,proto3" json:"end_ms,omitempty"`
 	// The group's time at the start of the member that has noted the gap.
 	MemberStartMs int64 `protobuf:"varint,3,opt,name=member_start_ms,json=memberStartMs,proto3" json:"member_start_ms,omitempty"`
+	// The term of the entry with start_ms.
+	StartTerm     uint64 `protobuf:"varint,4,opt,name=start_term,json=startTerm,proto3" json:"start_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestartGap) Reset() {
 	*x = RestartGap{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[2]
+	mi := &file_cervane_v1_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +428,7 @@ func (x *RestartGap) String() string {
 func (*RestartGap) ProtoMessage() {}
 
 func (x *RestartGap) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[2]
+	mi := &file_cervane_v1_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +441,7 @@ func (x *RestartGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartGap.ProtoReflect.Descriptor instead.
 func (*RestartGap) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{2}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RestartGap) GetStartMs() int64 {
@@ -347,6 +465,13 @@ func (x *RestartGap) GetMemberStartMs() int64 {
 	return 0
 }
 
+func (x *RestartGap) GetStartTerm() uint64 {
+	if x != nil {
+		return x.StartTerm
+	}
+	return 0
+}
+
 type GroupEmpty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -355,7 +480,7 @@ type GroupEmpty struct {
 
 func (x *GroupEmpty) Reset() {
 	*x = GroupEmpty{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[3]
+	mi := &file_cervane_v1_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +492,7 @@ func (x *GroupEmpty) String() string {
 func (*GroupEmpty) ProtoMessage() {}
 
 func (x *GroupEmpty) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[3]
+	mi := &file_cervane_v1_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +505,7 @@ func (x *GroupEmpty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEmpty.ProtoReflect.Descriptor instead.
 func (*GroupEmpty) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{5}
 }
 
 type GroupChunk struct {
@@ -392,7 +517,7 @@ type GroupChunk struct {
 
 func (x *GroupChunk) Reset() {
 	*x = GroupChunk{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[4]
+	mi := &file_cervane_v1_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +529,7 @@ func (x *GroupChunk) String() string {
 func (*GroupChunk) ProtoMessage() {}
 
 func (x *GroupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[4]
+	mi := &file_cervane_v1_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +542,7 @@ func (x *GroupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChunk.ProtoReflect.Descriptor instead.
 func (*GroupChunk) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupChunk) GetData() []byte {
@@ -439,7 +564,7 @@ type GroupCommand struct {
 
 func (x *GroupCommand) Reset() {
 	*x = GroupCommand{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[5]
+	mi := &file_cervane_v1_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +576,7 @@ func (x *GroupCommand) String() string {
 func (*GroupCommand) ProtoMessage() {}
 
 func (x *GroupCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[5]
+	mi := &file_cervane_v1_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +589,7 @@ func (x *GroupCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCommand.ProtoReflect.Descriptor instead.
 func (*GroupCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupCommand) GetId() uint64 {
@@ -501,7 +626,7 @@ type GroupCommandBatch struct {
 
 func (x *GroupCommandBatch) Reset() {
 	*x = GroupCommandBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[6]
+	mi := &file_cervane_v1_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +638,7 @@ func (x *GroupCommandBatch) String() string {
 func (*GroupCommandBatch) ProtoMessage() {}
 
 func (x *GroupCommandBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[6]
+	mi := &file_cervane_v1_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +651,7 @@ func (x *GroupCommandBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCommandBatch.ProtoReflect.Descriptor instead.
 func (*GroupCommandBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupCommandBatch) GetCommands() []*GroupCommand {
@@ -561,7 +686,7 @@ type GroupReply struct {
 
 func (x *GroupReply) Reset() {
 	*x = GroupReply{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[7]
+	mi := &file_cervane_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +698,7 @@ func (x *GroupReply) String() string {
 func (*GroupReply) ProtoMessage() {}
 
 func (x *GroupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[7]
+	mi := &file_cervane_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +711,7 @@ func (x *GroupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReply.ProtoReflect.Descriptor instead.
 func (*GroupReply) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupReply) GetId() uint64 {
@@ -622,7 +747,7 @@ type GroupReplyBatch struct {
 
 func (x *GroupReplyBatch) Reset() {
 	*x = GroupReplyBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[8]
+	mi := &file_cervane_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +759,7 @@ func (x *GroupReplyBatch) String() string {
 func (*GroupReplyBatch) ProtoMessage() {}
 
 func (x *GroupReplyBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[8]
+	mi := &file_cervane_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +772,7 @@ func (x *GroupReplyBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReplyBatch.ProtoReflect.Descriptor instead.
 func (*GroupReplyBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GroupReplyBatch) GetReplies() []*GroupReply {
@@ -681,7 +806,7 @@ type GroupQuery struct {
 
 func (x *GroupQuery) Reset() {
 	*x = GroupQuery{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[9]
+	mi := &file_cervane_v1_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +818,7 @@ func (x *GroupQuery) String() string {
 func (*GroupQuery) ProtoMessage() {}
 
 func (x *GroupQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[9]
+	mi := &file_cervane_v1_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +831,7 @@ func (x *GroupQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupQuery.ProtoReflect.Descriptor instead.
 func (*GroupQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupQuery) GetPayload() []byte {
@@ -739,7 +864,7 @@ type GroupSubscription struct {
 
 func (x *GroupSubscription) Reset() {
 	*x = GroupSubscription{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[10]
+	mi := &file_cervane_v1_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +876,7 @@ func (x *GroupSubscription) String() string {
 func (*GroupSubscription) ProtoMessage() {}
 
 func (x *GroupSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[10]
+	mi := &file_cervane_v1_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +889,7 @@ func (x *GroupSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSubscription.ProtoReflect.Descriptor instead.
 func (*GroupSubscription) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupSubscription) GetStream() uint32 {
@@ -809,7 +934,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[11]
+	mi := &file_cervane_v1_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +946,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[11]
+	mi := &file_cervane_v1_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +959,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupRecord) GetCursor() uint64 {
@@ -874,7 +999,7 @@ type GroupRecordBatch struct {
 
 func (x *GroupRecordBatch) Reset() {
 	*x = GroupRecordBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[12]
+	mi := &file_cervane_v1_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1011,7 @@ func (x *GroupRecordBatch) String() string {
 func (*GroupRecordBatch) ProtoMessage() {}
 
 func (x *GroupRecordBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[12]
+	mi := &file_cervane_v1_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1024,7 @@ func (x *GroupRecordBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecordBatch.ProtoReflect.Descriptor instead.
 func (*GroupRecordBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupRecordBatch) GetRecords() []*GroupRecord {
@@ -920,7 +1045,7 @@ type GroupLeadership struct {
 
 func (x *GroupLeadership) Reset() {
 	*x = GroupLeadership{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[13]
+	mi := &file_cervane_v1_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1057,7 @@ func (x *GroupLeadership) String() string {
 func (*GroupLeadership) ProtoMessage() {}
 
 func (x *GroupLeadership) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[13]
+	mi := &file_cervane_v1_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1070,7 @@ func (x *GroupLeadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLeadership.ProtoReflect.Descriptor instead.
 func (*GroupLeadership) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupLeadership) GetTerm() uint64 {
@@ -1005,7 +1130,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[14]
+	mi := &file_cervane_v1_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1142,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[14]
+	mi := &file_cervane_v1_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1155,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MemberStatus) GetMemberId() uint64 {
@@ -1230,7 +1355,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[15]
+	mi := &file_cervane_v1_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1367,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[15]
+	mi := &file_cervane_v1_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1380,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MemberReport) GetIsAnswer() bool {
@@ -1474,7 +1599,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[16]
+	mi := &file_cervane_v1_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1611,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[16]
+	mi := &file_cervane_v1_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1624,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PeerMessage) GetBody() isPeerMessage_Body {
@@ -1557,7 +1682,7 @@ type PeerMessageBatch struct {
 
 func (x *PeerMessageBatch) Reset() {
 	*x = PeerMessageBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[17]
+	mi := &file_cervane_v1_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1694,7 @@ func (x *PeerMessageBatch) String() string {
 func (*PeerMessageBatch) ProtoMessage() {}
 
 func (x *PeerMessageBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[17]
+	mi := &file_cervane_v1_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1707,7 @@ func (x *PeerMessageBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessageBatch.ProtoReflect.Descriptor instead.
 func (*PeerMessageBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PeerMessageBatch) GetFromMemberId() uint64 {
@@ -1627,7 +1752,7 @@ type MemberSuccessor struct {
 
 func (x *MemberSuccessor) Reset() {
 	*x = MemberSuccessor{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[18]
+	mi := &file_cervane_v1_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1764,7 @@ func (x *MemberSuccessor) String() string {
 func (*MemberSuccessor) ProtoMessage() {}
 
 func (x *MemberSuccessor) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[18]
+	mi := &file_cervane_v1_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1777,7 @@ func (x *MemberSuccessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberSuccessor.ProtoReflect.Descriptor instead.
 func (*MemberSuccessor) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MemberSuccessor) GetMemberId() uint64 {
@@ -1695,7 +1820,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[19]
+	mi := &file_cervane_v1_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1832,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[19]
+	mi := &file_cervane_v1_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1845,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotChunk) GetFromMemberId() uint64 {
@@ -1755,7 +1880,7 @@ type LoggedRequest struct {
 
 func (x *LoggedRequest) Reset() {
 	*x = LoggedRequest{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[20]
+	mi := &file_cervane_v1_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1892,7 @@ func (x *LoggedRequest) String() string {
 func (*LoggedRequest) ProtoMessage() {}
 
 func (x *LoggedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[20]
+	mi := &file_cervane_v1_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1905,7 @@ func (x *LoggedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoggedRequest.ProtoReflect.Descriptor instead.
 func (*LoggedRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LoggedRequest) GetCaller() uint32 {
@@ -1813,7 +1938,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[21]
+	mi := &file_cervane_v1_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1950,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[21]
+	mi := &file_cervane_v1_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1963,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LogEntry) GetTimeMs() int64 {
@@ -1906,7 +2031,7 @@ type GroupSettings struct {
 
 func (x *GroupSettings) Reset() {
 	*x = GroupSettings{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[22]
+	mi := &file_cervane_v1_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2043,7 @@ func (x *GroupSettings) String() string {
 func (*GroupSettings) ProtoMessage() {}
 
 func (x *GroupSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[22]
+	mi := &file_cervane_v1_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2056,7 @@ func (x *GroupSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSettings.ProtoReflect.Descriptor instead.
 func (*GroupSettings) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GroupSettings) GetRevision() uint64 {
@@ -2026,7 +2151,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"cervane.v1\"\\\n" +
 	"\fWitnessQuery\x12&\n" +
 	"\x0frestart_time_ms\x18\x01 \x01(\x03R\rrestartTimeMs\x12$\n" +
-	"\x0erestart_age_ms\x18\x02 \x01(\x03R\frestartAgeMs\"\xb6\x02\n" +
+	"\x0erestart_age_ms\x18\x02 \x01(\x03R\frestartAgeMs\"\xf2\x02\n" +
 	"\rWitnessReport\x12*\n" +
 	"\x11committed_time_ms\x18\x01 \x01(\x03R\x0fcommittedTimeMs\x12$\n" +
 	"\x0esteady_time_ns\x18\x02 \x01(\x03R\fsteadyTimeNs\x12%\n" +
@@ -2034,12 +2159,25 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\ris_group_time\x18\x04 \x01(\bR\visGroupTime\x12!\n" +
 	"\fis_replaying\x18\x05 \x01(\bR\visReplaying\x12&\n" +
 	"\x0fearlier_time_ms\x18\x06 \x01(\x03R\rearlierTimeMs\x12=\n" +
-	"\x0eunchecked_gaps\x18\a \x03(\v2\x16.cervane.v1.RestartGapR\runcheckedGaps\"f\n" +
+	"\x0eunchecked_gaps\x18\a \x03(\v2\x16.cervane.v1.RestartGapR\runcheckedGaps\x12:\n" +
+	"\fsaved_commit\x18\b \x01(\v2\x17.cervane.v1.SavedCommitR\vsavedCommit\":\n" +
+	"\vSavedCommit\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xd3\x01\n" +
+	"\x14StoredWitnessCommits\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12G\n" +
+	"\acommits\x18\x02 \x03(\v2-.cervane.v1.StoredWitnessCommits.CommitsEntryR\acommits\x1aS\n" +
+	"\fCommitsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.cervane.v1.SavedCommitR\x05value:\x028\x01\"\x85\x01\n" +
 	"\n" +
 	"RestartGap\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x15\n" +
 	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\x12&\n" +
-	"\x0fmember_start_ms\x18\x03 \x01(\x03R\rmemberStartMs\"\f\n" +
+	"\x0fmember_start_ms\x18\x03 \x01(\x03R\rmemberStartMs\x12\x1d\n" +
+	"\n" +
+	"start_term\x18\x04 \x01(\x04R\tstartTerm\"\f\n" +
 	"\n" +
 	"GroupEmpty\" \n" +
 	"\n" +
@@ -2229,73 +2367,79 @@ func file_cervane_v1_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_cervane_v1_replica_proto_goTypes = []any{
-	(GroupReplyCode)(0),       // 0: cervane.v1.GroupReplyCode
-	(MemberRole)(0),           // 1: cervane.v1.MemberRole
-	(*WitnessQuery)(nil),      // 2: cervane.v1.WitnessQuery
-	(*WitnessReport)(nil),     // 3: cervane.v1.WitnessReport
-	(*RestartGap)(nil),        // 4: cervane.v1.RestartGap
-	(*GroupEmpty)(nil),        // 5: cervane.v1.GroupEmpty
-	(*GroupChunk)(nil),        // 6: cervane.v1.GroupChunk
-	(*GroupCommand)(nil),      // 7: cervane.v1.GroupCommand
-	(*GroupCommandBatch)(nil), // 8: cervane.v1.GroupCommandBatch
-	(*GroupReply)(nil),        // 9: cervane.v1.GroupReply
-	(*GroupReplyBatch)(nil),   // 10: cervane.v1.GroupReplyBatch
-	(*GroupQuery)(nil),        // 11: cervane.v1.GroupQuery
-	(*GroupSubscription)(nil), // 12: cervane.v1.GroupSubscription
-	(*GroupRecord)(nil),       // 13: cervane.v1.GroupRecord
-	(*GroupRecordBatch)(nil),  // 14: cervane.v1.GroupRecordBatch
-	(*GroupLeadership)(nil),   // 15: cervane.v1.GroupLeadership
-	(*MemberStatus)(nil),      // 16: cervane.v1.MemberStatus
-	(*MemberReport)(nil),      // 17: cervane.v1.MemberReport
-	(*PeerMessage)(nil),       // 18: cervane.v1.PeerMessage
-	(*PeerMessageBatch)(nil),  // 19: cervane.v1.PeerMessageBatch
-	(*MemberSuccessor)(nil),   // 20: cervane.v1.MemberSuccessor
-	(*SnapshotChunk)(nil),     // 21: cervane.v1.SnapshotChunk
-	(*LoggedRequest)(nil),     // 22: cervane.v1.LoggedRequest
-	(*LogEntry)(nil),          // 23: cervane.v1.LogEntry
-	(*GroupSettings)(nil),     // 24: cervane.v1.GroupSettings
+	(GroupReplyCode)(0),          // 0: cervane.v1.GroupReplyCode
+	(MemberRole)(0),              // 1: cervane.v1.MemberRole
+	(*WitnessQuery)(nil),         // 2: cervane.v1.WitnessQuery
+	(*WitnessReport)(nil),        // 3: cervane.v1.WitnessReport
+	(*SavedCommit)(nil),          // 4: cervane.v1.SavedCommit
+	(*StoredWitnessCommits)(nil), // 5: cervane.v1.StoredWitnessCommits
+	(*RestartGap)(nil),           // 6: cervane.v1.RestartGap
+	(*GroupEmpty)(nil),           // 7: cervane.v1.GroupEmpty
+	(*GroupChunk)(nil),           // 8: cervane.v1.GroupChunk
+	(*GroupCommand)(nil),         // 9: cervane.v1.GroupCommand
+	(*GroupCommandBatch)(nil),    // 10: cervane.v1.GroupCommandBatch
+	(*GroupReply)(nil),           // 11: cervane.v1.GroupReply
+	(*GroupReplyBatch)(nil),      // 12: cervane.v1.GroupReplyBatch
+	(*GroupQuery)(nil),           // 13: cervane.v1.GroupQuery
+	(*GroupSubscription)(nil),    // 14: cervane.v1.GroupSubscription
+	(*GroupRecord)(nil),          // 15: cervane.v1.GroupRecord
+	(*GroupRecordBatch)(nil),     // 16: cervane.v1.GroupRecordBatch
+	(*GroupLeadership)(nil),      // 17: cervane.v1.GroupLeadership
+	(*MemberStatus)(nil),         // 18: cervane.v1.MemberStatus
+	(*MemberReport)(nil),         // 19: cervane.v1.MemberReport
+	(*PeerMessage)(nil),          // 20: cervane.v1.PeerMessage
+	(*PeerMessageBatch)(nil),     // 21: cervane.v1.PeerMessageBatch
+	(*MemberSuccessor)(nil),      // 22: cervane.v1.MemberSuccessor
+	(*SnapshotChunk)(nil),        // 23: cervane.v1.SnapshotChunk
+	(*LoggedRequest)(nil),        // 24: cervane.v1.LoggedRequest
+	(*LogEntry)(nil),             // 25: cervane.v1.LogEntry
+	(*GroupSettings)(nil),        // 26: cervane.v1.GroupSettings
+	nil,                          // 27: cervane.v1.StoredWitnessCommits.CommitsEntry
 }
 var file_cervane_v1_replica_proto_depIdxs = []int32{
-	4,  // 0: cervane.v1.WitnessReport.unchecked_gaps:type_name -> cervane.v1.RestartGap
-	7,  // 1: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
-	0,  // 2: cervane.v1.GroupReply.code:type_name -> cervane.v1.GroupReplyCode
-	9,  // 3: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
-	13, // 4: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
-	1,  // 5: cervane.v1.MemberStatus.role:type_name -> cervane.v1.MemberRole
-	24, // 6: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
-	24, // 7: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
-	17, // 8: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
-	18, // 9: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
-	20, // 10: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
-	22, // 11: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
-	24, // 12: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
-	8,  // 13: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
-	11, // 14: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
-	12, // 15: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
-	5,  // 16: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
-	5,  // 17: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
-	5,  // 18: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
-	5,  // 19: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
-	19, // 20: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
-	21, // 21: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
-	2,  // 22: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
-	10, // 23: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
-	6,  // 24: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
-	14, // 25: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
-	15, // 26: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
-	16, // 27: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
-	6,  // 28: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
-	5,  // 29: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
-	5,  // 30: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
-	5,  // 31: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
-	3,  // 32: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
-	23, // [23:33] is the sub-list for method output_type
-	13, // [13:23] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 0: cervane.v1.WitnessReport.unchecked_gaps:type_name -> cervane.v1.RestartGap
+	4,  // 1: cervane.v1.WitnessReport.saved_commit:type_name -> cervane.v1.SavedCommit
+	27, // 2: cervane.v1.StoredWitnessCommits.commits:type_name -> cervane.v1.StoredWitnessCommits.CommitsEntry
+	9,  // 3: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
+	0,  // 4: cervane.v1.GroupReply.code:type_name -> cervane.v1.GroupReplyCode
+	11, // 5: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
+	15, // 6: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
+	1,  // 7: cervane.v1.MemberStatus.role:type_name -> cervane.v1.MemberRole
+	26, // 8: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
+	26, // 9: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
+	19, // 10: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
+	20, // 11: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
+	22, // 12: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
+	24, // 13: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
+	26, // 14: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
+	4,  // 15: cervane.v1.StoredWitnessCommits.CommitsEntry.value:type_name -> cervane.v1.SavedCommit
+	10, // 16: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
+	13, // 17: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
+	14, // 18: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
+	7,  // 19: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
+	7,  // 20: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
+	7,  // 21: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
+	7,  // 22: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
+	21, // 23: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
+	23, // 24: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
+	2,  // 25: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
+	12, // 26: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
+	8,  // 27: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
+	16, // 28: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
+	17, // 29: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
+	18, // 30: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
+	8,  // 31: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
+	7,  // 32: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
+	7,  // 33: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
+	7,  // 34: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
+	3,  // 35: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
+	26, // [26:36] is the sub-list for method output_type
+	16, // [16:26] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_replica_proto_init() }
@@ -2303,8 +2447,8 @@ func file_cervane_v1_replica_proto_init() {
 	if File_cervane_v1_replica_proto != nil {
 		return
 	}
-	file_cervane_v1_replica_proto_msgTypes[15].OneofWrappers = []any{}
-	file_cervane_v1_replica_proto_msgTypes[16].OneofWrappers = []any{
+	file_cervane_v1_replica_proto_msgTypes[17].OneofWrappers = []any{}
+	file_cervane_v1_replica_proto_msgTypes[18].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_Report)(nil),
 	}
@@ -2314,7 +2458,7 @@ func file_cervane_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_replica_proto_rawDesc), len(file_cervane_v1_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

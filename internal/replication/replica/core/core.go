@@ -133,7 +133,9 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 		settings:  newSettingsState(config),
 		loss:      lossEvidence{committed: config.Committed},
 	}
-	c.restartGap = restartGap{index: applied.Index, startMS: applied.TimeMS, memberStartedAt: now.Monotonic}
+	c.restartGap = restartGap{
+		index: applied.Index, startTerm: applied.Term, startMS: applied.TimeMS, memberStartedAt: now.Monotonic,
+	}
 	for id := uint64(1); id <= uint64(config.MemberCount); id++ {
 		if id != config.MemberID {
 			c.peers = append(c.peers, &peer{id: id, contact: newContact(now.Monotonic)})

@@ -20,9 +20,9 @@ var LostCommitBound = CommitBound{TimeMS: math.MaxInt64}
 // restartGap is the interval between two consecutive entries, of which the second is the first of the member's own
 // terms. No entry of the log has a time inside it, so a witness that knows such a time knows a lost commit.
 type restartGap struct {
-	// index and startMS describe the last entry that has been released, until endMS is set.
-	index          uint64
-	startMS, endMS int64
+	// index, startTerm and startMS describe the last entry that has been released, until endMS is set.
+	index, startTerm uint64
+	startMS, endMS   int64
 	// isUnknown is true if a snapshot has replaced some of those entries.
 	isUnknown bool
 	// memberStartedAt is the monotonic time of the member's start, which precedes the second entry.
@@ -39,6 +39,10 @@ func (c *Core) observeRestartGap(entry *raftpb.Entry) {
 		gap.endMS = timeMS
 	default:
 		gap.index, gap.startMS = entry.GetIndex(), max(gap.startMS, timeMS)
+		// The first entry of a term has no time, and precedes the end of the gap.
+		if timeMS != 0 {
+			gap.startTerm = entry.GetTerm()
+		}
 	}
 }
 
@@ -50,14 +54,20 @@ func (c *Core) GetRestartGap(now Instant) *pb.RestartGap {
 		return nil
 	}
 	memberStartMS := c.GetTimeMS(now) - (now.Monotonic - gap.memberStartedAt).Milliseconds()
-	return &pb.RestartGap{StartMs: gap.startMS, EndMs: gap.endMS, MemberStartMs: memberStartMS}
+	return &pb.RestartGap{StartMs: gap.startMS, EndMs: gap.endMS, MemberStartMs: memberStartMS, StartTerm: gap.startTerm}
 }
 
 // ReceiveLateWitnessReport takes a witness's answer about a result of GetRestartGap, which may be of an earlier run.
 func (c *Core) ReceiveLateWitnessReport(gap *pb.RestartGap, report *pb.WitnessReport) {
-	if timeMS := report.GetEarlierTimeMs(); gap.GetStartMs() < timeMS && timeMS < gap.GetEndMs() {
-		c.config.Logger.Error("a late witness knows a commit that the log lacks", "time_ms", timeMS)
-		c.stopAfterLostCommit()
+	timesMS := []int64{report.GetEarlierTimeMs()}
+	if saved := report.GetSavedCommit(); saved.GetTerm() >= gap.GetStartTerm() {
+		timesMS = append(timesMS, saved.GetTimeMs())
+	}
+	for _, timeMS := range timesMS {
+		if gap.GetStartMs() < timeMS && timeMS < gap.GetEndMs() {
+			c.config.Logger.Error("a late witness knows a commit that the log lacks", "time_ms", timeMS)
+			c.stopAfterLostCommit()
+		}
 	}
 }
 

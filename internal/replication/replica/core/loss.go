@@ -1,7 +1,9 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -38,6 +40,14 @@ func (b CommitBound) BuildReport() *pb.WitnessReport {
 	return &pb.WitnessReport{CommittedTimeMs: b.TimeMS, CommittedTerm: b.Term}
 }
 
+// SelectLaterCommit orders by term, and then by time. Either argument may be nil.
+func SelectLaterCommit(left, right *pb.SavedCommit) *pb.SavedCommit {
+	if cmp.Or(cmp.Compare(right.GetTerm(), left.GetTerm()), cmp.Compare(right.GetTimeMs(), left.GetTimeMs())) > 0 {
+		return right
+	}
+	return left
+}
+
 // lossEvidence is what a fenced member knows about entries that no log may hold any more. The group's time stands for
 // a log position, because other ledgers store it, and because it does not advance while the group refuses to serve.
 // See journal/bug-two-disks-lost.md.
@@ -46,7 +56,9 @@ type lossEvidence struct {
 	loggedTimeMS int64
 	// committed is what peers and witnesses know the group to have committed.
 	committed CommitBound
-	// suspected is the value of committed at which answers have suggested a loss, and were discarded. Otherwise it is nil.
+	// saved is the latest commit in the witnesses' files, or nil.
+	saved *pb.SavedCommit
+	// suspected is the bound at which answers have suggested a loss, and were discarded. Otherwise it is nil.
 	suspected *CommitBound
 	// description is the loss that the survey shows, or empty.
 	description string
@@ -98,6 +110,7 @@ func (c *Core) ReceiveWitnessReport(now Instant, report *pb.WitnessReport) {
 	c.now = now
 	c.loss.isWitnessReportPending, c.loss.hasWitnessReport = false, true
 	c.loss.committed = c.loss.committed.Merge(GetCommitBound(report))
+	c.loss.saved = SelectLaterCommit(c.loss.saved, report.GetSavedCommit())
 	if steadyTime := time.Duration(report.GetSteadyTimeNs()); steadyTime != 0 {
 		c.loss.witnessClockOffset = steadyTime - now.Monotonic
 	}
@@ -107,7 +120,7 @@ func (c *Core) ReceiveWitnessReport(now Instant, report *pb.WitnessReport) {
 // detectDataLoss reports whether the survey's answers show a loss that the operator has not accepted. The group may have
 // committed since an answer, so only answers that follow the evidence set the description.
 func (c *Core) detectDataLoss() bool {
-	l, description := &c.loss, ""
+	l, description, required := &c.loss, "", c.getRequiredCommit()
 	if !l.isAccepted {
 		description = c.describeDataLoss()
 	}
@@ -115,8 +128,8 @@ func (c *Core) detectDataLoss() bool {
 	case description == "":
 		l.suspected = nil
 	case l.description != "":
-	case len(c.peers) > 0 && (l.suspected == nil || *l.suspected != l.committed):
-		l.suspected = new(l.committed)
+	case len(c.peers) > 0 && (l.suspected == nil || *l.suspected != required):
+		l.suspected = &required
 		c.discardAnswers()
 		return true
 	default:
@@ -156,8 +169,19 @@ func selectCurrentlyExcluded(logs []*pb.MemberReport) (excluded memberSet) {
 	return excluded
 }
 
+// getRequiredCommit returns the bound that a surveyed log must reach. A log with a later term than a saved commit either
+// has that commit or follows an accepted loss, after which the group's time can be earlier.
+func (c *Core) getRequiredCommit() CommitBound {
+	saved := CommitBound{TimeMS: c.loss.saved.GetTimeMs(), Term: c.loss.saved.GetTerm()}
+	if slices.ContainsFunc(c.listSurveyedLogs(), func(log *pb.MemberReport) bool { return log.GetLastTerm() > saved.Term }) {
+		return c.loss.committed
+	}
+	return c.loss.committed.Merge(saved)
+}
+
 func (c *Core) describeDataLoss() string {
-	committed, hasServed := c.loss.committed, c.config.HasServedBefore || c.loss.committed.TimeMS != 0
+	committed := c.getRequiredCommit()
+	hasServed := c.config.HasServedBefore || committed.TimeMS != 0
 	logs := c.listSurveyedLogs()
 	excluded := selectCurrentlyExcluded(logs)
 	emptyCount, hasCommit := 0, committed == CommitBound{}
@@ -253,7 +277,7 @@ func (c *Core) getLostTermBound() uint64 {
 	if !c.loss.isAccepted {
 		return 0
 	}
-	return max(c.loss.committed.Term, uint64(max(c.now.Wall, 0)/time.Second))
+	return max(c.loss.committed.Term, c.loss.saved.GetTerm(), uint64(max(c.now.Wall, 0)/time.Second))
 }
 
 // getLossAcceptedBeforeMS takes the term of a committed entry, which exceeds every earlier getLostTermBound.
