@@ -18,17 +18,23 @@ import (
 // sent after pingInterval without a frame. A connection fails if no byte arrives
 // within timeout of that ping, or if a step of connecting takes longer.
 // A gateway that is cut off from the cluster still answers pings, so a followed stream is reopened
-// after silenceTimeout without a message. A healthy one reports its progress at least every 5 s.
-type livenessPolicy struct{ pingInterval, timeout, silenceTimeout time.Duration }
+// after silenceTimeout without a byte. A healthy one reports its progress at least every 5 s.
+type livenessPolicy struct {
+	pingInterval, timeout, silenceTimeout time.Duration
+	// maxFrameBytes must arrive within silenceTimeout, because a stream gets no byte of an incomplete HTTP/2 frame.
+	maxFrameBytes int
+}
 
 var (
 	// With another gateway to move to, the loss of one should cost under 2 s.
 	failoverLiveness = livenessPolicy{
 		pingInterval: 250 * time.Millisecond, timeout: time.Second, silenceTimeout: 12 * time.Second,
+		maxFrameBytes: 16 << 10,
 	}
 	// With only one, closing a slow connection early gains nothing.
 	singleGatewayLiveness = livenessPolicy{
 		pingInterval: 2 * time.Second, timeout: 5 * time.Second, silenceTimeout: time.Hour,
+		maxFrameBytes: 1 << 20,
 	}
 )
 

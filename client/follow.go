@@ -74,7 +74,7 @@ func (c *Client) FollowParticipant(
 		return c.StreamParticipantEvents(ctx, request)
 	}
 	return followStream(ctx, c, open, request, func(batch *pb.LedgerEventBatch) error {
-		if silences.observeMessage(batch.Ledger) {
+		if silences.observeMessage(batch) {
 			// The next stream sends this message again, unless it only reports progress.
 			return errLedgerSilent
 		}
@@ -118,7 +118,9 @@ func followStream[Request, Message any](
 		streamCtx, cancel := context.WithCancel(ctx)
 		openingToken, gatewayIndex := c.httpClient.getToken(), c.transport.currentIndex.Load()
 		watchdog := time.AfterFunc(silenceTimeout, cancel)
-		stream, err := open(streamCtx, request)
+		// On a slow link, one message can take longer than silenceTimeout.
+		onBodyRead := func() { watchdog.Reset(silenceTimeout) }
+		stream, err := open(context.WithValue(streamCtx, bodyReadCallbackKey{}, onBodyRead), request)
 		if err == nil {
 			for handleError == nil && stream.Receive() {
 				watchdog.Stop()
@@ -130,7 +132,7 @@ func followStream[Request, Message any](
 			cancel() // Close would otherwise drain the stream.
 			_ = stream.Close()
 		}
-		// The timeout doubles, in case the link is slow and the next message large.
+		// The timeout doubles, in case the stream queues behind others on a slow link.
 		if hasExpired := !watchdog.Stop(); hasExpired {
 			silenceTimeout *= 2
 		}

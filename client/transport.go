@@ -47,7 +47,7 @@ func newFailoverTransport(addresses []string, trust *trustStore) *failoverTransp
 			HTTP2: &http.HTTP2Config{
 				SendPingTimeout:  liveness.pingInterval,
 				PingTimeout:      maxPingDelay,
-				MaxReadFrameSize: 1 << 20,
+				MaxReadFrameSize: liveness.maxFrameBytes,
 			},
 		}
 	}
@@ -108,18 +108,27 @@ func (t *failoverTransport) sendRequest(request *http.Request) (*http.Response, 
 		reportFailure()
 		return nil, err
 	}
-	response.Body = &monitoredBody{ReadCloser: response.Body, reportFailure: reportFailure}
+	onRead, _ := request.Context().Value(bodyReadCallbackKey{}).(func())
+	response.Body = &monitoredBody{ReadCloser: response.Body, reportFailure: reportFailure, onRead: onRead}
 	return response, nil
 }
+
+// bodyReadCallbackKey is the context key of a func() that the reader of a response calls whenever it has received bytes.
+type bodyReadCallbackKey struct{}
 
 // monitoredBody reports a response that breaks off.
 type monitoredBody struct {
 	io.ReadCloser
 	reportFailure func()
+	// onRead is the request's value of bodyReadCallbackKey, or nil.
+	onRead func()
 }
 
 func (b *monitoredBody) Read(buffer []byte) (int, error) {
 	size, err := b.ReadCloser.Read(buffer)
+	if size > 0 && b.onRead != nil {
+		b.onRead()
+	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		b.reportFailure()
 	}
