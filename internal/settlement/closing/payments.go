@@ -44,6 +44,8 @@ func (c *Closer) payDueDebts(ctx context.Context, ledger, date uint32) *pb.Error
 }
 
 // executePlan leaves out the rest of a debtor's payments once the ledger has found an older debt of it unpaid.
+// A plan is also outdated if the ledger omits a payment: another gateway may have made it between the reads of the debts
+// and of the accounts, and the plan has then deducted it twice.
 func (c *Closer) executePlan(
 	ctx context.Context, ledger, date uint32, table *debtTable, plan []plannedPayment,
 ) (isOutdated bool, err *pb.Error) {
@@ -65,11 +67,12 @@ func (c *Closer) executePlan(
 		if err != nil {
 			return false, err
 		}
+		isOutdated = isOutdated || int(result.Day.GetPaidCount()) < len(command.Debts)
 		for _, debtor := range result.Day.GetSkippedDebtors() {
 			isSkipped[debtor] = true
 		}
 	}
-	return len(isSkipped) > 0, nil
+	return isOutdated, nil
 }
 
 // planPayments lists the debts to pay, each debtor's oldest first, and again where a receipt funds more of one.
