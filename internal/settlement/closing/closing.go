@@ -153,8 +153,18 @@ func (c *Calendar) ListDays() (days []*pb.BusinessDay) {
 	return days
 }
 
+// isCutOffOnInitialLedgers reports whether every ledger that date covered at the cut-off of ledger 1 has its own.
+func (c *Calendar) isCutOffOnInitialLedgers(date uint32) bool {
+	ledgerCount := int(c.States[0].FindDay(date).GetCutOffLedgerCount())
+	lacksCutOff := func(state *pb.DayState) bool { return state.FindDay(date).GetPhase() < pb.DayCutOff }
+	return ledgerCount > 0 && !slices.ContainsFunc(c.States[:min(ledgerCount, len(c.States))], lacksCutOff)
+}
+
 func (c *Calendar) describeDay(date, previousDate uint32) *pb.BusinessDay {
 	merged := c.mergeDay(date)
+	if c.isCutOffOnInitialLedgers(date) {
+		merged.Phase = max(merged.Phase, pb.DayCutOff)
+	}
 	described := &pb.BusinessDay{
 		Date: swap.FormatDate(date), PreviousDate: swap.FormatDate(previousDate),
 		Phase: max(merged.Phase, pb.DayBegun), PayDue: merged.PayDue, Actor: c.States[0].FindDay(date).GetActor(),

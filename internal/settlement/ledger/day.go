@@ -17,6 +17,8 @@ const (
 	dayLeaseMS = 15_000
 	// endReapplicationVersion is the first that knows pb.DayCommand.end_reapplication.
 	endReapplicationVersion = 5
+	// cutOffLedgerCountVersion is the first that stores pb.LedgerDay.cut_off_ledger_count.
+	cutOffLedgerCountVersion = 5
 )
 
 // applyDayCommand executes one step of a close. Package closing describes the steps.
@@ -101,6 +103,9 @@ func (l *Ledger) advanceDay(command *pb.LedgerDay, storesAction bool) *pb.Ledger
 	if previousPhase < pb.DayCutOff && day.Phase >= pb.DayCutOff {
 		day.CutOffCursor, day.CutOffAtMs, day.PostedCount = l.cursor, l.timeMS, l.debts.lastSequence
 		day.AllRefuseLaterLegs = command.AllRefuseLaterLegs && l.version >= 4
+		if l.version >= cutOffLedgerCountVersion {
+			day.CutOffLedgerCount = day.LedgerCount
+		}
 		// A restore repeats the cut-off between the same writes.
 		l.emitRequest(pb.NewAdvanceCommand(&pb.LedgerDay{
 			Date: day.Date, Phase: pb.DayCutOff, PayDue: day.PayDue, LedgerCount: day.LedgerCount, IsReapplied: true,

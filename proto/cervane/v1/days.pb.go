@@ -141,7 +141,8 @@ type BusinessDay struct {
 	Date  string                 `protobuf:"bytes,1,opt,name=date,proto3" json:"date,omitempty"`
 	// Empty for the first day. A cycle belongs to this day if previous_date < SwapTerms.business_date <= date.
 	PreviousDate string `protobuf:"bytes,2,opt,name=previous_date,json=previousDate,proto3" json:"previous_date,omitempty"`
-	// The earliest phase of the ledgers.
+	// The earliest phase of the ledgers. One that is added after the cut-off does not lower it below CUT_OFF, because it
+	// accepts no write before its own.
 	Phase   DayPhase             `protobuf:"varint,3,opt,name=phase,proto3,enum=cervane.v1.DayPhase" json:"phase,omitempty"`
 	PayDue  bool                 `protobuf:"varint,4,opt,name=pay_due,json=payDue,proto3" json:"pay_due,omitempty"`
 	Ledgers []*BusinessDayLedger `protobuf:"bytes,5,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
@@ -1250,8 +1251,10 @@ type LedgerDay struct {
 	AllRefuseLaterLegs bool `protobuf:"varint,80,opt,name=all_refuse_later_legs,json=allRefuseLaterLegs,proto3" json:"all_refuse_later_legs,omitempty"`
 	// With is_reapplied, from version 5 on: the loss report's cut-offs have been repeated. A restore resets it.
 	HasEndedReapplication bool `protobuf:"varint,81,opt,name=has_ended_reapplication,json=hasEndedReapplication,proto3" json:"has_ended_reapplication,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// From version 5 on: ledger_count at the cut-off. The ledgers above it were added during the close.
+	CutOffLedgerCount uint32 `protobuf:"varint,82,opt,name=cut_off_ledger_count,json=cutOffLedgerCount,proto3" json:"cut_off_ledger_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LedgerDay) Reset() {
@@ -1387,6 +1390,13 @@ func (x *LedgerDay) GetHasEndedReapplication() bool {
 		return x.HasEndedReapplication
 	}
 	return false
+}
+
+func (x *LedgerDay) GetCutOffLedgerCount() uint32 {
+	if x != nil {
+		return x.CutOffLedgerCount
+	}
+	return 0
 }
 
 // DaySeal makes one version of a day's statements the final one.
@@ -2329,7 +2339,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\vLaterChange\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x05R\aaccount\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xc6\x04\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xf7\x04\n" +
 	"\tLedgerDay\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.cervane.v1.DayPhaseR\x05phase\x12\x17\n" +
@@ -2347,7 +2357,8 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\fis_reapplied\x18\f \x01(\bR\visReapplied\x12'\n" +
 	"\x05actor\x18\r \x01(\v2\x11.cervane.v1.ActorR\x05actor\x121\n" +
 	"\x15all_refuse_later_legs\x18P \x01(\bR\x12allRefuseLaterLegs\x126\n" +
-	"\x17has_ended_reapplication\x18Q \x01(\bR\x15hasEndedReapplication\"\xcf\x02\n" +
+	"\x17has_ended_reapplication\x18Q \x01(\bR\x15hasEndedReapplication\x12/\n" +
+	"\x14cut_off_ledger_count\x18R \x01(\rR\x11cutOffLedgerCount\"\xcf\x02\n" +
 	"\aDaySeal\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x121\n" +
 	"\x05index\x18\x02 \x01(\v2\x1b.cervane.v1.ArchiveLocationR\x05index\x12!\n" +

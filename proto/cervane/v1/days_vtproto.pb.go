@@ -999,6 +999,13 @@ func (m *LedgerDay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CutOffLedgerCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CutOffLedgerCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.HasEndedReapplication {
 		i--
 		if m.HasEndedReapplication {
@@ -2365,6 +2372,9 @@ func (m *LedgerDay) SizeVT() (n int) {
 	}
 	if m.HasEndedReapplication {
 		n += 3
+	}
+	if m.CutOffLedgerCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CutOffLedgerCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5674,6 +5684,25 @@ func (m *LedgerDay) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasEndedReapplication = bool(v != 0)
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutOffLedgerCount", wireType)
+			}
+			m.CutOffLedgerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CutOffLedgerCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
