@@ -8,4 +8,7 @@
 
 **Cost.** One more query of each ledger during an outage.
 
-**Left.** Beyond 2.5 s no answer is recent enough, so writes are refused. The fix has no test in the project.
+**Left.** Beyond 2.5 s no answer is recent enough, so writes are refused.
+
+**Tests.** `TestWritesAreAdmittedWithARoundTripAboveTheProbeTimeout`, and the expected failure
+`TestKnownIssueWritesAreAdmittedWithARoundTripAboveTheRevocationDelay`.

@@ -15,4 +15,4 @@ transport's keepalive and a change of leader still do.
 **Cost.** A ledger that falls silent during a transfer is noticed by the keepalive, after 15 s or more instead of 6 s. Other queries keep their 5 s,
 so on such a link a list needs a lower `limit`. At 50 kbit/s the same page still failed after 5 s.
 
-**Test.** `TestLongReadLastsWhileItsAnswerIsTransferred`.
+**Tests.** `TestLongReadLastsWhileItsAnswerIsTransferred`, and the expected failure `TestKnownIssueStatementCrossesAVerySlowLink`.

@@ -9,3 +9,5 @@
 
 **Failed attempt.** dcba7fd2, which also has a test, made the connection's window the sum of its streams' windows. In one independent run,
 cancelled streams then closed their connection, and one connection without a token took over 1 GiB. It was undone, so the bug is open.
+
+**Test.** `TestKnownIssueStalledWriteStreamsDoNotBlockTheirConnection`, an expected failure.

@@ -13,9 +13,10 @@ import (
 // maxLongReadDuration is the time after which a replica ends a query itself.
 const maxLongReadDuration = time.Minute
 
-// isLongRead reports whether query reads whole records of events, whose size nothing bounds.
+// isLongRead reports whether query reads whole records of events, whose size nothing bounds, or megabytes of
+// an archive.
 func isLongRead(query *pb.LedgerQuery) bool {
-	return query.GetStatement() != nil || query.GetParticipantEvents() != nil
+	return query.GetStatement() != nil || query.GetParticipantEvents() != nil || query.GetDay().GetArchive() != nil
 }
 
 // limitLongRead returns a context that ends with the first queryTimeout at whose end isAnswering is false, or after

@@ -24,7 +24,7 @@ const leaseRenewalLeadMS = 10_000
 //
 // The debts and the accounts are read in pages while the ledger runs, so the journal brings each to the same cursor.
 func (c *Closer) writeStatements(ctx context.Context, ledger uint32, day, previous *pb.LedgerDay) *pb.Error {
-	reader := &leasingEnvironment{Environment: c.environment, day: day}
+	reader := &leasingEnvironment{Environment: c.environment, holder: c.name, day: day}
 	table, err := readOpenDebts(ctx, reader, ledger, func(debt *pb.Obligation, _ int64) (int64, bool) {
 		return debt.Amount - debt.Settled, true
 	})
@@ -58,15 +58,18 @@ func (c *Closer) writeStatements(ctx context.Context, ledger uint32, day, previo
 		CutOffCursor: day.CutOffCursor, CutOffAtMs: day.CutOffAtMs, Totals: collector.buildTotals(table.debts),
 		HasExactUnpaid: true,
 	}
+	failure := &c.failures[ledger-1]
 	writer := archive.NewWriter(index, func(record []byte) (uint64, error) {
 		store := &pb.DayCommand_StoreBlocks{StoreBlocks: &pb.StoreBlocksCommand{Date: day.Date, Record: record}}
 		var result *pb.LedgerResult
 		result, err = c.environment.ExecuteOnLedger(ctx, ledger, pb.NewDayCommand(&pb.DayCommand{Kind: store}))
 		if err != nil {
+			failure.unstoredDate = day.Date
 			return 0, err
 		}
 		return result.Day.GetRecordCursor(), nil
 	})
+	writer.StoresEachBlock = failure.unstoredDate == day.Date
 	collector.writeAccounts(writer, accounts, closingBalances, table)
 	seal := &pb.DaySeal{
 		Date: day.Date, Totals: index.Totals, NextAfterCursor: collector.nextAfterCursor,
@@ -84,9 +87,12 @@ func (c *Closer) writeStatements(ctx context.Context, ledger uint32, day, previo
 }
 
 // leasingEnvironment renews the lease of day during a long read, so that no other gateway repeats the work.
+// It continues without the lease, because on a slow link one page can outlast it, for every gateway in turn.
+// The ledger accepts the first seal.
 type leasingEnvironment struct {
 	Environment
-	day *pb.LedgerDay
+	holder string
+	day    *pb.LedgerDay
 }
 
 func (e *leasingEnvironment) QueryLedger(
@@ -97,10 +103,10 @@ func (e *leasingEnvironment) QueryLedger(
 		return result, err
 	}
 	lease := buildAdvance(e.day, pb.DayFenced)
-	lease.LeaseHolder = e.day.LeaseHolder
+	lease.LeaseHolder = e.holder
 	e.day, err = advanceDay(ctx, e.Environment, ledger, lease)
-	if err == nil && e.day.LeaseHolder != lease.LeaseHolder {
-		err = newUnavailableError("another gateway writes date=%s on ledger=%d", swap.FormatDate(lease.Date), ledger)
+	if err == nil && e.day.Phase == pb.DayClosed {
+		err = newUnavailableError("another gateway has closed date=%s on ledger=%d", swap.FormatDate(lease.Date), ledger)
 	}
 	return result, err
 }
