@@ -7,6 +7,7 @@ the gateway and the member's token. The exit status is 0 only if the events and 
 """
 
 import base64
+import contextlib
 import csv
 import http.client
 import json
@@ -30,6 +31,8 @@ TIMEOUT_SECONDS = 30
 RETRY_DELAY_SECONDS = 0.5
 RETRYABLE_CODES = {"unavailable", "resource_exhausted", "deadline_exceeded", "canceled"}
 PROXY_FAILURE_STATUSES = {502, 503, 504}  # Their body need not be JSON.
+AMBIGUOUS_STATUSES = {429, 500}  # A proxy sends them too, with a body of its own.
+DECODE_ERRORS = (json.JSONDecodeError, UnicodeDecodeError)  # A truncated body raises either.
 RERUN_ADVICE = "some debts may have been posted, and a second run posts none twice"
 END_OF_STREAM_FLAG = 2
 FIRST_PARTIAL_CURSOR = 2**63
@@ -60,6 +63,15 @@ def check_error(error: Message) -> None:
         sys.exit(f"code={error.get('code')}: {error.get('message')}; {RERUN_ADVICE}")
 
 
+def parse_http_error(status: int, body_text: str) -> Message:
+    """Return the gateway's error in body_text, or else one that describes a proxy's status."""
+    with contextlib.suppress(json.JSONDecodeError):
+        if isinstance(error := json.loads(body_text), dict) and isinstance(error.get("code"), str):
+            return error
+    code = "unavailable" if status in AMBIGUOUS_STATUSES else "unknown"
+    return {"code": code, "message": f"HTTP status={status}, body={body_text!r}"}
+
+
 def open_call(method: str, body: bytes, content_type: str) -> http.client.HTTPResponse:
     """Send one request, and repeat it while the gateway is unreachable. Every method here is idempotent."""
     request = urllib.request.Request(
@@ -77,7 +89,7 @@ def open_call(method: str, body: bytes, content_type: str) -> http.client.HTTPRe
         except urllib.error.HTTPError as error:
             body_text = error.read().decode(errors="replace")
             if error.code not in PROXY_FAILURE_STATUSES:
-                check_error(json.loads(body_text))
+                check_error(parse_http_error(error.code, body_text))
             print(f"retrying {method}: {body_text}", file=sys.stderr)
         except OSError as error:
             print(f"retrying {method}: {error}", file=sys.stderr)
@@ -91,7 +103,7 @@ def call_method(method: str, request: Message) -> Message:
             with open_call(method, json.dumps(request).encode(), "application/json") as response:
                 message: Message = json.load(response)
                 return message
-        except (OSError, http.client.HTTPException) as error:
+        except (OSError, http.client.HTTPException, *DECODE_ERRORS) as error:
             print(f"retrying {method}: {error}", file=sys.stderr)
             time.sleep(RETRY_DELAY_SECONDS)
 
@@ -145,7 +157,7 @@ def follow_batches(cursors: dict[int, int]) -> Iterator[Message]:
                         break
                     cursors[message["ledger"]] = int(message["cursor"])
                     yield message
-        except (OSError, http.client.HTTPException, struct.error, json.JSONDecodeError):
+        except (OSError, http.client.HTTPException, struct.error, *DECODE_ERRORS):
             pass  # The connection broke, perhaps inside a message, which the next stream repeats.
         print("reconnecting")
         time.sleep(RETRY_DELAY_SECONDS)

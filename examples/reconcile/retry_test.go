@@ -20,26 +20,23 @@ import (
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 )
 
-func TestExampleRetriesACallWithoutAVerdict(t *testing.T) {
-	replies := []struct {
-		status           int
-		body             string
-		missingByteCount int
-	}{
-		{status: http.StatusGatewayTimeout, body: `{"code": "deadline_exceeded"}`},
-		{status: http.StatusGatewayTimeout, body: "<html>Gateway Timeout</html>"},
-		{status: http.StatusOK, body: `{"results": [`, missingByteCount: 10},
-		{status: http.StatusOK, body: `{"results": [{}, {}, {"error": {"retryable": true, "message": "over quota"}}]}`},
-		{status: http.StatusOK, body: `{"results": [{}]}`},
-	}
-	var postCount atomic.Int32
+// scriptedReply answers one call of PostObligations.
+type scriptedReply struct {
+	status           int
+	body             string
+	missingByteCount int
+}
+
+// runImport runs the example's import against a server with replies.
+func runImport(t *testing.T, replies []scriptedReply) (output string, postCount int, err error) {
+	var requestCount atomic.Int32
 	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body)
 		if path.Base(request.URL.Path) == "GetNetwork" {
 			fmt.Fprint(writer, `{"ledgers": [{"ledger": 1, "decimalPlaces": 2}, {"ledger": 2, "decimalPlaces": 2}]}`)
 			return
 		}
-		reply := replies[postCount.Add(1)-1]
+		reply := replies[requestCount.Add(1)-1]
 		writer.Header().Set("Content-Length", strconv.Itoa(len(reply.body)+reply.missingByteCount))
 		writer.WriteHeader(reply.status)
 		fmt.Fprint(writer, reply.body)
@@ -54,9 +51,38 @@ func TestExampleRetriesACallWithoutAVerdict(t *testing.T) {
 	command := exec.CommandContext(ctx, "python3", "-B", "-c", "import reconcile; reconcile.import_debts('debts.csv')")
 	command.Env = append(os.Environ(), "CERVANE_ADDRESS="+server.Listener.Addr().String(), "CERVANE_CA_FILE="+caFile,
 		"CERVANE_TOKEN=token")
-	output, err := command.CombinedOutput()
-	if err != nil || int(postCount.Load()) != len(replies) || !strings.Contains(string(output), "over quota") {
+	outputBytes, err := command.CombinedOutput()
+	return string(outputBytes), int(requestCount.Load()), err
+}
+
+func TestExampleRetriesACallWithoutAVerdict(t *testing.T) {
+	replies := []scriptedReply{
+		{status: http.StatusGatewayTimeout, body: `{"code": "deadline_exceeded"}`},
+		{status: http.StatusGatewayTimeout, body: "<html>Gateway Timeout</html>"},
+		{status: http.StatusInternalServerError, body: "<html>Internal Server Error</html>"},
+		{status: http.StatusTooManyRequests, body: "<html>Too Many Requests</html>"},
+		{status: http.StatusTooManyRequests, body: `{"message": "the proxy's own JSON"}`},
+		{status: http.StatusOK, body: `{"results": [`, missingByteCount: 10},
+		{status: http.StatusOK, body: `{"results": [`},
+		{status: http.StatusOK, body: `{"results": [{"error": {"message": "` + "\xc3"},
+		{status: http.StatusOK, body: `{"results": [{}, {}, {"error": {"retryable": true, "message": "over quota"}}]}`},
+		{status: http.StatusOK, body: `{"results": [{}]}`},
+	}
+	output, postCount, err := runImport(t, replies)
+	if err != nil || postCount != len(replies) || !strings.Contains(output, "over quota") {
 		t.Errorf("error=%v, post_count=%d and output=%q, expected %d posts and the cause of the last retry",
-			err, postCount.Load(), output, len(replies))
+			err, postCount, output, len(replies))
+	}
+}
+
+func TestExampleExitsWithAdviceOnFinalHTTPError(t *testing.T) {
+	for _, reply := range []scriptedReply{
+		{status: http.StatusForbidden, body: "<html>Forbidden</html>"},
+		{status: http.StatusInternalServerError, body: `{"code": "internal"}`},
+	} {
+		output, _, err := runImport(t, []scriptedReply{reply})
+		if err == nil || !strings.Contains(output, "a second run") || strings.Contains(output, "Traceback") {
+			t.Errorf("status=%d: error=%v and output=%q, expected a failure with advice", reply.status, err, output)
+		}
 	}
 }
