@@ -7,7 +7,7 @@ which reads like an outage. The Python example retried without a word.
 
 **Cause.** A row with a retryable error entered the next round, and the error was dropped.
 
-**Fix.** The import prints the first such error of each code, and its final error starts with the last one, which names the limit and
+**Fix.** The import prints the first such error of each [kind](bug-rate-limit-hides-quota.md), and its final error starts with the last one, which names the limit and
 the time to wait. The example prints the cause of each retry.
 
 **Cost.** None.

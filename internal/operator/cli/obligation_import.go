@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"time"
 
@@ -113,7 +114,8 @@ type importJob struct {
 	uncertainRows map[int]bool
 	// lastRetryCause is the last error for which a row has entered another round.
 	lastRetryCause *pb.Error
-	reportedCodes  []pb.ErrorCode
+	// reportedCauses holds the printed causes, without their matches of errorValuePattern.
+	reportedCauses []string
 }
 
 // loadFile returns the file's obligations, or lists its invalid rows in the summary.
@@ -252,10 +254,13 @@ func (j *importJob) postRound(
 	return
 }
 
-// recordRetryCause prints the first cause with each code, because a quota can slow an import for hours.
+// errorValuePattern matches the quoted names, numbers and durations in which the errors of one kind differ.
+var errorValuePattern = regexp.MustCompile(`"(\\.|[^"\\])*"|\d[\w.µ]*`)
+
+// recordRetryCause prints the first cause of each kind, because a quota can slow an import for hours.
 func (j *importJob) recordRetryCause(cause *pb.Error) {
-	if !slices.Contains(j.reportedCodes, cause.Code) {
-		j.reportedCodes = append(j.reportedCodes, cause.Code)
+	if kind := errorValuePattern.ReplaceAllString(cause.Error(), ""); !slices.Contains(j.reportedCauses, kind) {
+		j.reportedCauses = append(j.reportedCauses, kind)
 		fmt.Fprintf(j.command.ErrOrStderr(), "Retrying rows after %v\n", cause)
 	}
 	j.lastRetryCause = cause
