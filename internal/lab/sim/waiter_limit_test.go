@@ -9,13 +9,12 @@ import (
 
 	"github.com/cervane/cervane/internal/base/require"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
-func TestKnownIssueWaitersOfUnreachableLedgerDoNotBlockOtherSubmissions(t *testing.T) {
+func TestWaitersOfUnreachableLedgerDoNotBlockOtherSubmissions(t *testing.T) {
 	// The waiter limit is 2 with max_in_flight_cycles=3, and 1 with max_in_flight_cycles=2.
 	require.NoError(t, submitAfterBlockedWaiter(t, 3))
-	knownissue.ExpectFailure(t, "ERROR_CODE_OVERLOADED", submitAfterBlockedWaiter(t, 2))
+	require.NoError(t, submitAfterBlockedWaiter(t, 2))
 }
 
 // submitAfterBlockedWaiter stops the shards and ledger 1, and submits a cycle on that ledger. It returns an error

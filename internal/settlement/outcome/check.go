@@ -162,6 +162,7 @@ func (t *Tracker) checkWithLedgers(ctx context.Context, ledgers *ledgerRound, wa
 		}
 		cycle := derived.describeSubmission(derived.submission)
 		pending.isUndecidedOnLedgers, pending.isUsedOnLedgers = !cycle.Status.IsFinal(), derived.isUsed
+		t.recordAwaitedLedgers(pending, cycle.AwaitedLedgers)
 		if cycle.Status.IsFinal() {
 			t.config.OnDerived()
 			t.rememberRefusal(derived.submission, cycle)

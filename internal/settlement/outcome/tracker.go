@@ -59,6 +59,7 @@ type Tracker struct {
 
 	mutex   sync.Mutex
 	waiters waiterTable
+	blocked blockedWaiters
 	// nextScanAt is a time before which no waiter is due, unless the shard is silent.
 	nextScanAt time.Time
 	// unloggedRefusals holds, by submission ID, the reported refusals that the shard has yet to confirm.
@@ -98,17 +99,17 @@ func (t *Tracker) TrackBatch(batch *Batch) {
 func (t *Tracker) trackWaiters(waiters []*waiter) {
 	// A request would wait for the shard's return, and then overtake the refusal of an earlier use of its ID.
 	isHeldBack := t.hasOutageTimedOut()
-	admittedCount := t.registerWaiters(waiters, isHeldBack)
+	admitted, rejected := t.registerWaiters(waiters, isHeldBack)
 	if !isHeldBack {
-		t.submitToShard(waiters[:admittedCount], true)
+		t.submitToShard(admitted, true)
 	}
-	if admittedCount == len(waiters) {
+	if len(rejected) == 0 {
 		return
 	}
 	overload := pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 		"shard=%d has its maximum of %d unanswered submissions, or of %d bytes of them, on this gateway",
 		t.config.Shard, t.getWaiterLimit(), maxWaiterBytes)
-	for _, pending := range waiters[admittedCount:] {
+	for _, pending := range rejected {
 		err := overload
 		if pending.isChecked {
 			// The tracker that has forwarded it may have written its markers.
@@ -122,25 +123,31 @@ func (t *Tracker) getWaiterLimit() int {
 	return max(t.config.GetSettings().MaxInFlightCycles*waiterLimitPercent/100, 1)
 }
 
-// registerWaiters registers as many waiters as the limits allow, and returns their number.
-func (t *Tracker) registerWaiters(waiters []*waiter, isHeldBack bool) int {
-	now := t.environment.GetTime()
+// registerWaiters registers as many waiters as the limits allow, and overwrites the slice.
+func (t *Tracker) registerWaiters(waiters []*waiter, isHeldBack bool) (admitted, rejected []*waiter) {
+	now, limit := t.environment.GetTime(), t.getWaiterLimit()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	waiters = waiters[:min(len(waiters), max(t.getWaiterLimit()-t.waiters.count, 0))]
+	admitted = waiters[:0]
 	for index, pending := range waiters {
-		if t.waiters.byteCount+len(pending.submission) > maxWaiterBytes {
-			waiters = waiters[:index]
+		if t.waiters.count >= limit+min(t.blocked.count, limit) ||
+			t.waiters.byteCount+len(pending.submission) > maxWaiterBytes {
+			rejected = append(rejected, waiters[index:]...)
 			break
 		}
+		if t.waiters.count >= limit && t.blocked.hasAwaitedLedger(pending) {
+			rejected = append(rejected, pending)
+			continue
+		}
+		admitted = append(admitted, pending)
 		pending.startedAt, pending.isUnsent = now, isHeldBack
 		if isHeldBack {
 			t.requestCheckLocked(pending)
 		}
 		t.waiters.addWaiter(pending)
 	}
-	t.config.OnRegistered(len(waiters))
-	return len(waiters)
+	t.config.OnRegistered(len(admitted))
+	return admitted, rejected
 }
 
 // resubmitToShard takes waiters of any clients.
@@ -317,5 +324,6 @@ func (t *Tracker) removeWaiterLocked(pending *waiter) bool {
 	}
 	pending.isAnswered = true
 	t.waiters.removeWaiter(pending)
+	t.blocked.setAwaitedLedgers(pending, 0)
 	return true
 }

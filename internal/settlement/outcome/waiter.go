@@ -43,6 +43,8 @@ type waiter struct {
 	// The tracker's mutex guards the other fields.
 
 	startedAt time.Time
+	// awaitedLedgers are those without which the last check found no outcome.
+	awaitedLedgers wire.LedgerSet
 	// isAccepted is true once the shard has confirmed that the ID stands for this content. It withdraws that only
 	// for a gateway's refusal of other content.
 	isAccepted bool
