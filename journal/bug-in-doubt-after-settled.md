@@ -11,6 +11,9 @@ cycle read `IN_DOUBT`, and `PENDING` in lists.
 One such record gives `SETTLED`. A submission gets that answer only if the shard has accepted it or a reachable ledger has its digest,
 because a reuse of the ID could differ on the unreachable ledger alone.
 
+**Not kept.** At first such a `SETTLED` had empty legs for the unreachable ledger, which the audit found in simulation seeds 11200108 and
+11200279. A submission now supplies them, and a look-up without the shard is `UNAVAILABLE`.
+
 **Cost.** Such an answer waits for one commit, at most 1 s. A query reads one more history key for each claimed submission.
 
 **Tests.** `settlements_test.go` in `internal/settlement/outcome`.

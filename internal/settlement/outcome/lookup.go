@@ -55,6 +55,9 @@ func (r *Resolver) findInLedgers(ctx context.Context, submissionID string, isUnk
 	if !isKnown(found.cycle) || isKnownByMarkerOnly(found.cycle) && mayBeReuse {
 		return nil, isUnknownToShard && haveAllAnswered
 	}
+	if isIncompleteSettlement(found.cycle) {
+		return nil, false
+	}
 	setUnconfirmedLedgers(found.cycle, found.views)
 	found.cycle.AnsweredAtMs = findAnswerTime(found.views)
 	r.recordDerivedSettlements(ctx, found)

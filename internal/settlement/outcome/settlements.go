@@ -3,7 +3,9 @@ package outcome
 import (
 	"cmp"
 	"context"
+	"slices"
 
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -52,5 +54,13 @@ func (d *derivation) applyRecordedSettlement(cycle *pb.Cycle, views ledgerViews)
 			status.State = cmp.Or(status.State, pb.LegClaimed)
 			cycle.FinishedAtMs = max(cycle.FinishedAtMs, status.ReleasedAtMs)
 		}
+		if d.submission != nil {
+			swap.CompleteLegs(cycle, d.submission)
+		}
 	}
+}
+
+// isIncompleteSettlement reports whether cycle is SETTLED by that record, and lacks the legs of an unreachable ledger.
+func isIncompleteSettlement(cycle *pb.Cycle) bool {
+	return cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED && slices.ContainsFunc(cycle.Legs, swap.IsUnknownLeg)
 }

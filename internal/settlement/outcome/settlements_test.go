@@ -50,8 +50,14 @@ func TestReportedSettlementSurvivesALedgersOutage(t *testing.T) {
 				g := newGateway(t, cluster)
 				// Ledger 2 has leg 0, and so the submission's digest.
 				g.unreachableLedgers = []uint32{1}
-				if cycle := readLater(g, submission); cycle.GetStatus() != settled {
-					t.Errorf("reader=%q has status=%s, expected %s", laterName, cycle.GetStatus(), settled)
+				cycle := readLater(g, submission)
+				if laterName == "look-up without the shard" {
+					// No reachable group has the leg on ledger 1.
+					if cycle, isConclusive := g.resolver.FindBySubmissionID(t.Context(), "cycle"); cycle != nil || isConclusive {
+						t.Errorf("cycle={%v} and is_conclusive=%t, expected neither", cycle, isConclusive)
+					}
+				} else if cycle.GetStatus() != settled || cycle.Legs[1].Payer != "alice" {
+					t.Errorf("reader=%q has cycle={%v}, expected %s with every leg", laterName, cycle, settled)
 				}
 			}
 		})

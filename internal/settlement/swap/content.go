@@ -9,12 +9,27 @@ import (
 // MatchesSubmission reports whether cycle, of which some legs may be unknown,
 // can be a rotation of submission.
 func MatchesSubmission(cycle *pb.Cycle, submission *pb.CycleSubmission) bool {
-	legCount := len(submission.Legs)
-	if len(cycle.Legs) == 0 {
-		return true
+	return len(cycle.Legs) == 0 || findRotation(cycle, submission) >= 0
+}
+
+// CompleteLegs replaces the unknown legs of cycle with those of submission, if the others match it.
+func CompleteLegs(cycle *pb.Cycle, submission *pb.CycleSubmission) {
+	rotation := findRotation(cycle, submission)
+	for index, leg := range cycle.Legs {
+		if rotation >= 0 && IsUnknownLeg(leg) {
+			cycle.Legs[index] = submission.Legs[(index+rotation)%len(cycle.Legs)]
+		}
 	}
+}
+
+// IsUnknownLeg reports whether leg, of a result of DeriveCycle, is in no view.
+func IsUnknownLeg(leg *pb.Leg) bool { return leg.Payer == "" }
+
+// findRotation returns the index in submission of leg 0 of cycle, or -1 if they differ.
+func findRotation(cycle *pb.Cycle, submission *pb.CycleSubmission) int {
+	legCount := len(submission.Legs)
 	if cycle.Amount != submission.Amount || len(cycle.Legs) != legCount {
-		return false
+		return -1
 	}
 	for rotation := range legCount {
 		matchCount := 0
@@ -23,17 +38,17 @@ func MatchesSubmission(cycle *pb.Cycle, submission *pb.CycleSubmission) bool {
 			matchCount++
 		}
 		if matchCount == legCount {
-			return true
+			return rotation
 		}
 	}
-	return false
+	return -1
 }
 
 func matchesLeg(known, submitted *pb.Leg) bool {
 	if known.Ledger != submitted.Ledger {
 		return false
 	}
-	return known.Payer == "" || known.Payer == submitted.Payer && known.Payee == submitted.Payee &&
+	return IsUnknownLeg(known) || known.Payer == submitted.Payer && known.Payee == submitted.Payee &&
 		slices.EqualFunc(known.Allocations, submitted.Allocations, func(left, right *pb.Allocation) bool {
 			return left.ObligationId == right.ObligationId && left.Amount == right.Amount
 		})
