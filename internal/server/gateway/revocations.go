@@ -186,25 +186,14 @@ func (g *Gateway) pollRevocations(ctx context.Context) {
 			g.tokens.markAllMissing(ledgers[knownCount].number)
 		}
 		startedAt := time.Now()
-		isRead := g.pollLedgers(ctx, ledgers, probeTimeout)
+		isAnyRead := g.pollLedgers(ctx, ledgers, probeTimeout)
 		g.tokens.lastPoll.setStart(startedAt)
-		if slices.Contains(isRead, true) {
-			g.tokens.finishRefresh()
-		} else {
-			// Writes need an answer, which on a slow link takes longer than probeTimeout.
+		if !isAnyRead {
+			// Calls need an answer, which on a slow link takes longer than probeTimeout.
 			slowPoll.TryGo(func() error {
 				g.pollLedgers(ctx, ledgers, revocationDelay)
 				return nil
 			})
-		}
-		for index, ledger := range ledgers {
-			if !isRead[index] {
-				continue
-			}
-			if commands := g.tokens.buildCopyCommands(ledger.number); len(commands) > 0 {
-				// The next poll shows whether they applied.
-				ledger.submitCommands(commands, replica.PriorityNormal, func(*pb.LedgerResponse) {})
-			}
 		}
 		if !wait.SleepUntilMultiple(ctx, revocationPollInterval) {
 			return
@@ -212,16 +201,31 @@ func (g *Gateway) pollRevocations(ctx context.Context) {
 	}
 }
 
-// pollLedgers returns the result of readRevocations for each of ledgers. timeout applies to each page.
-func (g *Gateway) pollLedgers(ctx context.Context, ledgers []*ledgerGroup, timeout time.Duration) []bool {
+// pollLedgers reads the revocations of ledgers, copies the missing ones to those that have answered, and reports
+// whether any has. timeout applies to each page.
+func (g *Gateway) pollLedgers(ctx context.Context, ledgers []*ledgerGroup, timeout time.Duration) bool {
 	startedAt := time.Now()
-	return mapConcurrently(ledgers, func(ledger *ledgerGroup) bool {
+	isRead := mapConcurrently(ledgers, func(ledger *ledgerGroup) bool {
 		isAnswered := g.readRevocations(ctx, ledger, timeout)
 		if isAnswered {
 			g.tokens.lastAnswer.setStart(startedAt)
 		}
 		return isAnswered
 	})
+	if !slices.Contains(isRead, true) {
+		return false
+	}
+	g.tokens.finishRefresh()
+	for index, ledger := range ledgers {
+		if !isRead[index] {
+			continue
+		}
+		if commands := g.tokens.buildCopyCommands(ledger.number); len(commands) > 0 {
+			// The next poll shows whether they applied.
+			ledger.submitCommands(commands, replica.PriorityNormal, func(*pb.LedgerResponse) {})
+		}
+	}
+	return true
 }
 
 // readRevocations reads the revocations that ledger has added, and reports whether it has reached their end.
