@@ -10,8 +10,21 @@ writes were missing in the same way. `cluster reapply` even removed a member tha
 **Fix.** An accepted loss raises the group's term above the seconds since 1970. The report still reads each group, and then names it if its term
 exceeds both the snapshot's and the backup's time. If that is the registry's shard, each name with an account since the backup stays a member.
 
-**Cost.** One status call for each group. A member that was added, had an account and was removed is added again after such a loss. A loss that
-is accepted while the members' clocks are behind the time of the backup is missed.
+**Cost.** One status call for each group. A member that was added, had an account and was removed is added again after such a loss.
 
 **Tests.** `TestLossReportNamesAShardThatLostALaterOutcome`, `TestLossReportNamesALedgerThatLostALaterWrite`,
 `TestReapplyRemovesNoMemberThatARolledBackRegistryLacks`.
+
+## Clocks behind the backup
+
+**Found by** a review of that fix. A loss that was accepted while the members' clocks were behind the backup's time was missed.
+
+**Fix.** A term that has risen by over 100,000 counts too. A group's first accepted loss raises it by over a billion, and an election by one.
+
+**Cost.** A group with that many elections since the backup is named without a loss.
+
+**Left.** A second loss is missed if the clocks are behind the backup and show less than 28 hours since the first. The term cannot
+rise further, because ledgers and shards read it as the time of the loss.
+
+**Tests.** `TestAcceptedLossIsRecognisedWithAClockBehindTheBackup`, and the expected failure
+`TestKnownIssueSecondLossIsRecognisedWithAClockBehindTheBackup`.
