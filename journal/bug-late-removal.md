@@ -19,3 +19,6 @@
 **Fix.** The read is the call's first step. `TestRemovalThatIsDelayedInItsFirstCheckUndoesNoLaterAddition` shows it.
 
 **Left.** `RemoveMember` has no request ID, so an attempt that is delayed before its gateway starts it looks like a new call.
+Its bytes equal those of a second removal, which must apply, so neither the gateway nor the registry can refuse it. A fix needs a new
+request field and a replicated record of its values, and would not cover existing clients.
+`TestKnownIssueRemovalThatIsDelayedBeforeItsGatewayUndoesNoLaterAddition` shows it. `AddMember` restores the member, but not its tokens.

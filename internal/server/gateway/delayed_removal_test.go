@@ -1,12 +1,14 @@
 package gateway_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/lab/fault"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 func TestRemovalThatIsDelayedInItsFirstCheckUndoesNoLaterAddition(t *testing.T) {
@@ -31,4 +33,27 @@ func TestRemovalThatIsDelayedInItsFirstCheckUndoesNoLaterAddition(t *testing.T) 
 	if err := <-delayedErrors; err == nil || !f.isMember(t, "alice") {
 		t.Errorf("the delayed removal has error=%v and is_member=%t, expected an error and true", err, f.isMember(t, "alice"))
 	}
+}
+
+func TestKnownIssueRemovalThatIsDelayedBeforeItsGatewayUndoesNoLaterAddition(t *testing.T) {
+	t.Parallel()
+	f, ctx := startFixture(t, twoGateways...), newTestContext(t)
+	f.operator = f.newGatewayClient(t, 1)
+	delayedAPI := f.newGatewayClient(t, 0)
+	requireNoError(t, getError(delayedAPI.AddMember(ctx, &pb.AddMemberRequest{Participant: "alice"})))
+	request, delayedErrors := &pb.RemoveMemberRequest{Participant: "alice"}, make(chan error, 1)
+
+	// The first attempt stays in the socket buffer of the paused gateway.
+	_, resumeGateway := f.InjectFault(fault.Fault{Action: fault.ActionPause, Target: "gateway-1"})
+	go func() { delayedErrors <- getError(delayedAPI.RemoveMember(ctx, request)) }()
+	requireNoError(t, getError(f.operator.RemoveMember(ctx, request)))
+	f.addMembers(t, "alice")
+	resumeGateway()
+
+	delayedError := <-delayedErrors
+	var err error
+	if !f.isMember(t, "alice") {
+		err = errors.Join(errors.New("is_member=false after the delayed attempt, expected true"), delayedError)
+	}
+	knownissue.ExpectFailure(t, "is_member=false", err)
 }

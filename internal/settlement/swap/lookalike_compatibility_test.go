@@ -1,10 +1,12 @@
 package swap_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 func hasSharedKey(left, right string) bool {
@@ -57,4 +59,15 @@ func TestCapitalizedNameWithManyLookalikesOfISharesAKey(t *testing.T) {
 			t.Errorf("%+q has keys=%+q, expected the key of %q", lookalike, swap.GetLookalikeKeys(lookalike), name)
 		}
 	}
+}
+
+func TestKnownIssueEveryReadingOfManyLookalikesOfISharesAKey(t *testing.T) {
+	// The look-alike is Cyrillic, and one of its capitals does not begin a word.
+	const lookalike, name = "\u041c\u0441\u0406\u04cf\u04cf \u041d\u0430\u04cf\u04cf", "McIll Hall"
+	var err error
+	if swap.ValidateNewName("participant", lookalike) == nil && !hasSharedKey(lookalike, name) {
+		err = fmt.Errorf("%+q is valid with keys=%+q, expected the key of %q",
+			lookalike, swap.GetLookalikeKeys(lookalike), name)
+	}
+	knownissue.ExpectFailure(t, "expected the key of", err)
 }
