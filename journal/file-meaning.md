@@ -68,5 +68,5 @@ follows the encoded attributes of only those obligations; a field in the record 
 
 ## Left refused
 
-Scientific notation (a spreadsheet may have dropped digits), currency symbols (`$` names several currencies) and bare carriage
-returns. A totals row is skipped only on request, and listed, because a debt that lacks its parties looks the same.
+[Scientific notation](bug-import-refuses-ordinary-forms.md) that ends above the minor unit (a spreadsheet may have dropped digits) and currency
+symbols (`$` names several currencies). A totals row is skipped only on request, and listed, because a debt that lacks its parties looks the same.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 )
@@ -21,6 +22,9 @@ var (
 // groupSeparators can only group digits: apostrophes, and plain, no-break and narrow spaces.
 const groupSeparators = "'’ \u00a0\u202f"
 
+// scientificNumber matches the leading digit, the further digits and the exponent.
+var scientificNumber = regexp.MustCompile(`^(\d)(?:[.,](\d+))?[eE]([+-]?\d{1,3})$`)
+
 // DecimalMark is the character before a number's fraction.
 type DecimalMark byte
 
@@ -35,6 +39,7 @@ const (
 // accepts a decimal point or comma and grouped digits ("1,234.50", "1.234,50",
 // "1 234"). It never rounds, and refuses text with two readings ("1,234"),
 // except that "1.234" is a fraction with 3 or more decimalPlaces, as Format writes it.
+// Scientific notation must have every digit down to the minor unit.
 func Parse(text string, decimalPlaces int) (int64, error) {
 	if decimalPlaces >= 3 && !strings.Contains(text, ",") {
 		return ParseWithMark(text, decimalPlaces, MarkPoint)
@@ -115,6 +120,13 @@ func splitNumber(text string, decimalPlaces int, mark DecimalMark) (whole, fract
 	}
 	if isDigits(whole) && isDigits(fraction) && len(whole)+len(fraction) > 0 {
 		return whole, fraction, nil
+	}
+	if match := scientificNumber.FindStringSubmatch(text); match != nil {
+		exponent, _ := strconv.Atoi(match[3])
+		if fractionLength := len(match[2]) - exponent; fractionLength >= decimalPlaces {
+			digits := strings.Repeat("0", max(-exponent, 0)) + match[1] + match[2]
+			return digits[:len(digits)-fractionLength], digits[len(digits)-fractionLength:], nil
+		}
 	}
 	if _, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64); err == nil &&
 		strings.ContainsAny(text, "eE") {

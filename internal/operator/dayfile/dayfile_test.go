@@ -98,7 +98,7 @@ func TestLoadObligationsRefusesInvalidHeaders(t *testing.T) {
 		"":                             "no header row has the column id, debtor",
 		"id;debtor;creditor;amount\n":  "no header row has the column ledger;",
 		"Amount," + obligationHeader:   "column amount twice",
-		"id,debtor\r1,A\r2,B\r3,C\r\r": "bare carriage return",
+		"id,debtor\r1,A\r2,B\r3,C\r\n": "bare carriage return",
 	} {
 		_, err := newStandardReader(ReadOptions{}).LoadObligations(writeFile(t, content))
 		requireErrorContaining(t, err, expected)

@@ -42,6 +42,10 @@ func (r *row) hasSpacedComma(name, next string) bool {
 		return false
 	}
 	text := bytes.Trim(r.text, ", \r\n")
+	if r.table.isHeaderPadded {
+		// A padded file may have no space before a quote, and a comma within quotes separates nothing.
+		text = quotedText.ReplaceAll(text, []byte(` ""`))
+	}
 	if commaCount := bytes.Count(text, []byte(",")); commaCount > 1 {
 		return bytes.Count(text, []byte(", ")) < commaCount || legalForm.MatchString(next)
 	}

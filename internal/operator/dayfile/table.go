@@ -124,7 +124,7 @@ func (t *table) findHeader(text []byte) error {
 		headerEnd += len(line)
 		if bytes.ContainsRune(bytes.TrimSpace(line), '\r') {
 			return fmt.Errorf(
-				"%s: lines end in a bare carriage return; save the file with LF or CRLF line endings",
+				"%s: the line endings mix a bare carriage return with LF; save the file with LF or CRLF line endings",
 				t.fileName,
 			)
 		}
