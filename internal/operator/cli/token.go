@@ -156,6 +156,11 @@ func registerToken(command *cobra.Command, access *cluster.Access, token string,
 	}
 	if err == nil {
 		_, err = api.WithToken(token).ListTokens(ctx, &pb.ListTokensRequest{Subject: claims.Subject, Limit: 1})
+		if cause := client.GetError(err); cause.GetCode() == pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED &&
+			strings.Contains(cause.Message, "is revoked") {
+			return fmt.Errorf("the last revocation of %s=%q is dated after this machine's clock, and covers the new token; "+
+				"have a gateway issue it, with --token and an operator's token", claims.Scope, claims.Subject)
+		}
 	}
 	if client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT {
 		return err

@@ -154,15 +154,17 @@ func (i *TokenIssuer) IssueAdminToken(
 	return i.signClaims(claims)
 }
 
-// IssueDerivedToken is IssueRenewableToken at the request of the token with the claims parent.
+// IssueDerivedToken is IssueRenewableToken at the request of the token with the claims parent. Its time of
+// issue is at least minIssuedAtMS, which does not move its expiry.
 func (i *TokenIssuer) IssueDerivedToken(
-	parent Claims, scope Scope, subject string, lifetime, renewalPeriod time.Duration,
+	parent Claims, scope Scope, subject string, lifetime, renewalPeriod time.Duration, minIssuedAtMS int64,
 ) (string, Claims, error) {
 	_, claims, err := i.IssueRenewableToken(scope, subject, lifetime, renewalPeriod)
 	if err != nil {
 		return "", Claims{}, err
 	}
 	claims.AncestorIDs = append(slices.Clip(parent.AncestorIDs), parent.TokenID)
+	claims.IssuedAtMS = max(claims.IssuedAtMS, minIssuedAtMS)
 	return i.signClaims(claims)
 }
 

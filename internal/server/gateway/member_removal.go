@@ -22,8 +22,7 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 		return nil, err
 	}
 	// This read comes first, because the client may repeat the call elsewhere and add the name again during any wait.
-	totals, err := g.members.executeQuery(ctx,
-		&pb.RegistryQuery{Kind: &pb.RegistryQuery_FindMembers{FindMembers: &pb.MemberNames{}}})
+	totals, err := g.members.readTotals(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +75,7 @@ func (g *Gateway) revokeRemovedMember(ctx context.Context, name string, earlierT
 	switch {
 	case err != nil:
 	case matches[name].isRemoved:
-		_, err = g.revokeTokens(ctx, earlierTokens.TokenId, name)
+		_, err = g.revokeTokens(ctx, g.buildRevocations(ctx, earlierTokens.TokenId, name), name)
 	default:
 		g.addRevocations(0, earlierTokens)
 		err = getFirstError(mapConcurrently(g.ledgers, func(ledger *ledgerGroup) *pb.Error {

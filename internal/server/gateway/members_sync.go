@@ -5,7 +5,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/wait"
@@ -23,6 +26,7 @@ const (
 // pollMembers copies the registry into the cache until ctx ends.
 func (d *memberDirectory) pollMembers(ctx context.Context) {
 	var position memberPosition
+	hasCurrentKeys := false
 	for isFirstPoll := true; ; isFirstPoll = false {
 		if !d.isImported.Load() {
 			d.importAccountNames(ctx)
@@ -30,6 +34,8 @@ func (d *memberDirectory) pollMembers(ctx context.Context) {
 		d.isStarted.Store(true)
 		if err := d.refreshCache(ctx, &position); err != nil && isFirstPoll {
 			d.cacheAccountNames(ctx)
+		} else if err == nil && !hasCurrentKeys && d.isImported.Load() {
+			hasCurrentKeys = d.importLaterMembers(ctx) == nil
 		}
 		if !wait.SleepUntilMultiple(ctx, memberPollInterval) {
 			return
@@ -101,11 +107,54 @@ func (d *memberDirectory) importAccountNames(ctx context.Context) {
 	d.runSharedCall(ctx, "import", d.executeImport)
 }
 
+// getImportPrefix returns what precedes the member count in the registry's record of a finished import.
+func (d *memberDirectory) getImportPrefix() string {
+	return fmt.Sprintf("%s/%d/", d.clusterID, lookalikeRulesVersion)
+}
+
+// finishImport records that the first memberCount members have the keys of lookalikeRulesVersion.
+func (d *memberDirectory) finishImport(ctx context.Context, memberCount uint32) *pb.Error {
+	kind := &pb.RegistryCommand_FinishImport{FinishImport: fmt.Sprint(d.getImportPrefix(), memberCount)}
+	_, err := d.executeCommand(ctx, &pb.RegistryCommand{Kind: kind})
+	return err
+}
+
+// readTotals returns the registry's counters and its record of the last import.
+func (d *memberDirectory) readTotals(ctx context.Context) (*pb.RegistryResult, *pb.Error) {
+	return d.executeQuery(ctx, &pb.RegistryQuery{Kind: &pb.RegistryQuery_FindMembers{FindMembers: &pb.MemberNames{}}})
+}
+
+// importLaterMembers updates the look-alike keys of the members that follow the last import. During an upgrade, the
+// previous release of this gateway may have added them.
+func (d *memberDirectory) importLaterMembers(ctx context.Context) *pb.Error {
+	totals, err := d.readTotals(ctx)
+	if err != nil {
+		return err
+	}
+	countText, isImported := strings.CutPrefix(totals.ImportedClusterId, d.getImportPrefix())
+	if !isImported {
+		// A gateway of the previous release has started since, and will repeat the whole import after its upgrade.
+		return nil
+	}
+	importedCount, _ := strconv.ParseUint(countText, 10, 32)
+	var imported memberCache
+	hasNewKeys := false
+	err = d.readMembers(ctx, new(uint32(importedCount)), func(page *pb.RegistryResult) *pb.Error {
+		// Every release gives a name in ASCII the same key.
+		isASCII := func(name string) bool { return utf8.RuneCountInString(name) == len(name) }
+		names := slices.DeleteFunc(slices.Clone(page.Members), isASCII)
+		hasNewKeys = hasNewKeys || len(names) > 0
+		return d.importNames(ctx, &imported, names)
+	})
+	if err != nil || !hasNewKeys {
+		return err
+	}
+	return d.finishImport(ctx, totals.MemberCount)
+}
+
 func (d *memberDirectory) executeImport(ctx context.Context) {
-	emptyLookup := &pb.RegistryQuery_FindMembers{FindMembers: &pb.MemberNames{}}
-	result, err := d.executeQuery(ctx, &pb.RegistryQuery{Kind: emptyLookup})
-	importID := fmt.Sprintf("%s/%d", d.clusterID, lookalikeRulesVersion)
-	if err == nil && result.ImportedClusterId != importID {
+	totals, err := d.readTotals(ctx)
+	if err == nil && !strings.HasPrefix(totals.ImportedClusterId, d.getImportPrefix()) {
 		var imported memberCache
 		err = d.readMembers(ctx, new(uint32), func(page *pb.RegistryResult) *pb.Error {
 			d.noteMembers(ctx, page.RemovalSequence, page.Members)
@@ -117,8 +166,7 @@ func (d *memberDirectory) executeImport(ctx context.Context) {
 			})
 		})...))
 		if err == nil {
-			kind := &pb.RegistryCommand_FinishImport{FinishImport: importID}
-			_, err = d.executeCommand(ctx, &pb.RegistryCommand{Kind: kind})
+			err = d.finishImport(ctx, totals.MemberCount)
 		}
 	}
 	if err == nil {

@@ -21,18 +21,12 @@ type revocationRequest struct {
 }
 
 // revokeProvisionally is revokeTokens for a call that the revocationGate has refused. It returns the call's error.
-func (g *Gateway) revokeProvisionally(ctx context.Context, id, participant string) *pb.Error {
-	// The revocation ends this call if it is of the caller's own token.
-	ctx = context.WithoutCancel(ctx)
-	revocation := g.buildRevocation(ctx, id, participant)
-	request := revocationRequest{
-		callerClaims: getCaller(ctx).claims,
-		revocations:  append(g.listFurtherRevocations(ctx, revocation, participant), revocation),
-	}
+func (g *Gateway) revokeProvisionally(ctx context.Context, revocations []*pb.RevokedToken, participant string) *pb.Error {
+	request := revocationRequest{callerClaims: getCaller(ctx).claims, revocations: revocations}
 	if !g.tokens.addProvisionalRequest(request) {
 		return errRevocationsUnknown
 	}
-	g.logAction(ctx, "token revoked provisionally", "revocation_id", id, "participant", participant)
+	g.logAction(ctx, "token revoked provisionally", "revocation_id", revocations[0].TokenId, "participant", participant)
 	return pb.NewError(codeUnavailable, "only this gateway has the revocation: %s", errRevocationsUnknown.Message)
 }
 

@@ -62,10 +62,14 @@ func isCovered(claims auth.Claims, revocations map[string]*pb.RevokedToken) bool
 	if isListed(claims.TokenID) || slices.ContainsFunc(claims.AncestorIDs, isListed) {
 		return true
 	}
-	// A member's revocation expires one MaxTokenLifetime after it was made.
 	revocation, isRevoked := revocations[getMemberRevocationID(claims.Subject)]
-	return isRevoked && claims.Scope == auth.ScopeParticipant &&
-		claims.IssuedAtMS <= revocation.ExpiresAtMs-auth.MaxTokenLifetime.Milliseconds()
+	return isRevoked && claims.Scope == auth.ScopeParticipant && claims.IssuedAtMS <= getLastRevokedIssueMS(revocation)
+}
+
+// getLastRevokedIssueMS returns the latest time of issue that a member's revocation covers, which is negative for nil.
+// The revocation expires one MaxTokenLifetime after it was made.
+func getLastRevokedIssueMS(revocation *pb.RevokedToken) int64 {
+	return revocation.GetExpiresAtMs() - auth.MaxTokenLifetime.Milliseconds()
 }
 
 // getRevocation returns the latest revocation with id, or nil.

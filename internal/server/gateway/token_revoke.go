@@ -13,6 +13,12 @@ import (
 
 // RevokeToken implements ClearingService.
 func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenRequest) (*pb.RevokeTokenResponse, error) {
+	// A member's revocation is built before any wait, during which the client may repeat the call elsewhere and issue
+	// a new token.
+	var revocations []*pb.RevokedToken
+	if name := request.Participant; swap.ValidateParticipant("participant", name) == nil {
+		revocations = g.buildRevocations(ctx, getMemberRevocationID(name), name)
+	}
 	gateError := (&revocationGate{tokens: g.tokens}).admitWrites(ctx)
 	if tokenEnd := getTokenEnd(ctx); tokenEnd != nil {
 		return nil, tokenEnd
@@ -22,10 +28,13 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 	if lookupError != nil && !lookupError.Retryable {
 		return nil, lookupError
 	}
-	if gateError != nil {
-		return nil, g.revokeProvisionally(ctx, revokedID, request.Participant)
+	if revocations == nil {
+		revocations = g.buildRevocations(ctx, revokedID, "")
 	}
-	response, err := g.revokeTokens(ctx, revokedID, request.Participant)
+	if gateError != nil {
+		return nil, g.revokeProvisionally(ctx, revocations, request.Participant)
+	}
+	response, err := g.revokeTokens(ctx, revocations, request.Participant)
 	if err != nil {
 		return nil, err
 	}
@@ -37,20 +46,27 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 	return response, nil
 }
 
-// revokeTokens makes the revocation with id, which is that of participant's tokens unless that is empty.
-func (g *Gateway) revokeTokens(ctx context.Context, id, participant string) (*pb.RevokeTokenResponse, *pb.Error) {
+// buildRevocations returns the revocation with id, which is that of participant's tokens unless that is empty, and then
+// the result of listFurtherRevocations.
+func (g *Gateway) buildRevocations(ctx context.Context, id, participant string) []*pb.RevokedToken {
+	revocation := g.buildRevocation(ctx, id, participant)
+	return slices.Insert(g.listFurtherRevocations(context.WithoutCancel(ctx), revocation, participant), 0, revocation)
+}
+
+// revokeTokens makes revocations, which is a result of buildRevocations for participant.
+func (g *Gateway) revokeTokens(
+	ctx context.Context, revocations []*pb.RevokedToken, participant string,
+) (*pb.RevokeTokenResponse, *pb.Error) {
 	// The revocation ends this call if it is of the caller's own token.
 	ctx = context.WithoutCancel(ctx)
-	revocation, response := g.buildRevocation(ctx, id, participant), &pb.RevokeTokenResponse{}
+	revocation, response := revocations[0], &pb.RevokeTokenResponse{}
 	// The token must not outlast this call here, even if it keeps every ledger from answering.
-	g.addRevocations(0, revocation)
+	g.addRevocations(0, revocations...)
 	if participant == "" {
-		response.TokenId = id
+		response.TokenId = revocation.TokenId
 	}
-	further := g.listFurtherRevocations(ctx, revocation, participant)
-	g.addRevocations(0, further...)
 	errs := mapConcurrently(g.ledgers, func(ledger *ledgerGroup) *pb.Error {
-		return ledger.storeRevocations(append([]*pb.RevokedToken{revocation}, further...))
+		return ledger.storeRevocations(revocations)
 	})
 	for index, err := range errs {
 		if err != nil {

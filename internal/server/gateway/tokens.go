@@ -63,14 +63,17 @@ func (g *Gateway) IssueToken(ctx context.Context, request *pb.IssueTokenRequest)
 			"the caller's token has ancestor_count=%d, the maximum; use one that is signed with the cluster's key",
 			count)
 	}
+	var minIssuedAtMS int64
 	if scope == auth.ScopeParticipant {
 		reference := memberReference{field: "subject", name: request.Subject, mayRegister: true}
 		if err := g.members.resolveMember(ctx, reference); err != nil {
 			return nil, err
 		}
+		// The clock that dated the member's last revocation may have been ahead of this one.
+		minIssuedAtMS = getLastRevokedIssueMS(g.tokens.getRevocation(getMemberRevocationID(request.Subject))) + 1
 	}
 	token, claims, err := g.config.TokenIssuer.IssueDerivedToken(
-		client.claims, scope, request.Subject, time.Duration(lifetimeMS)*time.Millisecond, renewalPeriod)
+		client.claims, scope, request.Subject, time.Duration(lifetimeMS)*time.Millisecond, renewalPeriod, minIssuedAtMS)
 	if err := g.checkSignature(client, token, err); err != nil {
 		return nil, err
 	}
