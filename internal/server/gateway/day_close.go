@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,8 +21,6 @@ const (
 	idleCloseInterval = time.Second
 	// activeCloseInterval separates the steps of a close.
 	activeCloseInterval = 100 * time.Millisecond
-	// closeCallTimeout covers a page of a ledger's open obligations, which waits for the ledger's other scans.
-	closeCallTimeout = 60 * time.Second
 	// maxListedDays keeps a page of days with 64 ledgers each below pb.MaxPageBytes.
 	maxListedDays = 366
 )
@@ -51,14 +50,14 @@ func (e closingEnvironment) QueryLedger(
 	if err != nil {
 		return nil, err
 	}
-	if query.GetObligations() == nil {
+	if query.GetObligations() == nil && query.GetAccounts() == nil && query.GetDay().GetJournal() == nil {
 		return ledger.executeQuery(ctx, query)
 	}
-	ctx, cancel := context.WithTimeout(ctx, closeCallTimeout)
+	// A page waits for the ledger's other scans, and its failure restarts the whole read. So no probe ends it.
+	ctx, cancel := limitLongRead(ctx, new(atomic.Bool), func(context.Context) bool { return true })
 	defer cancel()
 	result := &pb.LedgerQueryResult{}
-	reply, queryError := ledger.client.QueryLinearizable(ctx, pb.Encode(query))
-	return result, getFirstError(ledger.decodeReply(reply, queryError, result), result.Error)
+	return result, ledger.runLimitedQuery(ctx, ctx, query, result)
 }
 
 func (e closingEnvironment) ExecuteOnLedger(

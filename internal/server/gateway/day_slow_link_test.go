@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"context"
+	"testing"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func TestPagesOfACloseCrossASlowLink(t *testing.T) {
+	newDayQuery := func(query *pb.DayQuery) *pb.LedgerQuery {
+		return &pb.LedgerQuery{Kind: &pb.LedgerQuery_Day{Day: query}}
+	}
+	for name, query := range map[string]*pb.LedgerQuery{
+		"obligations": {Kind: &pb.LedgerQuery_Obligations{Obligations: &pb.ObligationsQuery{}}},
+		"accounts":    {Kind: &pb.LedgerQuery_Accounts{Accounts: &pb.AccountsQuery{}}},
+		"journal":     newDayQuery(&pb.DayQuery{Kind: &pb.DayQuery_Journal{Journal: &pb.JournalRange{}}}),
+		"archive":     newDayQuery(&pb.DayQuery{Kind: &pb.DayQuery_Archive{Archive: &pb.ArchiveLocation{}}}),
+	} {
+		link := slowLink{transferTime: 2 * maxLongReadDuration}
+		if err := runOnSlowLink(t, link, func(ctx context.Context, g *Gateway) *pb.Error {
+			_, err := closingEnvironment{g}.QueryLedger(ctx, 1, query)
+			return err
+		}); err != nil {
+			t.Errorf("a page of %s with transfer_time=%s returned %v, expected no error", name, link.transferTime, err)
+		}
+	}
+}
