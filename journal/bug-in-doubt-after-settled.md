@@ -8,11 +8,15 @@ cycle read `IN_DOUBT`, and `PENDING` in lists.
 **Cause.** `SETTLED` needs every leg's view, and only the gateway had seen them all.
 
 **Fix.** From version 5 on, a gateway records a settlement that the shard has not confirmed on each of the cycle's ledgers, before it answers.
-One such record gives `SETTLED`. A submission gets that answer only if the shard has accepted it or a reachable ledger has its digest,
-because a reuse of the ID could differ on the unreachable ledger alone.
+One such record gives `SETTLED`. The record has the submission's digest, because a reuse of the ID could differ on the unreachable
+ledger alone.
 
 **Not kept.** At first such a `SETTLED` had empty legs for the unreachable ledger, which the audit found in simulation seeds 11200108 and
 11200279. A submission now supplies them, and a look-up without the shard is `UNAVAILABLE`.
+
+An independent test found two more faults in the first version. The record had no digest, which only the ledger of leg 0 holds, so a
+repetition was still `IN_DOUBT` without that ledger. And each chunk of 64 waiters waited for its own commit, which delayed the answers to
+tens of thousands of repetitions beyond their bound. Now 4,000 waiters share one wait.
 
 **Cost.** Such an answer waits for one commit, at most 1 s. A query reads one more history key for each claimed submission.
 

@@ -15,7 +15,7 @@ const (
 	lateRefusalVersion = 5
 	// keyAnswer, submission ID: the time of the first pb.RecordAnswersCommand with that ID, as 8 bytes.
 	keyAnswer = 'w'
-	// keySettlement, submission ID: one byte, if the ID was among the settled_ids of such a command.
+	// keySettlement, submission ID: the first pb.SettlementRecord with that ID, as one byte and 8 for each digest.
 	keySettlement = 'z'
 )
 
@@ -28,7 +28,7 @@ func (l *Ledger) isOutcomeCommandAllowed(caller machine.Role, command *pb.Ledger
 		return l.version >= lateRefusalVersion && abandon != nil ||
 			l.version >= submissionDigestVersion && command.GetRecordDigests() != nil
 	case machine.RoleFinder:
-		return l.version >= answerTimeVersion && answers != nil && len(answers.SettledIds) == 0 ||
+		return l.version >= answerTimeVersion && answers != nil && len(answers.Settlements) == 0 ||
 			l.version >= swap.FoundDeadlineVersion && isFinderID(abandon.GetSubmissionId()) && abandon.FirstTimeoutMs == 0
 	}
 	return false
@@ -39,21 +39,27 @@ func (l *Ledger) recordAnswers(command *pb.RecordAnswersCommand) *pb.LedgerResul
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "command has no known kind")
 	}
 	value := binary.BigEndian.AppendUint64(nil, uint64(l.timeMS))
-	l.storeFirstValue(keyAnswer, command.GetSubmissionIds(), value)
-	l.storeFirstValue(keySettlement, command.GetSettledIds(), []byte{1})
+	for _, id := range command.GetSubmissionIds() {
+		l.storeFirstValue(keyAnswer, id, value)
+	}
+	for _, settlement := range command.GetSettlements() {
+		encoded := []byte{1}
+		for _, digest := range settlement.Digests {
+			encoded = binary.BigEndian.AppendUint64(encoded, digest)
+		}
+		l.storeFirstValue(keySettlement, settlement.SubmissionId, encoded)
+	}
 	return accepted
 }
 
-// storeFirstValue stores value for each valid one of ids that has no key of kind.
-func (l *Ledger) storeFirstValue(kind byte, ids []string, value []byte) {
-	for _, id := range ids {
-		if key := l.buildKey(kind, id); swap.ValidateID("submission_id", id) == nil && l.history.Get(key) == nil {
-			l.history.Put(key, value)
-		}
+// storeFirstValue stores value if id is valid and has no key of kind.
+func (l *Ledger) storeFirstValue(kind byte, id string, value []byte) {
+	if key := l.buildKey(kind, id); swap.ValidateID("submission_id", id) == nil && l.history.Get(key) == nil {
+		l.history.Put(key, value)
 	}
 }
 
-// addSettlements sets IsSettled in the record of each of ids that has a claimed leg.
+// addSettlements sets IsSettled and SettledDigests in the record of each of ids that has a claimed leg.
 func addSettlements(history machine.HistoryReader, ids []string, records []*pb.SubmissionRecord) error {
 	for index, id := range ids {
 		if !swap.HasLegInState(records[index], pb.LegClaimed) {
@@ -64,6 +70,9 @@ func addSettlements(history machine.HistoryReader, ids []string, records []*pb.S
 			return err
 		}
 		records[index].IsSettled = value != nil
+		for offset := 1; offset+8 <= len(value); offset += 8 {
+			records[index].SettledDigests = append(records[index].SettledDigests, binary.BigEndian.Uint64(value[offset:]))
+		}
 	}
 	return nil
 }

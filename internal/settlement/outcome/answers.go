@@ -34,14 +34,14 @@ func (d *derivation) findLatestLedger() (latest uint32) {
 
 // recordAnswers makes one attempt. An answer that stays unrecorded can only fail an audit.
 func (r *Resolver) recordAnswers(ctx context.Context, answers answerLog) {
-	r.sendAnswerLog(ctx, answers, func(ids []string) *pb.RecordAnswersCommand {
+	sendAnswerLog(ctx, r, answers, func(ids []string) *pb.RecordAnswersCommand {
 		return &pb.RecordAnswersCommand{SubmissionIds: ids}
 	})
 }
 
-// sendAnswerLog sends each ledger of answers the results of buildRecord for its IDs.
-func (r *Resolver) sendAnswerLog(
-	ctx context.Context, answers answerLog, buildRecord func(ids []string) *pb.RecordAnswersCommand,
+// sendAnswerLog sends each ledger of answers the results of buildRecord for its items.
+func sendAnswerLog[Item any](
+	ctx context.Context, r *Resolver, answers map[uint32][]Item, buildRecord func(items []Item) *pb.RecordAnswersCommand,
 ) {
 	ledgers := slices.Sorted(maps.Keys(answers))
 	r.environment.RunConcurrently(len(ledgers), len(ledgers), func(index int) {

@@ -37,9 +37,12 @@ func (t *Tracker) CheckWaiters(ctx context.Context) {
 	}
 	ledgers := &ledgerRound{timeout: queryTimeout, ledgers: t.listReachableLedgers(ctx)}
 	chunks := t.chunkForLedgers(ctx, ledgers, due)
+	var unrecorded unrecordedSettlements
 	t.environment.RunConcurrently(len(chunks), maxConcurrentChunks, func(index int) {
-		t.checkWithLedgers(ctx, ledgers, chunks[index])
+		t.checkWithLedgers(ctx, ledgers, chunks[index], &unrecorded)
+		t.answerSettlements(ctx, &unrecorded, maxUnrecordedSettlements)
 	})
+	t.answerSettlements(ctx, &unrecorded, 1)
 }
 
 func (t *Tracker) getAge(pending *waiter) time.Duration {
@@ -146,30 +149,39 @@ func (t *Tracker) selectUnanswered(waiters []*waiter) []*waiter {
 	return slices.DeleteFunc(slices.Clone(waiters), func(pending *waiter) bool { return pending.isAnswered })
 }
 
-func (t *Tracker) checkWithLedgers(ctx context.Context, ledgers *ledgerRound, waiters []*waiter) {
+// checkWithLedgers adds each waiter whose answer must follow a settlement record to unrecorded, and updates the others.
+func (t *Tracker) checkWithLedgers(
+	ctx context.Context, ledgers *ledgerRound, waiters []*waiter, unrecorded *unrecordedSettlements,
+) {
 	waiters = t.selectUnanswered(waiters)
 	derivations := make([]*derivation, len(waiters))
 	for index, pending := range waiters {
 		derivations[index] = t.newDerivation(pending)
 	}
 	t.deriveCycles(ctx, ledgers, derivations)
-	t.recordDerivedSettlements(ctx, derivations...)
 	for index, pending := range waiters {
-		derived := derivations[index]
-		if derived.isConflict {
-			t.answerConflict(pending)
-			continue
+		if derived := derivations[index]; len(derived.listUnrecordedLedgers()) > 0 {
+			unrecorded.addWaiter(pending, derived)
+		} else {
+			t.applyDerivation(pending, derived)
 		}
-		cycle := derived.describeSubmission(derived.submission)
-		pending.isUndecidedOnLedgers, pending.isUsedOnLedgers = !cycle.Status.IsFinal(), derived.isUsed
-		t.recordAwaitedLedgers(pending, cycle.AwaitedLedgers)
-		if cycle.Status.IsFinal() {
-			t.config.OnDerived()
-			t.rememberRefusal(derived.submission, cycle)
-		}
-		if t.updateWaiter(pending, cycle) && cycle.Status.IsFinal() && swap.MatchesSubmission(cycle, derived.submission) {
-			t.addAnswer(derived)
-		}
+	}
+}
+
+func (t *Tracker) applyDerivation(pending *waiter, derived *derivation) {
+	if derived.isConflict {
+		t.answerConflict(pending)
+		return
+	}
+	cycle := derived.describeSubmission(derived.submission)
+	pending.isUndecidedOnLedgers, pending.isUsedOnLedgers = !cycle.Status.IsFinal(), derived.isUsed
+	t.recordAwaitedLedgers(pending, cycle.AwaitedLedgers)
+	if cycle.Status.IsFinal() {
+		t.config.OnDerived()
+		t.rememberRefusal(derived.submission, cycle)
+	}
+	if t.updateWaiter(pending, cycle) && cycle.Status.IsFinal() && swap.MatchesSubmission(cycle, derived.submission) {
+		t.addAnswer(derived)
 	}
 }
 

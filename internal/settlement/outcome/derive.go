@@ -136,7 +136,11 @@ func (d *derivation) observeViews(views ledgerViews) {
 // swap.MatchesSubmission cannot tell that from a leg that no view has, or from no_wait.
 func (d *derivation) hasOtherContent(views ledgerViews) bool {
 	for _, view := range views {
-		if digest := view.Record.GetSubmissionDigest(); d.submission != nil && digest != 0 && digest != d.digest {
+		digests := view.Record.GetSettledDigests()
+		if digest := view.Record.GetSubmissionDigest(); len(digests) == 0 && digest != 0 {
+			digests = []uint64{digest}
+		}
+		if d.submission != nil && len(digests) > 0 && !slices.Contains(digests, d.digest) {
 			return true
 		}
 	}

@@ -21,14 +21,15 @@ func (r *Resolver) CompleteList(ctx context.Context, shard int, cycles []*pb.Cyc
 			inFlight = append(inFlight, cycle)
 		}
 	}
-	for index, derived := range r.deriveListed(ctx, shard, inFlight) {
+	derivations := r.deriveListed(ctx, shard, inFlight)
+	for index, derived := range derivations {
 		if cycle := inFlight[index]; derived.cycle.GetStatus().IsFinal() {
 			adoptOutcome(cycle, derived.cycle)
 			cycle.LegStatuses, ended = nil, append(ended, cycle)
 		}
 	}
 	// A list of finished cycles that follows should have these.
-	withdrawn := r.waitUntilLogged(ctx, shard, ended)
+	withdrawn := r.waitUntilLogged(ctx, shard, ended, derivations...)
 	return slices.DeleteFunc(cycles, func(cycle *pb.Cycle) bool { return slices.Contains(withdrawn, cycle) })
 }
 
@@ -57,8 +58,10 @@ func (r *Resolver) deriveListed(ctx context.Context, shard int, cycles []*pb.Cyc
 }
 
 // waitUntilLogged gives shard probeTimeout to end cycles, which it had in flight and whose outcomes the
-// ledgers prove, and otherwise records the settled ones on their ledgers. It returns those that the shard has withdrawn.
-func (r *Resolver) waitUntilLogged(ctx context.Context, shard int, cycles []*pb.Cycle) (withdrawn []*pb.Cycle) {
+// ledgers prove, and otherwise records the settlements of derivations. It returns the cycles that the shard has withdrawn.
+func (r *Resolver) waitUntilLogged(
+	ctx context.Context, shard int, cycles []*pb.Cycle, derivations ...*derivation,
+) (withdrawn []*pb.Cycle) {
 	if len(cycles) == 0 {
 		return nil
 	}
@@ -78,11 +81,7 @@ func (r *Resolver) waitUntilLogged(ctx context.Context, shard int, cycles []*pb.
 		isUnlogged := slices.ContainsFunc(result.GetUnfinishedIds(), func(id string) bool { return isAwaited[id] })
 		if remaining <= 0 || !isUnlogged {
 			if isUnlogged || result == nil {
-				settlements := answerLog{}
-				for _, cycle := range cycles {
-					settlements.addSettlement(cycle, nil)
-				}
-				r.recordSettlements(ctx, settlements)
+				r.recordSettlements(ctx, derivations...)
 			}
 			return r.selectWithdrawn(ctx, shard, cycles)
 		}

@@ -60,7 +60,7 @@ func (r *Resolver) findInLedgers(ctx context.Context, submissionID string, isUnk
 	}
 	setUnconfirmedLedgers(found.cycle, found.views)
 	found.cycle.AnsweredAtMs = findAnswerTime(found.views)
-	r.recordDerivedSettlements(ctx, found)
+	r.recordSettlements(ctx, found)
 	r.recordLookUp(ctx, found)
 	return found.cycle, isUnknownToShard && haveAllAnswered
 }
@@ -95,9 +95,9 @@ func (r *Resolver) findInShards(
 // It returns nil if the shard withdraws the cycle instead.
 func (r *Resolver) completeCycle(ctx context.Context, shard int, cycle *pb.Cycle) *pb.Cycle {
 	isLogged := cycle.Status.IsFinal()
-	cycle = r.addLegStatuses(ctx, cycle)
+	found := r.addLegStatuses(ctx, cycle)
 	if !isLogged && cycle.Status.IsFinal() {
-		if len(r.waitUntilLogged(ctx, shard, []*pb.Cycle{cycle})) > 0 {
+		if len(r.waitUntilLogged(ctx, shard, []*pb.Cycle{cycle}, found)) > 0 {
 			return nil
 		}
 	} else if len(cycle.UnconfirmedLedgers) > 0 && r.isRetired(ctx, shard, cycle.CycleId) {
@@ -126,12 +126,12 @@ func adoptOutcome(cycle, derived *pb.Cycle) {
 
 // addLegStatuses completes a shard's view of a cycle with that of its ledgers.
 // They may already prove the outcome, which some gateway may have reported.
-func (r *Resolver) addLegStatuses(ctx context.Context, cycle *pb.Cycle) *pb.Cycle {
+func (r *Resolver) addLegStatuses(ctx context.Context, cycle *pb.Cycle) *derivation {
 	found := &derivation{
 		submissionID: cycle.SubmissionId, ledgers: listLedgers(cycle), abortReason: takeAbortReason(cycle),
 	}
 	if cycle.CycleId == "" || len(cycle.Legs) == 0 {
-		return cycle
+		return found
 	}
 	if cycle.Status.IsFinal() {
 		query := &pb.SubmissionsQuery{SubmissionIds: []string{cycle.SubmissionId}, WithAnswerTimes: true}
@@ -157,5 +157,5 @@ func (r *Resolver) addLegStatuses(ctx context.Context, cycle *pb.Cycle) *pb.Cycl
 	}
 	setUnconfirmedLedgers(cycle, found.views)
 	cycle.AnsweredAtMs = findAnswerTime(found.views)
-	return cycle
+	return found
 }

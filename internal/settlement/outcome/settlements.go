@@ -4,51 +4,72 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // The ledgers prove SETTLED only all together. So a gateway that reports it ahead of the shard first records it on each
 // of them, and any one then gives the same outcome (S6).
 
-// addSettlement adds cycle, if it has settled, for each of its ledgers that is not known from views to have that record.
-func (a answerLog) addSettlement(cycle *pb.Cycle, views ledgerViews) {
-	if cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
-		return
+// listSettledDigests returns pb.SettlementRecord.digests for a derivation with a SETTLED cycle.
+func (d *derivation) listSettledDigests() []uint64 {
+	if strings.HasPrefix(d.submissionID, swap.FinderPrefix) {
+		return nil
 	}
-	for _, ledger := range listLedgers(cycle) {
-		if view, hasAnswered := views[ledger]; views == nil || hasAnswered && !view.Record.GetIsSettled() {
-			a[ledger] = append(a[ledger], cycle.SubmissionId)
+	ledgers := listLedgers(d.cycle)
+	for _, ledger := range ledgers {
+		if digests := d.views[ledger].Record.GetSettledDigests(); len(digests) > 0 {
+			return digests
 		}
 	}
-}
-
-// recordDerivedSettlements precedes the answers to derivations.
-func (r *Resolver) recordDerivedSettlements(ctx context.Context, derivations ...*derivation) {
-	settlements := answerLog{}
-	for _, derived := range derivations {
-		settlements.addSettlement(derived.cycle, derived.views)
+	for _, ledger := range ledgers {
+		if digest := d.views[ledger].Record.GetSubmissionDigest(); digest != 0 {
+			return []uint64{digest}
+		}
 	}
-	r.recordSettlements(ctx, settlements)
+	// The cycle began before version 5, or the command with its digest was lost.
+	var submission wire.Submission
+	submission.SetMessage(&pb.CycleSubmission{Amount: d.cycle.Amount, Legs: d.cycle.Legs}, nil)
+	digest := submission.ComputeDigest()
+	return []uint64{wire.BuildMarkerDigest(digest, false), wire.BuildMarkerDigest(digest, true)}
 }
 
-// recordSettlements makes one attempt, like the copy of a refusal.
-func (r *Resolver) recordSettlements(ctx context.Context, settlements answerLog) {
-	r.sendAnswerLog(ctx, settlements, func(ids []string) *pb.RecordAnswersCommand {
-		return &pb.RecordAnswersCommand{SettledIds: ids}
+// listUnrecordedLedgers returns the reachable ledgers of a SETTLED cycle that lack its record.
+func (d *derivation) listUnrecordedLedgers() []uint32 {
+	if d.cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+		return nil
+	}
+	return slices.DeleteFunc(listLedgers(d.cycle), func(ledger uint32) bool {
+		view, hasAnswered := d.views[ledger]
+		return !hasAnswered || view.Record.GetIsSettled()
+	})
+}
+
+// recordSettlements precedes the answers to derivations. It makes one attempt, like the copy of a refusal.
+func (r *Resolver) recordSettlements(ctx context.Context, derivations ...*derivation) {
+	settlements := map[uint32][]*pb.SettlementRecord{}
+	for _, derived := range derivations {
+		for _, ledger := range derived.listUnrecordedLedgers() {
+			settlements[ledger] = append(settlements[ledger],
+				&pb.SettlementRecord{SubmissionId: derived.submissionID, Digests: derived.listSettledDigests()})
+		}
+	}
+	sendAnswerLog(ctx, r, settlements, func(records []*pb.SettlementRecord) *pb.RecordAnswersCommand {
+		return &pb.RecordAnswersCommand{Settlements: records}
 	})
 }
 
 // applyRecordedSettlement makes cycle, which is derived from views and may be nil, SETTLED if a view has that record.
-// A waiter also needs proof that its content is the cycle's, since it cannot compare the legs on an unreachable ledger.
+// A waiter cannot compare the legs on an unreachable ledger, so hasOtherContent compares the record's digests.
 func (d *derivation) applyRecordedSettlement(cycle *pb.Cycle, views ledgerViews) {
-	isSettled, isContentKnown := false, d.submission == nil || d.isAccepted
+	isSettled := false
 	for _, view := range views {
 		isSettled = isSettled || view.Record.GetIsSettled()
-		isContentKnown = isContentKnown || view.Record.GetSubmissionDigest() != 0
 	}
-	if isSettled && isContentKnown && !cycle.Status.IsFinal() {
+	if isSettled && !cycle.Status.IsFinal() {
 		cycle.Status, cycle.AwaitedLedgers = pb.CycleStatus_CYCLE_STATUS_SETTLED, nil
 		for _, status := range cycle.LegStatuses {
 			status.State = cmp.Or(status.State, pb.LegClaimed)

@@ -65,20 +65,65 @@ func TestReportedSettlementSurvivesALedgersOutage(t *testing.T) {
 }
 
 func TestRecordedSettlementAnswersNoOtherContent(t *testing.T) {
-	for unreachable, expected := range map[uint32]string{
-		1: answerConflict, 2: "CYCLE_STATUS_IN_DOUBT REFUSAL_REASON_UNSPECIFIED",
-	} {
+	for unreachable := uint32(1); unreachable <= 2; unreachable++ {
 		cluster, submission := settleWithoutShard(t)
 		newGateway(t, cluster).lookUpCycle("cycle")
 		reuse := proto.CloneOf(submission)
 		reuse.Legs[unreachable-1].Allocations[0].ObligationId = "other"
-		newIsolatedGateway(t, cluster, unreachable).requireAnswer(reuse, expected)
+		newIsolatedGateway(t, cluster, unreachable).requireAnswer(reuse, answerConflict)
+		reuse = proto.CloneOf(submission)
+		reuse.NoWait = true
+		newIsolatedGateway(t, cluster, unreachable).requireAnswer(reuse, answerConflict)
+	}
+}
+
+func TestRepetitionOfAReportedSettlementNeedsNoLedgerWithItsDigest(t *testing.T) {
+	for name, isDigestLost := range map[string]bool{"digest on ledger 2": false, "no digest": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster := sim.NewCluster(t)
+			cluster.Intercept = func(message *sim.Message) {
+				var request pb.LedgerRequest
+				message.IsLost = isDigestLost && message.Ledger != 0 && request.UnmarshalVT(message.Payload) == nil &&
+					len(request.Commands) > 0 && request.Commands[0].GetRecordDigests() != nil
+			}
+			submission := preparePair(cluster, "cycle", 1, 2)
+			submission.NoWait = true
+			cluster.Submit(submission)
+			cluster.RunUntilLegs("cycle", 2, pb.LegClaimed, time.Second)
+			newIsolatedGateway(t, cluster).lookUpCycle("cycle")
+			newIsolatedGateway(t, cluster, 2).requireAnswer(submission, answerSettled)
+			submission.Legs[1].Allocations[0].ObligationId = "other"
+			newIsolatedGateway(t, cluster, 2).requireAnswer(submission, answerConflict)
+		})
+	}
+}
+
+func TestChunksOfACheckShareTheirSettlementRecords(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	var submissions []*pb.CycleSubmission
+	for index := range 200 {
+		submissions = append(submissions, preparePair(cluster, fmt.Sprint("cycle-", index), 1, 2))
+		cluster.Submit(submissions[index])
+		cluster.RunUntilLegs(submissions[index].SubmissionId, 2, pb.LegClaimed, time.Second)
+	}
+	g, writeCount := newIsolatedGateway(t, cluster), 0
+	g.beforeCall = func(message any) {
+		commands, _ := message.([]*pb.LedgerCommand)
+		if len(commands) > 0 && len(commands[0].GetRecordAnswers().GetSubmissionIds()) == 0 {
+			writeCount++
+		}
+	}
+	received := g.startSubmissions(submissions...)
+	g.waitForAnswer(received)
+	if len(received.results) != len(submissions) || writeCount != 2 {
+		t.Errorf("result_count=%d and write_count=%d, expected %d and 2", len(received.results), writeCount, len(submissions))
 	}
 }
 
 func TestFinderCannotRecordASettlement(t *testing.T) {
 	cluster, _ := settleWithoutShard(t)
-	kind := &pb.LedgerCommand_RecordAnswers{RecordAnswers: &pb.RecordAnswersCommand{SettledIds: []string{"cycle"}}}
+	command := &pb.RecordAnswersCommand{Settlements: []*pb.SettlementRecord{{SubmissionId: "cycle"}}}
+	kind := &pb.LedgerCommand_RecordAnswers{RecordAnswers: command}
 	result := cluster.GetLedger(1).Execute(machine.RoleFinder, &pb.LedgerCommand{Kind: kind})[0]
 	if result.Error.GetCode() != pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
 		t.Errorf("result={%v}, expected PERMISSION_DENIED", result)

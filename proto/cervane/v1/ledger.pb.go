@@ -1783,8 +1783,7 @@ func (x *AbandonCommand) GetShard() uint32 {
 type RecordAnswersCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SubmissionIds []string               `protobuf:"bytes,1,rep,name=submission_ids,json=submissionIds,proto3" json:"submission_ids,omitempty"`
-	// The sender has read a claim of every leg of these cycles.
-	SettledIds    []string `protobuf:"bytes,2,rep,name=settled_ids,json=settledIds,proto3" json:"settled_ids,omitempty"`
+	Settlements   []*SettlementRecord    `protobuf:"bytes,3,rep,name=settlements,proto3" json:"settlements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1826,9 +1825,63 @@ func (x *RecordAnswersCommand) GetSubmissionIds() []string {
 	return nil
 }
 
-func (x *RecordAnswersCommand) GetSettledIds() []string {
+func (x *RecordAnswersCommand) GetSettlements() []*SettlementRecord {
 	if x != nil {
-		return x.SettledIds
+		return x.Settlements
+	}
+	return nil
+}
+
+// SettlementRecord names a cycle of which the sender has read a claim of every leg.
+type SettlementRecord struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SubmissionId string                 `protobuf:"bytes,1,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
+	// The AbandonCommand.digest of a client's submission, or one for each value of no_wait if that is unknown.
+	Digests       []uint64 `protobuf:"fixed64,2,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettlementRecord) Reset() {
+	*x = SettlementRecord{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettlementRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettlementRecord) ProtoMessage() {}
+
+func (x *SettlementRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettlementRecord.ProtoReflect.Descriptor instead.
+func (*SettlementRecord) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SettlementRecord) GetSubmissionId() string {
+	if x != nil {
+		return x.SubmissionId
+	}
+	return ""
+}
+
+func (x *SettlementRecord) GetDigests() []uint64 {
+	if x != nil {
+		return x.Digests
 	}
 	return nil
 }
@@ -1845,7 +1898,7 @@ type RecordDigestsCommand struct {
 
 func (x *RecordDigestsCommand) Reset() {
 	*x = RecordDigestsCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1910,7 @@ func (x *RecordDigestsCommand) String() string {
 func (*RecordDigestsCommand) ProtoMessage() {}
 
 func (x *RecordDigestsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1923,7 @@ func (x *RecordDigestsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordDigestsCommand.ProtoReflect.Descriptor instead.
 func (*RecordDigestsCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecordDigestsCommand) GetSubmissionIds() []string {
@@ -1899,7 +1952,7 @@ type RefusalPosition struct {
 
 func (x *RefusalPosition) Reset() {
 	*x = RefusalPosition{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +1964,7 @@ func (x *RefusalPosition) String() string {
 func (*RefusalPosition) ProtoMessage() {}
 
 func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +1977,7 @@ func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalPosition.ProtoReflect.Descriptor instead.
 func (*RefusalPosition) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RefusalPosition) GetShard() uint32 {
@@ -1952,7 +2005,7 @@ type RefusalQueueRecord struct {
 
 func (x *RefusalQueueRecord) Reset() {
 	*x = RefusalQueueRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2017,7 @@ func (x *RefusalQueueRecord) String() string {
 func (*RefusalQueueRecord) ProtoMessage() {}
 
 func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2030,7 @@ func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalQueueRecord.ProtoReflect.Descriptor instead.
 func (*RefusalQueueRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RefusalQueueRecord) GetAddedCount() uint64 {
@@ -2009,7 +2062,7 @@ type RetainCommand struct {
 
 func (x *RetainCommand) Reset() {
 	*x = RetainCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2074,7 @@ func (x *RetainCommand) String() string {
 func (*RetainCommand) ProtoMessage() {}
 
 func (x *RetainCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2087,7 @@ func (x *RetainCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainCommand.ProtoReflect.Descriptor instead.
 func (*RetainCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RetainCommand) GetShard() uint32 {
@@ -2079,7 +2132,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2144,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2157,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LockCommand) GetHashlock() []byte {
@@ -2151,7 +2204,7 @@ type ClaimCommand struct {
 
 func (x *ClaimCommand) Reset() {
 	*x = ClaimCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2216,7 @@ func (x *ClaimCommand) String() string {
 func (*ClaimCommand) ProtoMessage() {}
 
 func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2229,7 @@ func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommand.ProtoReflect.Descriptor instead.
 func (*ClaimCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ClaimCommand) GetSecret() []byte {
@@ -2226,7 +2279,7 @@ type RelayCommand struct {
 
 func (x *RelayCommand) Reset() {
 	*x = RelayCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2291,7 @@ func (x *RelayCommand) String() string {
 func (*RelayCommand) ProtoMessage() {}
 
 func (x *RelayCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2304,7 @@ func (x *RelayCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCommand.ProtoReflect.Descriptor instead.
 func (*RelayCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RelayCommand) GetSourceLedger() uint32 {
@@ -2317,7 +2370,7 @@ type ReleaseHeldCommand struct {
 
 func (x *ReleaseHeldCommand) Reset() {
 	*x = ReleaseHeldCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2382,7 @@ func (x *ReleaseHeldCommand) String() string {
 func (*ReleaseHeldCommand) ProtoMessage() {}
 
 func (x *ReleaseHeldCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2395,7 @@ func (x *ReleaseHeldCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHeldCommand.ProtoReflect.Descriptor instead.
 func (*ReleaseHeldCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReleaseHeldCommand) GetSecrets() [][]byte {
@@ -2393,7 +2446,7 @@ type LedgerQuery struct {
 
 func (x *LedgerQuery) Reset() {
 	*x = LedgerQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2458,7 @@ func (x *LedgerQuery) String() string {
 func (*LedgerQuery) ProtoMessage() {}
 
 func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2471,7 @@ func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQuery.ProtoReflect.Descriptor instead.
 func (*LedgerQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LedgerQuery) GetKind() isLedgerQuery_Kind {
@@ -2811,7 +2864,7 @@ type HeldSwapsQuery struct {
 
 func (x *HeldSwapsQuery) Reset() {
 	*x = HeldSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2823,7 +2876,7 @@ func (x *HeldSwapsQuery) String() string {
 func (*HeldSwapsQuery) ProtoMessage() {}
 
 func (x *HeldSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +2889,7 @@ func (x *HeldSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwapsQuery.ProtoReflect.Descriptor instead.
 func (*HeldSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HeldSwapsQuery) GetSwaps() []*HeldSwap {
@@ -2866,7 +2919,7 @@ type HeldSwap struct {
 
 func (x *HeldSwap) Reset() {
 	*x = HeldSwap{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +2931,7 @@ func (x *HeldSwap) String() string {
 func (*HeldSwap) ProtoMessage() {}
 
 func (x *HeldSwap) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +2944,7 @@ func (x *HeldSwap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwap.ProtoReflect.Descriptor instead.
 func (*HeldSwap) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HeldSwap) GetHashlock() []byte {
@@ -2933,7 +2986,7 @@ type HeldSwapsAnswer struct {
 
 func (x *HeldSwapsAnswer) Reset() {
 	*x = HeldSwapsAnswer{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +2998,7 @@ func (x *HeldSwapsAnswer) String() string {
 func (*HeldSwapsAnswer) ProtoMessage() {}
 
 func (x *HeldSwapsAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3011,7 @@ func (x *HeldSwapsAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwapsAnswer.ProtoReflect.Descriptor instead.
 func (*HeldSwapsAnswer) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HeldSwapsAnswer) GetLedger() uint32 {
@@ -2990,7 +3043,7 @@ type SwapEvidence struct {
 
 func (x *SwapEvidence) Reset() {
 	*x = SwapEvidence{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3055,7 @@ func (x *SwapEvidence) String() string {
 func (*SwapEvidence) ProtoMessage() {}
 
 func (x *SwapEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3068,7 @@ func (x *SwapEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapEvidence.ProtoReflect.Descriptor instead.
 func (*SwapEvidence) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SwapEvidence) GetSecret() []byte {
@@ -3054,7 +3107,7 @@ type ForwardedQuery struct {
 
 func (x *ForwardedQuery) Reset() {
 	*x = ForwardedQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3119,7 @@ func (x *ForwardedQuery) String() string {
 func (*ForwardedQuery) ProtoMessage() {}
 
 func (x *ForwardedQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3132,7 @@ func (x *ForwardedQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedQuery.ProtoReflect.Descriptor instead.
 func (*ForwardedQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ForwardedQuery) GetLedger() uint32 {
@@ -3121,7 +3174,7 @@ type LegProgressQuery struct {
 
 func (x *LegProgressQuery) Reset() {
 	*x = LegProgressQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3186,7 @@ func (x *LegProgressQuery) String() string {
 func (*LegProgressQuery) ProtoMessage() {}
 
 func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3199,7 @@ func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegProgressQuery.ProtoReflect.Descriptor instead.
 func (*LegProgressQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LegProgressQuery) GetHashlocks() []byte {
@@ -3167,7 +3220,7 @@ type LedgerStatusQuery struct {
 
 func (x *LedgerStatusQuery) Reset() {
 	*x = LedgerStatusQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3179,7 +3232,7 @@ func (x *LedgerStatusQuery) String() string {
 func (*LedgerStatusQuery) ProtoMessage() {}
 
 func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3192,7 +3245,7 @@ func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatusQuery.ProtoReflect.Descriptor instead.
 func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LedgerStatusQuery) GetAfterRevocationSequence() uint64 {
@@ -3212,7 +3265,7 @@ type PostsQuery struct {
 
 func (x *PostsQuery) Reset() {
 	*x = PostsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3224,7 +3277,7 @@ func (x *PostsQuery) String() string {
 func (*PostsQuery) ProtoMessage() {}
 
 func (x *PostsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3237,7 +3290,7 @@ func (x *PostsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostsQuery.ProtoReflect.Descriptor instead.
 func (*PostsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PostsQuery) GetPosts() []*PostCommand {
@@ -3257,7 +3310,7 @@ type DepositsQuery struct {
 
 func (x *DepositsQuery) Reset() {
 	*x = DepositsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3322,7 @@ func (x *DepositsQuery) String() string {
 func (*DepositsQuery) ProtoMessage() {}
 
 func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3335,7 @@ func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositsQuery.ProtoReflect.Descriptor instead.
 func (*DepositsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DepositsQuery) GetDeposits() []*TransferCommand {
@@ -3302,7 +3355,7 @@ type OpenStateQuery struct {
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +3367,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3380,7 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *OpenStateQuery) GetAsDebtGraph() bool {
@@ -3349,7 +3402,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3414,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3427,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -3423,7 +3476,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3435,7 +3488,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3448,7 +3501,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -3538,7 +3591,7 @@ type ObligationKey struct {
 
 func (x *ObligationKey) Reset() {
 	*x = ObligationKey{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3550,7 +3603,7 @@ func (x *ObligationKey) String() string {
 func (*ObligationKey) ProtoMessage() {}
 
 func (x *ObligationKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3563,7 +3616,7 @@ func (x *ObligationKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKey.ProtoReflect.Descriptor instead.
 func (*ObligationKey) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ObligationKey) GetDebtor() string {
@@ -3589,7 +3642,7 @@ type ObligationKeysQuery struct {
 
 func (x *ObligationKeysQuery) Reset() {
 	*x = ObligationKeysQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3601,7 +3654,7 @@ func (x *ObligationKeysQuery) String() string {
 func (*ObligationKeysQuery) ProtoMessage() {}
 
 func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3614,7 +3667,7 @@ func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKeysQuery.ProtoReflect.Descriptor instead.
 func (*ObligationKeysQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ObligationKeysQuery) GetKeys() []*ObligationKey {
@@ -3639,7 +3692,7 @@ type SubmissionsQuery struct {
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3651,7 +3704,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3664,7 +3717,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -3708,7 +3761,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3720,7 +3773,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3733,7 +3786,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -3776,7 +3829,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3788,7 +3841,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3801,7 +3854,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -3839,7 +3892,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3851,7 +3904,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3864,7 +3917,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -3905,7 +3958,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3917,7 +3970,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3930,7 +3983,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -3978,7 +4031,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3990,7 +4043,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4003,7 +4056,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -4027,7 +4080,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4039,7 +4092,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4052,7 +4105,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -4097,7 +4150,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4109,7 +4162,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4122,7 +4175,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -4199,7 +4252,7 @@ type LedgerQueryResult struct {
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4211,7 +4264,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4224,7 +4277,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -4462,7 +4515,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4474,7 +4527,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4487,7 +4540,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -4666,15 +4719,17 @@ type SubmissionRecord struct {
 	AnsweredAtMs int64 `protobuf:"varint,62,opt,name=answered_at_ms,json=answeredAtMs,proto3" json:"answered_at_ms,omitempty"`
 	// Only in the answer to a query: the digest of the submission that swaps belong to, or 0 if that is unknown.
 	SubmissionDigest uint64 `protobuf:"fixed64,63,opt,name=submission_digest,json=submissionDigest,proto3" json:"submission_digest,omitempty"`
-	// Only in the answer to a query: the ledger has claimed a leg, and the ID is in RecordAnswersCommand.settled_ids.
-	IsSettled     bool `protobuf:"varint,64,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only in the answer to a query: the ledger has claimed a leg, and the ID is in RecordAnswersCommand.settlements.
+	IsSettled bool `protobuf:"varint,64,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
+	// Only with is_settled: SettlementRecord.digests.
+	SettledDigests []uint64 `protobuf:"fixed64,65,rep,packed,name=settled_digests,json=settledDigests,proto3" json:"settled_digests,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4686,7 +4741,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4699,7 +4754,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -4758,6 +4813,13 @@ func (x *SubmissionRecord) GetIsSettled() bool {
 	return false
 }
 
+func (x *SubmissionRecord) GetSettledDigests() []uint64 {
+	if x != nil {
+		return x.SettledDigests
+	}
+	return nil
+}
+
 type SwapRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Terms     *SwapTerms             `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
@@ -4773,7 +4835,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4785,7 +4847,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4798,7 +4860,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -4852,7 +4914,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4864,7 +4926,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4877,7 +4939,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -5083,11 +5145,13 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"submission\x18= \x01(\v2\x1b.cervane.v1.CycleSubmissionR\n" +
 	"submission\x12\x14\n" +
-	"\x05shard\x18> \x01(\rR\x05shard\"^\n" +
+	"\x05shard\x18> \x01(\rR\x05shard\"\x83\x01\n" +
 	"\x14RecordAnswersCommand\x12%\n" +
-	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x1f\n" +
-	"\vsettled_ids\x18\x02 \x03(\tR\n" +
-	"settledIds\"W\n" +
+	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12>\n" +
+	"\vsettlements\x18\x03 \x03(\v2\x1c.cervane.v1.SettlementRecordR\vsettlementsJ\x04\b\x02\x10\x03\"Q\n" +
+	"\x10SettlementRecord\x12#\n" +
+	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12\x18\n" +
+	"\adigests\x18\x02 \x03(\x06R\adigests\"W\n" +
 	"\x14RecordDigestsCommand\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\"=\n" +
@@ -5312,7 +5376,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fawaits_controls\x182 \x01(\bR\x0eawaitsControls\x1a?\n" +
 	"\x11WatermarksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xcd\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf6\x02\n" +
 	"\x10SubmissionRecord\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12,\n" +
 	"\x05swaps\x18\x02 \x03(\v2\x16.cervane.v1.SwapRecordR\x05swaps\x123\n" +
@@ -5322,7 +5386,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0eanswered_at_ms\x18> \x01(\x03R\fansweredAtMs\x12+\n" +
 	"\x11submission_digest\x18? \x01(\x06R\x10submissionDigest\x12\x1d\n" +
 	"\n" +
-	"is_settled\x18@ \x01(\bR\tisSettled\"\xd4\x01\n" +
+	"is_settled\x18@ \x01(\bR\tisSettled\x12'\n" +
+	"\x0fsettled_digests\x18A \x03(\x06R\x0esettledDigests\"\xd4\x01\n" +
 	"\n" +
 	"SwapRecord\x12+\n" +
 	"\x05terms\x18\x01 \x01(\v2\x15.cervane.v1.SwapTermsR\x05terms\x12)\n" +
@@ -5354,7 +5419,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -5374,64 +5439,65 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*RevokedToken)(nil),            // 15: cervane.v1.RevokedToken
 	(*AbandonCommand)(nil),          // 16: cervane.v1.AbandonCommand
 	(*RecordAnswersCommand)(nil),    // 17: cervane.v1.RecordAnswersCommand
-	(*RecordDigestsCommand)(nil),    // 18: cervane.v1.RecordDigestsCommand
-	(*RefusalPosition)(nil),         // 19: cervane.v1.RefusalPosition
-	(*RefusalQueueRecord)(nil),      // 20: cervane.v1.RefusalQueueRecord
-	(*RetainCommand)(nil),           // 21: cervane.v1.RetainCommand
-	(*LockCommand)(nil),             // 22: cervane.v1.LockCommand
-	(*ClaimCommand)(nil),            // 23: cervane.v1.ClaimCommand
-	(*RelayCommand)(nil),            // 24: cervane.v1.RelayCommand
-	(*ReleaseHeldCommand)(nil),      // 25: cervane.v1.ReleaseHeldCommand
-	(*LedgerQuery)(nil),             // 26: cervane.v1.LedgerQuery
-	(*HeldSwapsQuery)(nil),          // 27: cervane.v1.HeldSwapsQuery
-	(*HeldSwap)(nil),                // 28: cervane.v1.HeldSwap
-	(*HeldSwapsAnswer)(nil),         // 29: cervane.v1.HeldSwapsAnswer
-	(*SwapEvidence)(nil),            // 30: cervane.v1.SwapEvidence
-	(*ForwardedQuery)(nil),          // 31: cervane.v1.ForwardedQuery
-	(*LegProgressQuery)(nil),        // 32: cervane.v1.LegProgressQuery
-	(*LedgerStatusQuery)(nil),       // 33: cervane.v1.LedgerStatusQuery
-	(*PostsQuery)(nil),              // 34: cervane.v1.PostsQuery
-	(*DepositsQuery)(nil),           // 35: cervane.v1.DepositsQuery
-	(*OpenStateQuery)(nil),          // 36: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 37: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 38: cervane.v1.ObligationsQuery
-	(*ObligationKey)(nil),           // 39: cervane.v1.ObligationKey
-	(*ObligationKeysQuery)(nil),     // 40: cervane.v1.ObligationKeysQuery
-	(*SubmissionsQuery)(nil),        // 41: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 42: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 43: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 44: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 45: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 46: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 47: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),          // 48: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),       // 49: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 50: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 51: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 52: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 53: cervane.v1.LegRecord
-	nil,                             // 54: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*DayCommand)(nil),              // 55: cervane.v1.DayCommand
-	(*Error)(nil),                   // 56: cervane.v1.Error
-	(*Actor)(nil),                   // 57: cervane.v1.Actor
-	(*Obligation)(nil),              // 58: cervane.v1.Obligation
-	(*Account)(nil),                 // 59: cervane.v1.Account
-	(*LegStatus)(nil),               // 60: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 61: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 62: cervane.v1.ObligationState
-	(*DayResult)(nil),               // 63: cervane.v1.DayResult
-	(*OperatorAction)(nil),          // 64: cervane.v1.OperatorAction
-	(*CycleSubmission)(nil),         // 65: cervane.v1.CycleSubmission
-	(*OperatorActionsQuery)(nil),    // 66: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                // 67: cervane.v1.DayQuery
-	(ObligationEligibility)(0),      // 68: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),        // 69: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 70: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 71: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 72: cervane.v1.Position
-	(*DerivedRefusal)(nil),          // 73: cervane.v1.DerivedRefusal
-	(*SwapTerms)(nil),               // 74: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 75: cervane.v1.Leg
+	(*SettlementRecord)(nil),        // 18: cervane.v1.SettlementRecord
+	(*RecordDigestsCommand)(nil),    // 19: cervane.v1.RecordDigestsCommand
+	(*RefusalPosition)(nil),         // 20: cervane.v1.RefusalPosition
+	(*RefusalQueueRecord)(nil),      // 21: cervane.v1.RefusalQueueRecord
+	(*RetainCommand)(nil),           // 22: cervane.v1.RetainCommand
+	(*LockCommand)(nil),             // 23: cervane.v1.LockCommand
+	(*ClaimCommand)(nil),            // 24: cervane.v1.ClaimCommand
+	(*RelayCommand)(nil),            // 25: cervane.v1.RelayCommand
+	(*ReleaseHeldCommand)(nil),      // 26: cervane.v1.ReleaseHeldCommand
+	(*LedgerQuery)(nil),             // 27: cervane.v1.LedgerQuery
+	(*HeldSwapsQuery)(nil),          // 28: cervane.v1.HeldSwapsQuery
+	(*HeldSwap)(nil),                // 29: cervane.v1.HeldSwap
+	(*HeldSwapsAnswer)(nil),         // 30: cervane.v1.HeldSwapsAnswer
+	(*SwapEvidence)(nil),            // 31: cervane.v1.SwapEvidence
+	(*ForwardedQuery)(nil),          // 32: cervane.v1.ForwardedQuery
+	(*LegProgressQuery)(nil),        // 33: cervane.v1.LegProgressQuery
+	(*LedgerStatusQuery)(nil),       // 34: cervane.v1.LedgerStatusQuery
+	(*PostsQuery)(nil),              // 35: cervane.v1.PostsQuery
+	(*DepositsQuery)(nil),           // 36: cervane.v1.DepositsQuery
+	(*OpenStateQuery)(nil),          // 37: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),           // 38: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),        // 39: cervane.v1.ObligationsQuery
+	(*ObligationKey)(nil),           // 40: cervane.v1.ObligationKey
+	(*ObligationKeysQuery)(nil),     // 41: cervane.v1.ObligationKeysQuery
+	(*SubmissionsQuery)(nil),        // 42: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 43: cervane.v1.OpenSwapsQuery
+	(*RevealsQuery)(nil),            // 44: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 45: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 46: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 47: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 48: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),          // 49: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),       // 50: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 51: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 52: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 53: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 54: cervane.v1.LegRecord
+	nil,                             // 55: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*DayCommand)(nil),              // 56: cervane.v1.DayCommand
+	(*Error)(nil),                   // 57: cervane.v1.Error
+	(*Actor)(nil),                   // 58: cervane.v1.Actor
+	(*Obligation)(nil),              // 59: cervane.v1.Obligation
+	(*Account)(nil),                 // 60: cervane.v1.Account
+	(*LegStatus)(nil),               // 61: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 62: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 63: cervane.v1.ObligationState
+	(*DayResult)(nil),               // 64: cervane.v1.DayResult
+	(*OperatorAction)(nil),          // 65: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),         // 66: cervane.v1.CycleSubmission
+	(*OperatorActionsQuery)(nil),    // 67: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                // 68: cervane.v1.DayQuery
+	(ObligationEligibility)(0),      // 69: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),        // 70: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 71: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 72: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 73: cervane.v1.Position
+	(*DerivedRefusal)(nil),          // 74: cervane.v1.DerivedRefusal
+	(*SwapTerms)(nil),               // 75: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 76: cervane.v1.Leg
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -5448,91 +5514,92 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	9,  // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
 	12, // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
 	13, // 13: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
-	55, // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
-	19, // 15: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
+	56, // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	20, // 15: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
 	17, // 16: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
-	22, // 17: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	23, // 18: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	24, // 19: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	25, // 20: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
-	21, // 21: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	18, // 22: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
-	56, // 23: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	23, // 17: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	24, // 18: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	25, // 19: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	26, // 20: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
+	22, // 21: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	19, // 22: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
+	57, // 23: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
 	3,  // 24: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
-	57, // 25: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
+	58, // 25: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
 	2,  // 26: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
-	56, // 27: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	58, // 28: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	59, // 29: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	60, // 30: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	61, // 31: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	62, // 32: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	63, // 33: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	56, // 34: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	59, // 35: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	64, // 36: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
-	61, // 37: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	65, // 38: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
-	33, // 39: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	37, // 40: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	38, // 41: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	41, // 42: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	42, // 43: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	43, // 44: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	36, // 45: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	44, // 46: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	45, // 47: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	46, // 48: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	47, // 49: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	48, // 50: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	34, // 51: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	35, // 52: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	66, // 53: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	40, // 54: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	67, // 55: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	32, // 56: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	11, // 57: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
-	13, // 58: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
-	27, // 59: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
-	31, // 60: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
-	28, // 61: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
-	30, // 62: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
-	5,  // 63: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10, // 64: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	62, // 65: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	68, // 66: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	39, // 67: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	56, // 68: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	50, // 69: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	59, // 70: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	58, // 71: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	51, // 72: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	24, // 73: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	69, // 74: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	70, // 75: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	71, // 76: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	72, // 77: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	72, // 78: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,  // 79: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	64, // 80: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13, // 81: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	63, // 82: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	73, // 83: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	19, // 84: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	29, // 85: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
-	54, // 86: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	15, // 87: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	52, // 88: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	61, // 89: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	74, // 90: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	53, // 91: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	75, // 92: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	60, // 93: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	94, // [94:94] is the sub-list for method output_type
-	94, // [94:94] is the sub-list for method input_type
-	94, // [94:94] is the sub-list for extension type_name
-	94, // [94:94] is the sub-list for extension extendee
-	0,  // [0:94] is the sub-list for field type_name
+	57, // 27: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	59, // 28: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	60, // 29: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	61, // 30: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	62, // 31: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	63, // 32: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	64, // 33: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	57, // 34: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	60, // 35: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	65, // 36: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	62, // 37: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	66, // 38: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	18, // 39: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
+	34, // 40: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	38, // 41: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	39, // 42: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	42, // 43: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	43, // 44: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	44, // 45: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	37, // 46: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	45, // 47: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	46, // 48: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	47, // 49: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	48, // 50: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	49, // 51: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	35, // 52: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	36, // 53: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	67, // 54: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	41, // 55: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	68, // 56: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	33, // 57: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	11, // 58: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	13, // 59: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
+	28, // 60: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
+	32, // 61: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
+	29, // 62: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
+	31, // 63: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
+	5,  // 64: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10, // 65: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	63, // 66: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	69, // 67: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	40, // 68: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	57, // 69: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	51, // 70: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	60, // 71: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	59, // 72: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	52, // 73: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	25, // 74: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	70, // 75: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	71, // 76: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	72, // 77: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	73, // 78: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	73, // 79: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,  // 80: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	65, // 81: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13, // 82: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	64, // 83: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	74, // 84: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	20, // 85: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	30, // 86: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
+	55, // 87: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	15, // 88: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	53, // 89: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	62, // 90: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	75, // 91: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	54, // 92: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	76, // 93: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	61, // 94: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	95, // [95:95] is the sub-list for method output_type
+	95, // [95:95] is the sub-list for method input_type
+	95, // [95:95] is the sub-list for extension type_name
+	95, // [95:95] is the sub-list for extension extendee
+	0,  // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -5571,7 +5638,7 @@ func file_cervane_v1_ledger_proto_init() {
 	}
 	file_cervane_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	file_cervane_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{
+	file_cervane_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{
 		(*LedgerQuery_Status)(nil),
 		(*LedgerQuery_Accounts)(nil),
 		(*LedgerQuery_Obligations)(nil),
@@ -5596,14 +5663,14 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_HeldSwaps)(nil),
 		(*LedgerQuery_Forwarded)(nil),
 	}
-	file_cervane_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   55,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
