@@ -10,14 +10,17 @@ the paged reads: release 0.3.0 read the debts and the accounts in one query.
 them were missing from the debts and deducted from the balances, so the plan spent those funds twice and ended early. The ledger skipped
 the paid debts, so this gateway overtook the other and logged the cut-off, after which a ledger pays nothing.
 
-**Fix.** A gateway plans again if the ledger has omitted any payment of its plan, and not only after a skipped debtor. The limit of four
-plans stays.
+A partial payment between the reads, also by the debtor itself, had the same effect. So had a payment between two pages of the accounts,
+of which the plan saw only the debit.
+
+**Fix.** A gateway plans again until a plan is empty and its account pages have one cursor. No debtor of a due debt has free funds at
+that cursor. The limit of four plans stays, so that continuous traffic cannot prevent the cut-off.
+
+**Failed attempt.** Planning again only if the ledger's count of payments is below the plan's missed the partial payment and the pages.
 
 **Rejected.** Reading the accounts first would lose the receipts of the other gateway's payments instead.
 
-**Limit.** The check compares counts, not amounts. It misses a plan whose only outdated debts were paid in part. The other gateway then
-makes the missing payments, unless this one logs the cut-off first. No run has shown that case.
+**Cost.** A close that pays anything reads the remaining open debts and the accounts a second time, and under traffic up to four times.
+Cash that circulates gets 64 passes instead of 16. No replicated rule changes.
 
-**Cost.** A close with `--pay-due` usually reads the open debts a second time, and at most four times. No replicated rule changes.
-
-**Test.** `TestClosePaysAllFundedDebtsBesideAnotherGateway` in `internal/settlement/closing`.
+**Tests.** `concurrent_payments_test.go` in `internal/settlement/closing`.

@@ -146,9 +146,8 @@ func (c *Closer) AdvanceStatements(ctx context.Context) (isInProgress bool, err 
 }
 
 func (c *Closer) forEachLedger(day *pb.LedgerDay, limit int, run func(ledger uint32) *pb.Error) *pb.Error {
-	if knownCount := len(c.environment.ListLedgers()); int(day.LedgerCount) > knownCount {
-		return newUnavailableError("date=%s covers %d ledgers, and this gateway knows %d",
-			swap.FormatDate(day.Date), day.LedgerCount, knownCount)
+	if err := checkLedgerCount(day, len(c.environment.ListLedgers())); err != nil {
+		return err
 	}
 	return forEachGroup(c.environment, int(day.LedgerCount), limit, run)
 }

@@ -65,13 +65,26 @@ type Calendar struct {
 	pausedCount    int
 }
 
-// ReadCalendar needs every ledger.
+// ReadCalendar needs every ledger, including those that a day covers and environment does not list yet.
 func ReadCalendar(ctx context.Context, environment Environment, fromDate uint32) (*Calendar, *pb.Error) {
 	calendar, err := readPartialCalendar(ctx, environment, fromDate)
 	if err != nil {
 		return nil, err
 	}
+	for _, date := range calendar.listDates() {
+		if err := checkLedgerCount(calendar.mergeDay(date), len(calendar.States)); err != nil {
+			return nil, err
+		}
+	}
 	return calendar, nil
+}
+
+func checkLedgerCount(day *pb.LedgerDay, knownCount int) *pb.Error {
+	if int(day.LedgerCount) > knownCount {
+		return newUnavailableError("date=%s covers %d ledgers, and this gateway knows %d",
+			swap.FormatDate(day.Date), day.LedgerCount, knownCount)
+	}
+	return nil
 }
 
 // readPartialCalendar also returns a calendar with an error. The state of a ledger that has not answered is nil.

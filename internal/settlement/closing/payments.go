@@ -22,6 +22,8 @@ type plannedPayment struct{ debt, precedingDebt int32 }
 
 const noDebt = -1
 
+// payDueDebts plans again until no debtor of a due debt has free funds. A plan's own success does not show that: a
+// payment between the reads of the debts and of the accounts is deducted twice.
 func (c *Closer) payDueDebts(ctx context.Context, ledger, date uint32) *pb.Error {
 	getFreeAmount := func(debt *pb.Obligation, timeMS int64) (int64, bool) {
 		return debt.Amount - debt.Pending - debt.Settled,
@@ -36,7 +38,12 @@ func (c *Closer) payDueDebts(ctx context.Context, ledger, date uint32) *pb.Error
 		if err != nil {
 			return err
 		}
-		if isOutdated, err := c.executePlan(ctx, ledger, date, table, planPayments(table, pages)); !isOutdated {
+		plan := planPayments(table, pages)
+		// Account pages of different cursors can have a payment's debit without its credit.
+		if len(plan) == 0 && pages[0].Cursor == pages[len(pages)-1].Cursor {
+			return nil
+		}
+		if err := c.executePlan(ctx, ledger, date, table, plan); err != nil {
 			return err
 		}
 	}
@@ -44,11 +51,9 @@ func (c *Closer) payDueDebts(ctx context.Context, ledger, date uint32) *pb.Error
 }
 
 // executePlan leaves out the rest of a debtor's payments once the ledger has found an older debt of it unpaid.
-// A plan is also outdated if the ledger omits a payment: another gateway may have made it between the reads of the debts
-// and of the accounts, and the plan has then deducted it twice.
 func (c *Closer) executePlan(
 	ctx context.Context, ledger, date uint32, table *debtTable, plan []plannedPayment,
-) (isOutdated bool, err *pb.Error) {
+) *pb.Error {
 	isSkipped := map[string]bool{}
 	for payments := range slices.Chunk(plan, paymentsPerCommand) {
 		command := &pb.PayDueCommand{Date: date}
@@ -65,14 +70,13 @@ func (c *Closer) executePlan(
 		kind := &pb.DayCommand_PayDue{PayDue: command}
 		result, err := c.environment.ExecuteOnLedger(ctx, ledger, pb.NewDayCommand(&pb.DayCommand{Kind: kind}))
 		if err != nil {
-			return false, err
+			return err
 		}
-		isOutdated = isOutdated || int(result.Day.GetPaidCount()) < len(command.Debts)
 		for _, debtor := range result.Day.GetSkippedDebtors() {
 			isSkipped[debtor] = true
 		}
 	}
-	return isOutdated, nil
+	return nil
 }
 
 // planPayments lists the debts to pay, each debtor's oldest first, and again where a receipt funds more of one.
