@@ -11,30 +11,33 @@ const monthPattern = `(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)`
 
 // monthSpellings has one line for each month, which starts with its abbreviation in monthPattern. The languages are
 // English, German, French, Spanish, Italian, Portuguese, Dutch and Swedish.
-const monthSpellings = `jan january januar jänner janvier janv enero ene gennaio janeiro januari
+const monthSpellings = `jan january januar jänner janvier janv enero ene gennaio gen janeiro januari
 feb february februar février fevrier févr febrero febbraio fevereiro fev februari
 mar march märz maerz mär mrz mars marzo março maart mrt
 apr april avril avr abril abr aprile
-may mai mayo maggio maio mei maj
-jun june juni juin junio giugno junho
-jul july juli juillet juil julio luglio julho
-aug august août aout agosto augustus augusti
+may mai mayo maggio mag maio mei maj
+jun june juni juin junio giugno giu junho
+jul july juli juillet juil julio luglio lug julho
+aug august août aout agosto ago augustus augusti
 sep sept september septembre septiembre settembre setembro
-oct october oktober okt octobre octubre ottobre outubro
+oct october oktober okt octobre octubre ottobre ott outubro
 nov november novembre noviembre novembro
 dec december dezember dez décembre déc diciembre dic dicembre dezembro`
 
 // ignoredWords may occur within a date, or between it and a match of dueWord.
-const ignoredWords = `st nd rd th er of de the on is date am zum le el il г
-mon tue wed thu fri sat sun monday tuesday wednesday thursday friday saturday sunday`
+const ignoredWords = `st nd rd th er of de the on is date am zum le el il г r
+mon tue wed thu fri sat sun monday tuesday wednesday thursday friday saturday sunday mo di mi do fr sa so`
 
-const dueStems = `due|payable|pay ?by|matur|deadline|f(?:ä|ae)llig|zahlbar|[ée]ch[ée]ance|venc|scad|verval|förfall`
+const dueStems = `due|payable|pay ?by|matur|deadline|f(?:ä|ae)llig|zahlbar|[ée]ch[ée]ance|venc|scad|verval|förfall|` +
+	`zahlungs(?:ziel|termin)|betaldag`
 
 var (
 	// dueWord matches a normalized word that announces a due date.
 	dueWord = regexp.MustCompile(`^(?:(?:` + dueStems + `)\pL*|pay|by|before|bis)\PL*$`)
 	// dateHeader matches the header of a column of dates.
-	dateHeader = regexp.MustCompile(`(?i)(?:^|\PL)(?:` + dueStems + `|date|fecha)|datum|(?-i:\p{Ll}(?:Date|Due))`)
+	dateHeader = regexp.MustCompile(`(?i)(?:^|\PL)(?:` + dueStems + `|date|fecha|valuta|termin(?:e|\PL|$)|data\PL|` +
+		`(?:pay|payment|settle|settlement)\PL*(?:on|by|day|date)(?:\PL|$))|datum|` +
+		`(?-i:\p{Ll}(?:Date|Due))`)
 
 	wordReplacements = buildWordReplacements()
 )
@@ -53,10 +56,24 @@ func buildWordReplacements() map[string]string {
 	return replacements
 }
 
+// normalizeCharacter returns the lower case of a letter, a hyphen for any dash or connector, a slash for a backslash,
+// and a space for any other punctuation or symbol that occurs in no date.
+func normalizeCharacter(character rune) rune {
+	switch {
+	case unicode.In(character, unicode.Dash, unicode.Pc):
+		return '-'
+	case character == '\\':
+		return '/'
+	case unicode.In(character, unicode.P, unicode.S) && !strings.ContainsRune("./", character):
+		return ' '
+	}
+	return unicode.ToLower(character)
+}
+
 // normalizeWords returns text in lower case, with wordReplacements applied and one space between its words.
 func normalizeWords(text string) string {
 	var replaced strings.Builder
-	for text = strings.ToLower(text); text != ""; {
+	for text = strings.Map(normalizeCharacter, text); text != ""; {
 		tail := strings.TrimLeftFunc(text, unicode.IsLetter)
 		letters := text[:len(text)-len(tail)]
 		if replacement, found := wordReplacements[letters]; found {
@@ -64,11 +81,12 @@ func normalizeWords(text string) string {
 		}
 		text = strings.TrimLeftFunc(tail, func(character rune) bool { return !unicode.IsLetter(character) })
 		replaced.WriteString(letters)
-		replaced.WriteString(tail[:len(tail)-len(text)])
-	}
-	isSeparator := func(character rune) bool {
-		return unicode.IsSpace(character) || strings.ContainsRune(`()[]:;,="`, character)
+		separator := tail[:len(tail)-len(text)]
+		if separator != "" && separator[0] != ' ' && dueWord.MatchString(letters) {
+			separator = " " + strings.TrimLeft(separator, "-.")
+		}
+		replaced.WriteString(separator)
 	}
 	isPunctuation := func(word string) bool { return strings.Trim(word, "-.") == "" }
-	return strings.Join(slices.DeleteFunc(strings.FieldsFunc(replaced.String(), isSeparator), isPunctuation), " ")
+	return strings.Join(slices.DeleteFunc(strings.Fields(replaced.String()), isPunctuation), " ")
 }

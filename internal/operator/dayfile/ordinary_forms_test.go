@@ -37,6 +37,7 @@ func TestOrdinaryFormsOfAFileGiveTheSameObligations(t *testing.T) {
 func TestAmbiguousFormsOfAFileAreRefusedWithTheCause(t *testing.T) {
 	for content, expectedError := range map[string]string{
 		commaHeader + "\r1,a,b,1,5\r2,a,b,1,5\n":                                 "mix a bare carriage return with LF",
+		commaHeader + ",reference\n1,a,b,1,1,25050E+03\n":                        "the number may continue",
 		commaHeader + "\n1,a,b,1,1.2505E+03\n":                                   "scientific notation may have lost digits",
 		commaHeader + "\n1,a,b,1,1.250505E+03\n":                                 "too many decimal places",
 		"id,ledger,amount,debtor,creditor,note\n\"1\",1,5,Smith, John,\"b\"\n":   "the name may continue",

@@ -12,6 +12,7 @@ type dateContext int
 
 const (
 	contextText dateContext = iota
+	contextCellStart
 	contextWholeCell
 	// contextDue is the position after a match of dueWord, or any position in a column that matches dateHeader.
 	contextDue
@@ -26,19 +27,24 @@ type datePattern struct {
 	template string
 }
 
+// tailPattern matches what may follow a date: another word, a time or its zone, the end of a range, or a script without
+// spaces.
+const tailPattern = `\.?($| .*|t\d.*|z(?: .*)?|-\d\d?[:/. ].*|[-/]\d{4}-.*|[\p{Han}\p{Hiragana}\p{Hangul}].*)$`
+
 func newDatePattern(minContext dateContext, expression, template string) datePattern {
 	expression = strings.NewReplacer("MONTH", monthPattern, "_", `[-/. ]*`).Replace(expression)
-	return datePattern{minContext, regexp.MustCompile(`^(?:` + expression + `)\.?($|[ +!?].*|t\d.*)$`), template}
+	return datePattern{minContext, regexp.MustCompile(`^(?:` + expression + `)` + tailPattern), template}
 }
 
 // datePatterns needs more context for a form that is more often no date.
 var datePatterns = []datePattern{
 	newDatePattern(contextText, `(\d\d?[-/.] ?\d\d?[-/.] ?\d{4}|\d{4}[-/.] ?\d\d?[-/.] ?\d\d?)`, "$1"),
-	newDatePattern(contextText, `(\d{4}) ?[年년] ?(\d\d?) ?[月월] ?(\d\d?) ?[日일]?`, "$1/$2/$3"),
+	newDatePattern(contextText, `(\d{4}|\d\d) ?[年년] ?(\d\d?) ?[月월] ?(\d\d?) ?[日일]?`, "$1/$2/$3"),
 	newDatePattern(contextText, `(\d\d?)_MONTH_(\d{4})|MONTH_(\d\d?)[-/. ]+(\d{4})`, "$1$5 $2$4 $3$6"),
 
-	newDatePattern(contextWholeCell, `(\d\d?[-/.]\d\d?[-/.]\d\d)`, "$1"),
-	newDatePattern(contextWholeCell, `(\d\d?)_MONTH_(\d\d)|MONTH_(\d\d?)[-/. ]+(\d\d)`, "$1$5 $2$4 $3$6"),
+	newDatePattern(contextCellStart, `(\d\d?[-/.]\d\d?[-/.]\d\d)`, "$1"),
+	newDatePattern(contextCellStart, `(\d\d?)_MONTH_(\d\d)|MONTH_(\d\d?)[-/. ]+(\d\d)`, "$1$5 $2$4 $3$6"),
+
 	newDatePattern(contextWholeCell, `(\d\d?)_MONTH|MONTH_(\d\d?)`, "$1$4 $2$3 NEXT"),
 	newDatePattern(contextWholeCell, `(\d\d?)\.(\d\d?)\.`, "$1.$2.NEXT"),
 	newDatePattern(contextWholeCell, `MONTH_(\d{4})`, "1 $1 $2"),
@@ -46,8 +52,11 @@ var datePatterns = []datePattern{
 	newDatePattern(contextWholeCell, `(\d{8})(?:[t ]?\d{6}z?)?`, "$1"),
 	newDatePattern(contextWholeCell, `(\d\d)(\d\d)(\d{4})`, "$1/$2/$3"),
 	newDatePattern(contextWholeCell, `(\d\d?)_\pL+_(\d{4})|(\d{4})_\pL{3,}_(\d\d?)`, "$1$4 dec $2$3"),
-	newDatePattern(contextWholeCell, `(\d\d?)-\pL{3,}\.?-(\d\d)`, "$1 dec $2"),
+	newDatePattern(contextWholeCell, `(\d\d?)[-/]\pL{3,}\.?[-/](\d\d)`, "$1 dec $2"),
+	// These Portuguese and Italian abbreviations are also English words, so they need a year.
+	newDatePattern(contextWholeCell, `(\d\d?)_(?:set|out)_(\d\d)`, "$1 oct $2"),
 
+	newDatePattern(contextDue, `(\d\d?) \pL{3,} (\d\d)`, "$1 dec $2"),
 	newDatePattern(contextDue, `(\d\d)(\d\d)(\d\d)`, "$1/$2/$3"),
 	newDatePattern(contextDue, `(\d\d?)/(\d\d?)`, "$1/$2/NEXT"),
 }
@@ -94,7 +103,7 @@ func parseLeadingDate(text string, context dateContext, today time.Time) (readin
 			}
 		}
 		if len(readings) > 0 {
-			return readings, strings.TrimSpace(tail)
+			return readings, strings.TrimLeft(tail, " -/")
 		}
 	}
 	_, tail, _ = strings.Cut(text, " ")

@@ -91,7 +91,8 @@ func (t *table) isSplitNumber(cells []string, mark money.DecimalMark) bool {
 	if number == "" || next == "" || next == "0" || (pointIndex >= 0 && pointIndex != len(number)-len(".000")) {
 		return false
 	}
-	if whole, _, _ := strings.Cut(next, "."); len(whole) > max(len("000"), t.maxDecimalPlaces) {
+	hasExponent := strings.Contains(next, "E+")
+	if whole, _, _ := strings.Cut(next, "."); len(whole) > max(len("000"), t.maxDecimalPlaces) && !hasExponent {
 		return false
 	}
 	joined := number + "," + next
@@ -99,5 +100,5 @@ func (t *table) isSplitNumber(cells []string, mark money.DecimalMark) bool {
 		return false
 	}
 	_, err := money.ParseWithMark(joined, t.maxDecimalPlaces, money.MarkUnknown)
-	return err == nil || errors.Is(err, money.ErrAmbiguous)
+	return err == nil || errors.Is(err, money.ErrAmbiguous) || hasExponent && errors.Is(err, money.ErrScientific)
 }

@@ -44,3 +44,22 @@ func TestDueDateInUnusedTextIsRefused(t *testing.T) {
 	}
 	runFileCases(t, testCases)
 }
+
+func TestCompleteDateWithAnyAdjacentCharacterIsRefused(t *testing.T) {
+	const future = "has the future date"
+	var testCases []fileCase
+	for _, cell := range []string{
+		"2028-08-15Z", "'15/08/2028", "2028\u201308\u201315", "15/08/2028*", "15.08.2028-30.08.2028", "Ago 15, 2028",
+		"15/ago/28", "15 Set 28", "2028\u5e748\u670815\u65e5\u307e\u3067", "Mi, 15.09.27", "15/09/27 EOD",
+		"15-Sep-27 (30 days)", "15 wrze\u015bnia 2027 r.", "#15/09/2027#", "2027_09_15", "15/out/27",
+		"2027-09-15/2027-09-30", "due-2027-09-15", "due15/09/2027", "Zahlungsziel 15.09.27", "27\u5e749\u670815\u65e5",
+	} {
+		testCases = append(testCases, buildHeaderCase("Other", future, cell), buildHeaderCase("Payment due", future, cell))
+	}
+	for _, header := range []string{
+		"PAYDATE", "paydate", "Zahlungsziel", "Valuta", "Pay on", "Payment day", "Settle by", "Data pagamento", "Termin",
+	} {
+		testCases = append(testCases, buildHeaderCase(header, future, "270915"), buildHeaderCase(header, future, "15 Eyl 27"))
+	}
+	runFileCases(t, testCases)
+}
