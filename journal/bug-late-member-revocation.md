@@ -9,8 +9,11 @@ partition healed, and was then revoked everywhere.
 
 **Fix.** Both are the call's first step.
 
-**Cost.** While shard 1 is down, a revocation acts on its own gateway up to 1 s later, still before the answer.
+A second test found that this missed a token from a fast clock if the registry answered only during the wait. After a failed first read, the
+call now reads the list again, and is `UNAVAILABLE` if it has such a token. The client's repetition revokes it.
+
+**Cost.** While shard 1 is down, a revocation acts on its own gateway up to 1 s later, still before the answer, and a member's takes 1 s longer.
 
 **Left.** As with [`RemoveMember`](bug-late-removal.md), an attempt that is delayed before its gateway starts it looks like a new call.
 
-**Test.** `TestMemberRevocationThatWaitsForALedgerEndsNoLaterToken`.
+**Tests.** `TestMemberRevocationThatWaitsForALedgerEndsNoLaterToken` and `TestMemberRevocationCoversATokenThatTheRegistryListsLate`.

@@ -75,7 +75,8 @@ func (g *Gateway) revokeRemovedMember(ctx context.Context, name string, earlierT
 	switch {
 	case err != nil:
 	case matches[name].isRemoved:
-		_, err = g.revokeTokens(ctx, g.buildRevocations(ctx, earlierTokens.TokenId, name), name)
+		revocations, _ := g.buildRevocations(ctx, earlierTokens.TokenId, name)
+		_, err = g.revokeTokens(ctx, revocations, name)
 	default:
 		g.addRevocations(0, earlierTokens)
 		err = getFirstError(mapConcurrently(g.ledgers, func(ledger *ledgerGroup) *pb.Error {

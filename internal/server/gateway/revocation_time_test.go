@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cervane/cervane/internal/lab/fault"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -46,4 +47,25 @@ func TestIssuedTokenOutlastsAnEarlierRevocationByAFastClock(t *testing.T) {
 		requireNoError(t, getError(f.operator.RevokeToken(ctx, &pb.RevokeTokenRequest{Participant: "alice"})))
 		expectRevoked(t, f.operator, issued.Token)
 	}
+}
+
+func TestMemberRevocationCoversATokenThatTheRegistryListsLate(t *testing.T) {
+	t.Parallel()
+	f, ctx := startFixture(t, append(singleProcessGroups, "ledger_count=1")...), newTestContext(t)
+	f.addMembers(t, "alice")
+	token := f.issueTokenOfFastClock(t, "alice")
+	requireNoError(t, getError(f.operator.WithToken(token).ListTokens(ctx, &pb.ListTokensRequest{Subject: "alice"})))
+	_, resumeShard := f.InjectFault(fault.Fault{Action: fault.ActionPause, Target: "coordinator"})
+	_, resumeLedger := f.InjectFault(fault.Fault{Action: fault.ActionPause, Target: "ledger/1"})
+	time.Sleep(3 * time.Second)
+	revocationErrors := make(chan error, 1)
+	go func() {
+		revocationErrors <- getError(f.operator.RevokeToken(ctx, &pb.RevokeTokenRequest{Participant: "alice"}))
+	}()
+	// The call's first read of the registry times out after 1 s, and it then waits for a ledger.
+	time.Sleep(1500 * time.Millisecond)
+	resumeShard()
+	resumeLedger()
+	requireNoError(t, <-revocationErrors)
+	expectRevoked(t, f.operator, token)
 }

@@ -16,8 +16,9 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 	// A member's revocation is built before any wait, during which the client may repeat the call elsewhere and issue
 	// a new token.
 	var revocations []*pb.RevokedToken
+	isListed := true
 	if name := request.Participant; swap.ValidateParticipant("participant", name) == nil {
-		revocations = g.buildRevocations(ctx, getMemberRevocationID(name), name)
+		revocations, isListed = g.buildRevocations(ctx, getMemberRevocationID(name), name)
 	}
 	gateError := (&revocationGate{tokens: g.tokens}).admitWrites(ctx)
 	if tokenEnd := getTokenEnd(ctx); tokenEnd != nil {
@@ -29,7 +30,7 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 		return nil, lookupError
 	}
 	if revocations == nil {
-		revocations = g.buildRevocations(ctx, revokedID, "")
+		revocations, _ = g.buildRevocations(ctx, revokedID, "")
 	}
 	if gateError != nil {
 		return nil, g.revokeProvisionally(ctx, revocations, request.Participant)
@@ -37,6 +38,14 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 	response, err := g.revokeTokens(ctx, revocations, request.Participant)
 	if err != nil {
 		return nil, err
+	}
+	if !isListed {
+		// A token that the registry lists only now may follow this call's first step, so only a repetition may revoke it.
+		further, _ := g.listFurtherRevocations(context.WithoutCancel(ctx), revocations[0], request.Participant)
+		if slices.ContainsFunc(further, func(r *pb.RevokedToken) bool { return g.tokens.getRevocation(r.TokenId) == nil }) {
+			return nil, pb.NewError(codeUnavailable, "the revocation is in effect, but not for the tokens of "+
+				"participant=%q with a later date, which the registry has listed too late", request.Participant)
+		}
 	}
 	if response.Unchecked = lookupError != nil; response.Unchecked && !auth.HasTokenIDChecksum(revokedID) {
 		return nil, pb.NewError(codeUnavailable,
@@ -47,10 +56,11 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 }
 
 // buildRevocations returns the revocation with id, which is that of participant's tokens unless that is empty, and then
-// the result of listFurtherRevocations.
-func (g *Gateway) buildRevocations(ctx context.Context, id, participant string) []*pb.RevokedToken {
+// the results of listFurtherRevocations.
+func (g *Gateway) buildRevocations(ctx context.Context, id, participant string) (_ []*pb.RevokedToken, isListed bool) {
 	revocation := g.buildRevocation(ctx, id, participant)
-	return slices.Insert(g.listFurtherRevocations(context.WithoutCancel(ctx), revocation, participant), 0, revocation)
+	further, isListed := g.listFurtherRevocations(context.WithoutCancel(ctx), revocation, participant)
+	return slices.Insert(further, 0, revocation), isListed
 }
 
 // revokeTokens makes revocations, which is a result of buildRevocations for participant.
@@ -102,10 +112,11 @@ func (l *ledgerGroup) storeRevocations(revocations []*pb.RevokedToken) *pb.Error
 
 // listFurtherRevocations revokes by ID the listed tokens whose own claims may hide them from revocation. Those are
 // participant's tokens from a clock that is ahead or, without participant, the descendants of the revoked token,
-// which lose their ancestors if a gateway of release 0.3.0 renews them. It omits what the registry reports too late.
+// which lose their ancestors if a gateway of release 0.3.0 renews them. isListed is false if the registry has not
+// reported all of them in time.
 func (g *Gateway) listFurtherRevocations(
 	ctx context.Context, revocation *pb.RevokedToken, participant string,
-) (further []*pb.RevokedToken) {
+) (further []*pb.RevokedToken, isListed bool) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	query := &pb.TokensQuery{Subject: participant, Limit: maxRecordedTokens}
@@ -113,7 +124,7 @@ func (g *Gateway) listFurtherRevocations(
 		query.AncestorId = revocation.TokenId
 	}
 	for {
-		records, _ := g.findTokens(ctx, query)
+		records, err := g.findTokens(ctx, query)
 		for _, record := range records {
 			claims := convertTokenRecord(record)
 			isPostdated := claims.Subject == participant && claims.Scope == auth.ScopeParticipant &&
@@ -127,7 +138,7 @@ func (g *Gateway) listFurtherRevocations(
 			query.AfterTokenId = record.TokenId
 		}
 		if len(records) < maxRecordedTokens {
-			return further
+			return further, err == nil
 		}
 	}
 }
