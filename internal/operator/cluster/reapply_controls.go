@@ -42,9 +42,7 @@ func planControls(ctx context.Context, ledgers []*ledgerReapplication) error {
 func isAppliedOnRestoredLedger(
 	ctx context.Context, ledgers []*ledgerReapplication, change *pb.ConfigureAccountCommand,
 ) (bool, error) {
-	request := proto.CloneOf(change)
-	request.LedgerCount = 0
-	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Configuration{Configuration: request}}
+	query := newConfigurationQuery(change)
 	for _, r := range ledgers {
 		if r.isAdded {
 			continue
@@ -58,6 +56,13 @@ func isAppliedOnRestoredLedger(
 		}
 	}
 	return false, nil
+}
+
+// newConfigurationQuery looks up the request ID of change. The digest of that ID has no ledger_count.
+func newConfigurationQuery(change *pb.ConfigureAccountCommand) *pb.LedgerQuery {
+	request := proto.CloneOf(change)
+	request.LedgerCount = 0
+	return &pb.LedgerQuery{Kind: &pb.LedgerQuery_Configuration{Configuration: request}}
 }
 
 // readWrites is readLostWrites for the ledger's file, with the result of planControls in each command.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -46,12 +47,11 @@ func planExtraWrites(ledgers []*ledgerReapplication) error {
 // listResumptions lifts each suspension whose line has yet to apply, so that the writes before that line are accepted.
 func (r *ledgerReapplication) listResumptions(state ledgerCopy) (commands []*pb.LedgerCommand, err error) {
 	for index, change := range r.suspensions {
-		result, rejection := state.executeQuery(
-			&pb.LedgerQuery{Kind: &pb.LedgerQuery_Configuration{Configuration: change}})
-		if rejection != nil {
-			return nil, rejection
+		answer, err := state.lookUpConfiguration(change)
+		if err != nil {
+			return nil, err
 		}
-		if answer := result.PostResults[0]; answer.Duplicate || answer.Error != nil {
+		if answer.Duplicate || answer.Error != nil {
 			continue
 		}
 		resumption := &pb.ConfigureAccountCommand{
@@ -61,6 +61,42 @@ func (r *ledgerReapplication) listResumptions(state ledgerCopy) (commands []*pb.
 		commands = append(commands, buildConfiguration(resumption))
 	}
 	return commands, nil
+}
+
+// findSupersededLines returns the numbers of the lines in which an earlier run has set a control, if state already has a
+// later line for that control. Their IDs differ on each restored cluster, so a ledger would apply them out of order.
+func (r *ledgerReapplication) findSupersededLines(state ledgerCopy) (map[int]bool, error) {
+	isSuperseded, runLines := map[int]bool{}, map[controlKey][]int{}
+	if !r.isAdded {
+		return isSuperseded, nil
+	}
+	err := readLostWrites(r.getPath(), r.writeCount, func(lineNumber int, command *pb.LedgerCommand) error {
+		for _, change := range listControlChanges(command) {
+			if earlierLines := runLines[change.controlKey]; len(earlierLines) > 0 {
+				answer, err := state.lookUpConfiguration(command.GetConfigureAccount())
+				if err != nil {
+					return err
+				}
+				for _, earlierLine := range earlierLines {
+					isSuperseded[earlierLine] = isSuperseded[earlierLine] || answer.Duplicate
+				}
+			}
+			if strings.HasPrefix(change.requestID, "reapply-") {
+				runLines[change.controlKey] = append(runLines[change.controlKey], lineNumber)
+			}
+		}
+		return nil
+	})
+	return isSuperseded, err
+}
+
+// lookUpConfiguration returns what the copy knows of the request ID of change.
+func (c ledgerCopy) lookUpConfiguration(change *pb.ConfigureAccountCommand) (*pb.LedgerResult, error) {
+	result, rejection := c.executeQuery(newConfigurationQuery(change))
+	if rejection != nil {
+		return nil, rejection
+	}
+	return result.PostResults[0], nil
 }
 
 // selectNewWrites runs commands, and returns those that are neither rejected nor duplicates.

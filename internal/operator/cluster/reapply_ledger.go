@@ -138,9 +138,15 @@ func (r *ledgerReapplication) classifyRun(ctx context.Context, state ledgerCopy)
 // cancellation would write off the part that a rejected payment should have settled.
 func (r *ledgerReapplication) classifyWrites(ctx context.Context, state ledgerCopy) error {
 	rejectedLines, restrictions := map[obligationKey]int{}, map[obligationKey]restriction{}
-	err := r.readWrites(func(lineNumber int, command *pb.LedgerCommand) (err error) {
+	isSuperseded, err := r.findSupersededLines(state)
+	if err != nil {
+		return err
+	}
+	err = r.readWrites(func(lineNumber int, command *pb.LedgerCommand) (err error) {
 		key, result := getObligationKey(command), &pb.LedgerResult{}
-		if earlierLine := rejectedLines[key]; earlierLine != 0 {
+		if isSuperseded[lineNumber] {
+			result.Duplicate = true
+		} else if earlierLine := rejectedLines[key]; earlierLine != 0 {
 			result.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 				"it follows line %d, a rejected write of the same obligation", earlierLine)
 		} else if result, err = state.execute(command); err != nil {
