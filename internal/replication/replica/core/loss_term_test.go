@@ -40,3 +40,13 @@ func TestKnownIssueSecondLossIsRecognisedWithAClockBehindTheBackup(t *testing.T)
 	}
 	knownissue.ExpectFailure(t, "no loss is recognised", err)
 }
+
+func TestKnownIssueElectionsAfterALossBeforeTheBackupAreNoFurtherLoss(t *testing.T) {
+	const electionCount = 3
+	backupTerm := getTermAfterLoss(7, backupTime-2*time.Second)
+	var err error
+	if HasAcceptedLossSince(backupTerm+electionCount, backupTerm, backupTime.Milliseconds()) {
+		err = errors.New("three elections are recognised as a loss, expected none")
+	}
+	knownissue.ExpectFailure(t, "recognised as a loss", err)
+}
