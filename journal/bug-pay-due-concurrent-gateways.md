@@ -17,6 +17,7 @@ of which the plan saw only the debit.
 that cursor. The limit of four plans stays, so that continuous traffic cannot prevent the cut-off.
 
 **Failed attempt.** Planning again only if the ledger's count of payments is below the plan's missed the partial payment and the pages.
+An independent test of the close showed the former by killing the other gateway: a debtor closed with 1,000 in funds and 1,000 unpaid.
 
 **Rejected.** Reading the accounts first would lose the receipts of the other gateway's payments instead.
 
