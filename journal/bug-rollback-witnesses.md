@@ -21,7 +21,7 @@ follow. `cluster accept-loss` ends that refusal too.
 
 A saved commit must not fence a healthy group, because no restart would cure that. The file has a checksum, and the cluster's ID, which a
 restore changes. After an accepted loss, a group's time can be earlier than a saved one, but its term is later. So a saved commit is
-compared by term first, is never merged into a member's own evidence, and a time without a term is not saved.
+compared by term first, is kept apart from a member's other evidence, and a time without a term is not saved.
 
 ## What cannot be noticed
 

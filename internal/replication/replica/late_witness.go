@@ -86,5 +86,6 @@ func (n *Node) updateUncheckedGaps(update func(gaps []*pb.RestartGap) []*pb.Rest
 	n.markerMutex.Lock()
 	defer n.markerMutex.Unlock()
 	marker := n.readMarker()
-	n.replaceMarker(core.GetCommitBound(marker), update(marker.UncheckedGaps)...)
+	marker.UncheckedGaps = update(marker.UncheckedGaps)
+	n.replaceMarker(marker)
 }

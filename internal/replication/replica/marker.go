@@ -3,7 +3,6 @@ package replica
 import (
 	"path/filepath"
 
-	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/replication/storage/disk"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -40,15 +39,13 @@ func (n *Node) writeMarker() {
 	n.markerMutex.Lock()
 	defer n.markerMutex.Unlock()
 	if !n.hasMarker() {
-		n.replaceMarker(core.CommitBound{})
+		n.replaceMarker(&pb.WitnessReport{})
 	}
 }
 
 // replaceMarker only logs a failure: the next start tries again, and the peers' markers serve meanwhile. The caller
 // holds markerMutex, unless every worker has ended.
-func (n *Node) replaceMarker(committed core.CommitBound, uncheckedGaps ...*pb.RestartGap) {
-	report := committed.BuildReport()
-	report.UncheckedGaps = uncheckedGaps
+func (n *Node) replaceMarker(report *pb.WitnessReport) {
 	directory, name := n.locateMarker()
 	err := directory.WriteMessage(name, markerFormat, report)
 	if err != nil {

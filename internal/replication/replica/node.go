@@ -151,7 +151,8 @@ func (n *Node) openStorage() (err error) {
 	if err == nil {
 		coreConfig := config.buildCoreConfig()
 		coreConfig.HasServedBefore = config.Permit != PermitGenesis
-		coreConfig.Committed = core.GetCommitBound(n.readMarker())
+		marker := n.readMarker()
+		coreConfig.Committed, coreConfig.SavedCommit = core.GetCommitBound(marker), marker.SavedCommit
 		if n.records != nil {
 			coreConfig.VotingRecord, n.generations = new(n.records.stored), n.records.stored.Generations
 		}
@@ -252,7 +253,7 @@ func (n *Node) shutDown() {
 	n.metrics.unregisterCollectors()
 	cause := context.Cause(n.ctx)
 	if errors.Is(cause, core.ErrLostCommit) {
-		n.replaceMarker(core.LostCommitBound)
+		n.replaceMarker(core.LostCommitBound.BuildReport())
 	}
 	n.err = errors.Join(n.store.Close(), n.records.closeFile())
 	if !errors.Is(cause, errStopped) {

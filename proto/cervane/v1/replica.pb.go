@@ -409,7 +409,9 @@ type RestartGap struct {
 	// The group's time at the start of the member that has noted the gap.
 	MemberStartMs int64 `protobuf:"varint,3,opt,name=member_start_ms,json=memberStartMs,proto3" json:"member_start_ms,omitempty"`
 	// The term of the entry with start_ms.
-	StartTerm     uint64 `protobuf:"varint,4,opt,name=start_term,json=startTerm,proto3" json:"start_term,omitempty"`
+	StartTerm uint64 `protobuf:"varint,4,opt,name=start_term,json=startTerm,proto3" json:"start_term,omitempty"`
+	// The term of the entry with end_ms.
+	EndTerm       uint64 `protobuf:"varint,5,opt,name=end_term,json=endTerm,proto3" json:"end_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +470,13 @@ func (x *RestartGap) GetMemberStartMs() int64 {
 func (x *RestartGap) GetStartTerm() uint64 {
 	if x != nil {
 		return x.StartTerm
+	}
+	return 0
+}
+
+func (x *RestartGap) GetEndTerm() uint64 {
+	if x != nil {
+		return x.EndTerm
 	}
 	return 0
 }
@@ -1349,6 +1358,8 @@ type MemberReport struct {
 	// Set in an answer: the sender's log, less the entries that it has not written and that no leader can count.
 	RetainedTerm  *uint64 `protobuf:"varint,48,opt,name=retained_term,json=retainedTerm,proto3,oneof" json:"retained_term,omitempty"`
 	RetainedIndex uint64  `protobuf:"varint,49,opt,name=retained_index,json=retainedIndex,proto3" json:"retained_index,omitempty"`
+	// Set in an answer by a fenced member: the latest commit that it knows from the witnesses' files.
+	SavedCommit   *SavedCommit `protobuf:"bytes,50,opt,name=saved_commit,json=savedCommit,proto3" json:"saved_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1584,6 +1595,13 @@ func (x *MemberReport) GetRetainedIndex() uint64 {
 		return x.RetainedIndex
 	}
 	return 0
+}
+
+func (x *MemberReport) GetSavedCommit() *SavedCommit {
+	if x != nil {
+		return x.SavedCommit
+	}
+	return nil
 }
 
 type PeerMessage struct {
@@ -2170,14 +2188,15 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\acommits\x18\x02 \x03(\v2-.cervane.v1.StoredWitnessCommits.CommitsEntryR\acommits\x1aS\n" +
 	"\fCommitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.cervane.v1.SavedCommitR\x05value:\x028\x01\"\x85\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.cervane.v1.SavedCommitR\x05value:\x028\x01\"\xa0\x01\n" +
 	"\n" +
 	"RestartGap\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x15\n" +
 	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\x12&\n" +
 	"\x0fmember_start_ms\x18\x03 \x01(\x03R\rmemberStartMs\x12\x1d\n" +
 	"\n" +
-	"start_term\x18\x04 \x01(\x04R\tstartTerm\"\f\n" +
+	"start_term\x18\x04 \x01(\x04R\tstartTerm\x12\x19\n" +
+	"\bend_term\x18\x05 \x01(\x04R\aendTerm\"\f\n" +
 	"\n" +
 	"GroupEmpty\" \n" +
 	"\n" +
@@ -2242,7 +2261,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x13excluded_member_ids\x18\x11 \x03(\x04R\x11excludedMemberIds\x12,\n" +
 	"\x12blocked_member_ids\x18\x12 \x03(\x04R\x10blockedMemberIds\x125\n" +
 	"\bsettings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\x12\x1b\n" +
-	"\tdata_loss\x18( \x01(\tR\bdataLoss\"\xb6\t\n" +
+	"\tdata_loss\x18( \x01(\tR\bdataLoss\"\xf2\t\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -2276,7 +2295,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x11is_record_current\x18. \x01(\bR\x0fisRecordCurrent\x12'\n" +
 	"\x0fconfirms_record\x18/ \x01(\bR\x0econfirmsRecord\x12(\n" +
 	"\rretained_term\x180 \x01(\x04H\x01R\fretainedTerm\x88\x01\x01\x12%\n" +
-	"\x0eretained_index\x181 \x01(\x04R\rretainedIndexB\x11\n" +
+	"\x0eretained_index\x181 \x01(\x04R\rretainedIndex\x12:\n" +
+	"\fsaved_commit\x182 \x01(\v2\x17.cervane.v1.SavedCommitR\vsavedCommitB\x11\n" +
 	"\x0f_logged_time_msB\x10\n" +
 	"\x0e_retained_term\"_\n" +
 	"\vPeerMessage\x12\x14\n" +
@@ -2409,37 +2429,38 @@ var file_cervane_v1_replica_proto_depIdxs = []int32{
 	1,  // 7: cervane.v1.MemberStatus.role:type_name -> cervane.v1.MemberRole
 	26, // 8: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
 	26, // 9: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
-	19, // 10: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
-	20, // 11: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
-	22, // 12: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
-	24, // 13: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
-	26, // 14: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
-	4,  // 15: cervane.v1.StoredWitnessCommits.CommitsEntry.value:type_name -> cervane.v1.SavedCommit
-	10, // 16: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
-	13, // 17: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
-	14, // 18: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
-	7,  // 19: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
-	7,  // 20: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
-	7,  // 21: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
-	7,  // 22: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
-	21, // 23: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
-	23, // 24: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
-	2,  // 25: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
-	12, // 26: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
-	8,  // 27: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
-	16, // 28: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
-	17, // 29: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
-	18, // 30: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
-	8,  // 31: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
-	7,  // 32: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
-	7,  // 33: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
-	7,  // 34: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
-	3,  // 35: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
-	26, // [26:36] is the sub-list for method output_type
-	16, // [16:26] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	4,  // 10: cervane.v1.MemberReport.saved_commit:type_name -> cervane.v1.SavedCommit
+	19, // 11: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
+	20, // 12: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
+	22, // 13: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
+	24, // 14: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
+	26, // 15: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
+	4,  // 16: cervane.v1.StoredWitnessCommits.CommitsEntry.value:type_name -> cervane.v1.SavedCommit
+	10, // 17: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
+	13, // 18: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
+	14, // 19: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
+	7,  // 20: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
+	7,  // 21: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
+	7,  // 22: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
+	7,  // 23: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
+	21, // 24: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
+	23, // 25: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
+	2,  // 26: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
+	12, // 27: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
+	8,  // 28: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
+	16, // 29: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
+	17, // 30: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
+	18, // 31: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
+	8,  // 32: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
+	7,  // 33: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
+	7,  // 34: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
+	7,  // 35: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
+	3,  // 36: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
+	27, // [27:37] is the sub-list for method output_type
+	17, // [17:27] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_replica_proto_init() }

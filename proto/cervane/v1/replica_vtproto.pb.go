@@ -292,6 +292,11 @@ func (m *RestartGap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EndTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndTerm))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.StartTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartTerm))
 		i--
@@ -1100,6 +1105,18 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SavedCommit != nil {
+		size, err := m.SavedCommit.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.RetainedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedIndex))
 		i--
@@ -1907,6 +1924,9 @@ func (m *RestartGap) SizeVT() (n int) {
 	if m.StartTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartTerm))
 	}
+	if m.EndTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndTerm))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2291,6 +2311,10 @@ func (m *MemberReport) SizeVT() (n int) {
 	}
 	if m.RetainedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetainedIndex))
+	}
+	if m.SavedCommit != nil {
+		l = m.SavedCommit.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3226,6 +3250,25 @@ func (m *RestartGap) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StartTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndTerm", wireType)
+			}
+			m.EndTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5666,6 +5709,42 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedCommit", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SavedCommit == nil {
+				m.SavedCommit = &SavedCommit{}
+			}
+			if err := m.SavedCommit.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

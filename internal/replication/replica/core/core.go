@@ -71,6 +71,8 @@ type Core struct {
 	loss       lossEvidence
 	voting     votingState
 	restartGap restartGap
+	// lateCommits are the saved commits of late witnesses that the member's log lacks.
+	lateCommits []*lateCommit
 
 	clock              SteadyClock
 	isClockInitialized bool
@@ -131,7 +133,7 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 		applied:   applied,
 		progress:  newProgress(now.Monotonic),
 		settings:  newSettingsState(config),
-		loss:      lossEvidence{committed: config.Committed},
+		loss:      lossEvidence{committed: config.Committed, saved: config.SavedCommit},
 	}
 	c.restartGap = restartGap{
 		index: applied.Index, startTerm: applied.Term, startMS: applied.TimeMS, memberStartedAt: now.Monotonic,

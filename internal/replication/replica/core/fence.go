@@ -126,6 +126,7 @@ func (c *Core) receiveReport(sender *peer, report *pb.MemberReport) {
 		c.compareDigests(sender, report)
 		c.observeLeaderLog(sender, report)
 		c.observeLostCommit(report)
+		c.compareLateCommits(sender, report)
 		sender.observeAppliedTime(report)
 		// A peer has set its clock once its survey has ended. It is then sure of its term.
 		if hasInitializedClock(report) && report.GetTerm() == c.hardState.GetTerm() {
@@ -163,6 +164,7 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 			LoggedTimeMs:        new(c.getLoggedTimeMS()),
 			CommittedTimeMs:     c.getCommitBound().TimeMS,
 			CommittedTerm:       c.getCommitBound().Term,
+			SavedCommit:         c.getReportedSavedCommit(),
 			HasCurrentExclusion: c.hasCurrentExclusion(),
 			HasInitializedClock: c.isClockInitialized,
 
@@ -187,7 +189,8 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 // leader can commit an entry that is not on its own disk, and then restart
 // without it; the other peers must be asked after that restart.
 func (c *Core) recordAnswer(sender *peer, answer *pb.MemberReport) {
-	c.loss.committed = c.loss.committed.Merge(GetCommitBound(answer))
+	c.loss.committed = c.loss.committed.Merge(c.getAnsweredCommit(answer))
+	c.loss.saved = SelectLaterCommit(c.loss.saved, answer.GetSavedCommit())
 	if answer.GetIncarnation() != sender.incarnation {
 		sender.incarnation = answer.GetIncarnation()
 		c.RestartSurvey(c.now)
@@ -298,11 +301,11 @@ func (c *Core) requireLog(required logPosition) {
 	if c.fence.requiredTerm != 0 {
 		return
 	}
+	c.initializeClock()
 	highestTerm := max(c.hardState.GetTerm(), c.voting.earlierTerm, c.getLostTermBound())
 	for _, other := range c.peers {
 		highestTerm = max(highestTerm, other.answer.GetTerm())
 	}
-	c.initializeClock()
 	c.fence.requiredTerm = highestTerm + 1
 	c.fence.nextQuestionAt = c.now.Monotonic
 	c.voting.earlierTerm = highestTerm

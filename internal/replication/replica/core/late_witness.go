@@ -3,6 +3,7 @@ package core
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -17,12 +18,17 @@ var ErrLostCommit = errors.New("the group has gone on without a commit that a wi
 // LostCommitBound is a bound that no log reaches, because later entries have passed the time of the lost one.
 var LostCommitBound = CommitBound{TimeMS: math.MaxInt64}
 
+// emptyLogStartMargin moves back the start of a member whose gap begins at time 0. It exceeds the duration of a query,
+// so that a witness does not take a new group's first watermark for one from before that start.
+const emptyLogStartMargin = 5 * time.Second
+
 // restartGap is the interval between two consecutive entries, of which the second is the first of the member's own
 // terms. No entry of the log has a time inside it, so a witness that knows such a time knows a lost commit.
 type restartGap struct {
 	// index, startTerm and startMS describe the last entry that has been released, until endMS is set.
 	index, startTerm uint64
 	startMS, endMS   int64
+	endTerm          uint64
 	// isUnknown is true if a snapshot has replaced some of those entries.
 	isUnknown bool
 	// memberStartedAt is the monotonic time of the member's start, which precedes the second entry.
@@ -36,7 +42,7 @@ func (c *Core) observeRestartGap(entry *raftpb.Entry) {
 	case entry.GetIndex() != gap.index+1:
 		gap.isUnknown = true
 	case timeMS != 0 && c.fence.requiredTerm != 0 && entry.GetTerm() >= c.fence.requiredTerm:
-		gap.endMS = timeMS
+		gap.endMS, gap.endTerm = timeMS, entry.GetTerm()
 	default:
 		gap.index, gap.startMS = entry.GetIndex(), max(gap.startMS, timeMS)
 		// The first entry of a term has no time, and precedes the end of the gap.
@@ -50,30 +56,97 @@ func (c *Core) observeRestartGap(entry *raftpb.Entry) {
 // a loss in that gap.
 func (c *Core) GetRestartGap(now Instant) *pb.RestartGap {
 	gap := c.restartGap
-	if gap.isUnknown || c.loss.isAccepted || gap.startMS == 0 || gap.endMS == 0 {
+	if gap.isUnknown || c.loss.isAccepted || gap.endMS == 0 {
 		return nil
 	}
 	memberStartMS := c.GetTimeMS(now) - (now.Monotonic - gap.memberStartedAt).Milliseconds()
-	return &pb.RestartGap{StartMs: gap.startMS, EndMs: gap.endMS, MemberStartMs: memberStartMS, StartTerm: gap.startTerm}
+	if gap.startMS == 0 {
+		memberStartMS -= emptyLogStartMargin.Milliseconds()
+	}
+	return &pb.RestartGap{
+		StartMs: gap.startMS, EndMs: gap.endMS, MemberStartMs: memberStartMS, StartTerm: gap.startTerm, EndTerm: gap.endTerm,
+	}
 }
 
 // ReceiveLateWitnessReport takes a witness's answer about a result of GetRestartGap, which may be of an earlier run.
 func (c *Core) ReceiveLateWitnessReport(gap *pb.RestartGap, report *pb.WitnessReport) {
-	timesMS := []int64{report.GetEarlierTimeMs()}
-	if saved := report.GetSavedCommit(); saved.GetTerm() >= gap.GetStartTerm() {
-		timesMS = append(timesMS, saved.GetTimeMs())
+	if timeMS := report.GetEarlierTimeMs(); gap.GetStartMs() < timeMS && timeMS < gap.GetEndMs() {
+		c.reportLostCommit(gap, timeMS)
 	}
-	for _, timeMS := range timesMS {
-		if gap.GetStartMs() < timeMS && timeMS < gap.GetEndMs() {
-			c.config.Logger.Error("a late witness knows a commit that the log lacks", "time_ms", timeMS)
-			c.stopAfterLostCommit()
+	switch saved := report.GetSavedCommit(); {
+	case saved.GetTerm() < gap.GetStartTerm() || saved.GetTimeMs() <= gap.GetStartMs():
+	case saved.GetTimeMs() < gap.GetEndMs() || saved.GetTerm() < gap.GetEndTerm():
+		c.reportLostCommit(gap, saved.GetTimeMs())
+	default:
+		c.lateCommits = append(c.lateCommits, &lateCommit{gap: gap, saved: saved, lastQuestionAt: c.fence.lastQuestionAt})
+		c.resolveLateCommits()
+	}
+}
+
+// lateCommit is a saved commit beyond the end of a gap. Either the group has committed it since, or it has lost it and
+// has started with a clock behind it. A majority of unfenced members always includes a holder of a surviving commit.
+type lateCommit struct {
+	gap   *pb.RestartGap
+	saved *pb.SavedCommit
+	// lastQuestionAt is the monotonic time of the member's last question before the witness's report.
+	lastQuestionAt time.Duration
+	// lacking holds the unfenced peers whose logs did not reach saved at a later question.
+	lacking memberSet
+}
+
+func (l *lateCommit) isReachedBy(lastTerm uint64, loggedTimeMS int64) bool {
+	return lastTerm >= l.saved.GetTerm() && loggedTimeMS >= l.saved.GetTimeMs()
+}
+
+func (c *Core) compareLateCommits(sender *peer, answer *pb.MemberReport) {
+	// Release 0.3.0 reports no time.
+	if answer.GetIsFenced() || answer.LoggedTimeMs == nil {
+		return
+	}
+	for _, late := range c.lateCommits {
+		if time.Duration(answer.AskedAtNs) > late.lastQuestionAt && !late.isReachedBy(answer.LastTerm, *answer.LoggedTimeMs) {
+			late.lacking |= selectMember(sender.id)
 		}
 	}
+	c.resolveLateCommits()
+}
+
+// resolveLateCommits drops each commit that the member's log reaches, and reports each that a majority lacks.
+func (c *Core) resolveLateCommits() {
+	c.lateCommits = slices.DeleteFunc(c.lateCommits, func(late *lateCommit) bool {
+		if late.isReachedBy(c.last.term, c.getLoggedTimeMS()) {
+			return true
+		}
+		isLost := !c.IsFenced() && c.isQuorumWith(late.lacking)
+		if isLost {
+			c.reportLostCommit(late.gap, late.saved.GetTimeMs())
+		}
+		return isLost
+	})
+}
+
+// reportLostCommit stops the member, unless the group has accepted a loss at the end of gap or later.
+func (c *Core) reportLostCommit(gap *pb.RestartGap, timeMS int64) {
+	if HasAcceptedLossSince(gap.GetEndTerm(), gap.GetStartTerm(), timeMS) ||
+		HasAcceptedLossSince(c.hardState.GetTerm(), gap.GetEndTerm(), gap.GetEndMs()) {
+		return
+	}
+	c.config.Logger.Error("a late witness knows a commit that the log lacks", "time_ms", timeMS)
+	c.stopAfterLostCommit()
+}
+
+// getAnsweredCommit ignores the LostCommitBound of a peer whose log ends before an accepted loss.
+func (c *Core) getAnsweredCommit(answer *pb.MemberReport) CommitBound {
+	if answer.GetCommittedTimeMs() == LostCommitBound.TimeMS && answer.GetLoggedTimeMs() != 0 &&
+		HasAcceptedLossSince(c.hardState.GetTerm(), answer.GetLastTerm(), answer.GetLoggedTimeMs()) {
+		return CommitBound{}
+	}
+	return GetCommitBound(answer)
 }
 
 // observeLostCommit stops the members that have not asked the witness themselves.
 func (c *Core) observeLostCommit(answer *pb.MemberReport) {
-	if c.fence.requiredTerm != 0 && answer.GetCommittedTimeMs() == LostCommitBound.TimeMS {
+	if c.fence.requiredTerm != 0 && c.getAnsweredCommit(answer).TimeMS == LostCommitBound.TimeMS {
 		c.stopAfterLostCommit()
 	}
 }

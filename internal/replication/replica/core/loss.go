@@ -87,6 +87,14 @@ func (c *Core) getCommitBound() CommitBound {
 	return applied.Merge(c.loss.committed)
 }
 
+// getReportedSavedCommit returns the value for the member's answers, or nil.
+func (c *Core) getReportedSavedCommit() *pb.SavedCommit {
+	if c.fence.isLifted || c.loss.isAccepted {
+		return nil
+	}
+	return c.loss.saved
+}
+
 // requestWitnessReport reports whether the survey waits for nodes outside the group. It needs them if a majority is
 // fenced, because every holder of a commit may then have lost it.
 func (c *Core) requestWitnessReport() bool {
@@ -273,11 +281,12 @@ func (c *Core) observeLeaderPause() {
 
 // getLostTermBound returns a term that the lost entries have not passed, or 0 unless a loss is accepted. A witness that
 // is silent now may report their term later, so it counts the seconds since 1970, which elections do not outrun.
+// It reads the group's clock, because one fast clock would put the term above that of the next acceptance.
 func (c *Core) getLostTermBound() uint64 {
 	if !c.loss.isAccepted {
 		return 0
 	}
-	return max(c.loss.committed.Term, c.loss.saved.GetTerm(), uint64(max(c.now.Wall, 0)/time.Second))
+	return max(c.loss.committed.Term, c.loss.saved.GetTerm(), uint64(max(c.getMedianWallTime(), 0)/time.Second))
 }
 
 // getLossAcceptedBeforeMS takes the term of a committed entry, which exceeds every earlier getLostTermBound.

@@ -54,6 +54,8 @@ type Config struct {
 	HasServedBefore bool
 	// Committed is what the group is known, from outside the store, to have committed.
 	Committed CommitBound
+	// SavedCommit is the latest commit that an earlier run knew from the witnesses' files, or nil.
+	SavedCommit *pb.SavedCommit
 	// VotingRecord is the last result of GetVotingRecord in an earlier run, or the zero value if that is lost. It is nil
 	// if the driver keeps no record.
 	VotingRecord *VotingRecord

@@ -1,0 +1,202 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
+)
+
+// rebootOnDisks starts each member without its voting record, and runs the group for 2 s.
+func (g *testGroup) rebootOnDisks(disks []vfs.FS) {
+	for index, m := range g.members {
+		m.record = VotingRecord{}
+		g.startMember(m.getID(), disks[index])
+	}
+	g.runFor(2 * time.Second)
+}
+
+func (g *testGroup) copyDisks() []vfs.FS {
+	return []vfs.FS{g.copyDisk(g.members[0]), g.copyDisk(g.members[1]), g.copyDisk(g.members[2])}
+}
+
+func createEmptyDisks() []vfs.FS { return []vfs.FS{vfs.NewMem(), vfs.NewMem(), vfs.NewMem()} }
+
+// startRolledBackGroup returns a group that has continued without the commit lost.
+func startRolledBackGroup(t *testing.T) (g *testGroup, lost *pb.SavedCommit) {
+	g = startRecordingGroup(t)
+	disks := g.copyDisks()
+	g.commitCommand()
+	lost, g.allowsFailures = g.getAppliedCommit(), true
+	g.rebootOnDisks(disks)
+	return g, lost
+}
+
+// acceptLossOn requires a loss on each of members, and accepts it with that member's wall clock.
+func (g *testGroup) acceptLossOn(members ...*testMember) {
+	g.t.Helper()
+	for _, m := range members {
+		now := g.getInstant()
+		now.Wall += g.wallErrors[m.getID()-1]
+		if !m.core.AcceptDataLoss(now) {
+			g.t.Fatalf("member %d reports no loss, expected one", m.getID())
+		}
+	}
+	g.runFor(2 * time.Second)
+}
+
+// restartAfterLostCommit restarts the members with the marker that ErrLostCommit leaves.
+func (g *testGroup) restartAfterLostCommit(ids ...uint64) {
+	g.config.Committed = LostCommitBound
+	g.restartMembers(ids...)
+	g.config.Committed = CommitBound{}
+	g.runFor(2 * time.Second)
+}
+
+func (g *testGroup) expectNoFailure(members ...*testMember) {
+	g.t.Helper()
+	for _, m := range members {
+		if m.err != nil || m.core.IsFenced() {
+			g.t.Fatalf("member %d has error=%v and fenced=%t, expected neither", m.getID(), m.err, m.core.IsFenced())
+		}
+	}
+}
+
+func TestSavedCommitOfOneMemberFencesItsPeersUntilTheAcceptance(t *testing.T) {
+	g := startRecordingGroup(t)
+	disks := g.copyDisks()
+	g.commitCommand()
+	g.config.SavedCommit = g.getAppliedCommit()
+	for index, m := range g.members {
+		m.record = VotingRecord{}
+		g.startMember(m.getID(), disks[index])
+		g.config.SavedCommit = nil
+	}
+	g.runFor(2 * time.Second)
+	g.expectDataLoss("but the group has committed", g.members...)
+	g.acceptLossOn(g.members...)
+	g.expectServing(1, g.members...)
+}
+
+func TestGapBeforeAnAcceptedLossStopsNoMember(t *testing.T) {
+	g, lost := startRolledBackGroup(t)
+	gap := g.members[0].core.GetRestartGap(g.getInstant())
+	g.restartAfterLostCommit(1, 2, 3)
+	g.acceptLossOn(g.members...)
+	g.restartMembers(1, 2, 3)
+	g.runFor(2 * time.Second)
+	g.members[0].core.ReceiveLateWitnessReport(gap, &pb.WitnessReport{SavedCommit: lost, EarlierTimeMs: lost.TimeMs})
+	g.runFor(2 * time.Second)
+	g.expectNoFailure(g.members...)
+}
+
+func TestGapThatEndsWithAnAcceptedLossStopsNoMember(t *testing.T) {
+	g := startRecordingGroup(t)
+	disks := g.copyDisks()
+	g.commitCommand()
+	lost := g.getAppliedCommit()
+	g.config.SavedCommit, g.allowsFailures = lost, true
+	g.rebootOnDisks(disks)
+	g.config.SavedCommit = nil
+	g.members[0].core.AcceptDataLoss(g.getInstant())
+	g.members[1].core.AcceptDataLoss(g.getInstant())
+	restarted := g.startMember(3, disks[2])
+	g.runFor(3 * time.Second)
+	gap := restarted.core.GetRestartGap(g.getInstant())
+	if gap.GetStartMs() >= lost.TimeMs || gap.GetEndMs() <= lost.TimeMs {
+		t.Fatalf("gap = %v, expected it to contain time_ms=%d", gap, lost.TimeMs)
+	}
+	restarted.core.ReceiveLateWitnessReport(gap, &pb.WitnessReport{SavedCommit: lost})
+	g.runFor(2 * time.Second)
+	g.expectNoFailure(g.members...)
+}
+
+func TestLostCommitMarkerBeforeAnAcceptedLossStopsNoPeer(t *testing.T) {
+	g, _ := startRolledBackGroup(t)
+	g.restartAfterLostCommit(1, 2, 3)
+	oldDisk := g.copyDisk(g.members[2])
+	g.acceptLossOn(g.members...)
+	g.restartMembers(1, 2, 3)
+	g.runFor(2 * time.Second)
+	g.members[2].disk = oldDisk
+	g.restartAfterLostCommit(3)
+	g.expectNoFailure(g.members[:2]...)
+}
+
+func TestFastClockDoesNotRaiseTheTermOfAnAcceptance(t *testing.T) {
+	g := startRecordingGroup(t)
+	g.config.HasServedBefore, g.wallErrors[0] = true, time.Hour
+	g.rebootOnDisks(createEmptyDisks())
+	g.acceptLossOn(g.members...)
+	saved := g.getAppliedCommit()
+	g.wallErrors[0] = 0
+	g.rebootOnDisks(createEmptyDisks())
+	g.acceptLossOn(g.members...)
+	if g.rebootWithSavedCommit(g.listDisks(), saved, false) {
+		t.Errorf("saved commit %v has stopped the group, expected the second acceptance to supersede it", saved)
+	}
+}
+
+func TestLateWitnessStopsAGroupThatHasRestartedFromGenesis(t *testing.T) {
+	g := startRecordingGroup(t)
+	if !g.rebootWithSavedCommit(createEmptyDisks(), g.getAppliedCommit(), true) {
+		t.Error("the group serves, expected it to report a loss")
+	}
+}
+
+// deliverLateCommit reports whether saved, from a late witness, stops m.
+func (g *testGroup) deliverLateCommit(m *testMember, saved *pb.SavedCommit) (isStopped bool) {
+	g.allowsFailures = true
+	m.core.ReceiveLateWitnessReport(m.core.GetRestartGap(g.getInstant()), &pb.WitnessReport{SavedCommit: saved})
+	g.runFor(2 * time.Second)
+	return errors.Is(m.err, ErrLostCommit)
+}
+
+// rollBackWithSlowClocks loses a commit that follows restartCount restarts, and starts with every clock 20 s behind.
+func rollBackWithSlowClocks(t *testing.T, restartCount int) (g *testGroup, lost *pb.SavedCommit) {
+	g = startRecordingGroup(t)
+	disks := g.copyDisks()
+	for range restartCount {
+		g.rebootOnDisks(g.listDisks())
+	}
+	g.commitCommand()
+	lost, g.wallErrors = g.getAppliedCommit(), [3]time.Duration{-20 * time.Second, -20 * time.Second, -20 * time.Second}
+	g.rebootOnDisks(disks)
+	return g, lost
+}
+
+// The lost commit's term is below, equal to, and above the term at the end of the gap.
+func TestLateWitnessStopsAGroupWithItsClockBehindTheLostCommit(t *testing.T) {
+	for restartCount := range 3 {
+		if g, lost := rollBackWithSlowClocks(t, restartCount); !g.deliverLateCommit(g.members[0], lost) {
+			t.Errorf("restart_count=%d: the group serves without commit %v, expected ErrLostCommit", restartCount, lost)
+		}
+	}
+}
+
+func TestLateWitnessDoesNotStopAFollowerThatLags(t *testing.T) {
+	g := startRecordingGroup(t)
+	g.rebootOnDisks(g.listDisks())
+	_, followers := g.getRoles()
+	g.observe = func(message Message) bool { return message.Raft == nil || message.To != followers[0].getID() }
+	g.commitCommand()
+	if g.deliverLateCommit(followers[0], g.getAppliedCommit()) {
+		t.Error("the follower has stopped with ErrLostCommit, expected it to run")
+	}
+}
+
+// See journal/bug-late-witness-slow-clock.md.
+func TestKnownIssueLossIsDetectedAfterASlowClockPassesTheCommit(t *testing.T) {
+	g, lost := rollBackWithSlowClocks(t, 1)
+	g.runFor(30 * time.Second)
+	var err error
+	if !g.deliverLateCommit(g.members[0], lost) {
+		err = fmt.Errorf("the group serves without commit %v, expected ErrLostCommit", lost)
+	}
+	knownissue.ExpectFailure(t, "the group serves without commit", err)
+}
