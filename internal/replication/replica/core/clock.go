@@ -24,10 +24,12 @@ func (p *peer) observeWallTime(answer *pb.MemberReport, now time.Duration) {
 	p.wallOffset = min(max(p.wallOffset, lowest), highest)
 }
 
-// observePeerClock ignores the unchecked wall clock of a starting peer once this member has a better source.
+// observePeerClock ignores the unchecked wall clock of a starting peer once this member has a better source. That
+// includes an answer that was overtaken by one with the peer's steady clock, from which initializeClock takes its offset.
 func (c *Core) observePeerClock(sender *peer, answer *pb.MemberReport) {
 	isInitialized := hasInitializedClock(answer)
-	if isInitialized || !c.isClockInitialized {
+	isOutdated := sender.hasInitializedClock && answer.GetIncarnation() == sender.incarnation
+	if isInitialized || !c.isClockInitialized && !isOutdated {
 		sender.observeWallTime(answer, c.now.Monotonic)
 		sender.hasInitializedClock = isInitialized
 	}
