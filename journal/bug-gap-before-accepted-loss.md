@@ -11,9 +11,10 @@ process, so the peers followed its report. A disk whose marker already held that
 **Fix.** The term of an acceptance counts the seconds since 1970, so the log shows it. A member ignores a gap that ends with such a term or
 precedes it, and the report of a peer whose log precedes it.
 
-**Cost.** A gap stores the term of its end. For a few seconds after an acceptance, plus a ledger's negative skew,
-elections can outrun the clock and look like another
-acceptance; a late witness's evidence of a second loss within those seconds is then ignored. A disk whose marker holds the report stays
+**Cost.** A gap stores the term of its end. Soon after an acceptance, elections can outrun the clock, so only an increase
+of 10 terms or more counts. Ten such elections can still hide a late witness's evidence, and an acceptance within about 10 s of another
+may have to be repeated. A disk whose marker holds the report stays
 fenced itself until `cluster accept-loss` is repeated.
 
-**Tests.** `TestGapBeforeAnAcceptedLossStopsNoMember`, `TestLostCommitMarkerBeforeAnAcceptedLossStopsNoPeer`.
+**Tests.** `TestGapBeforeAnAcceptedLossStopsNoMember`, `TestLostCommitMarkerBeforeAnAcceptedLossStopsNoPeer`,
+`TestLateWitnessStopsAGroupSoonAfterAnAcceptedLoss`.

@@ -200,3 +200,22 @@ func TestKnownIssueLossIsDetectedAfterASlowClockPassesTheCommit(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "the group serves without commit", err)
 }
+
+// The elections of the restarts put the term ahead of the clock's seconds, like an acceptance.
+func TestLateWitnessStopsAGroupSoonAfterAnAcceptedLoss(t *testing.T) {
+	g, _ := startGroupAfterAcceptedLoss(t)
+	for range 10 {
+		g.restartMembers(1, 2, 3)
+		g.runFor(400 * time.Millisecond)
+	}
+	g.runFor(time.Second)
+	disks := g.copyDisks()
+	g.commitCommand()
+	lost := g.getAppliedCommit()
+	if getLossAcceptedBeforeMS(lost.Term) <= lost.TimeMs {
+		t.Fatalf("commit = %v, expected a term above its time in seconds", lost)
+	}
+	if !g.rebootWithSavedCommit(disks, lost, true) {
+		t.Error("the group serves, expected it to report a loss")
+	}
+}

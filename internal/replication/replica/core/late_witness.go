@@ -125,10 +125,18 @@ func (c *Core) resolveLateCommits() {
 	})
 }
 
+// minAcceptanceTermIncrease tells an acceptance from the elections soon after an earlier one, which outrun the clock.
+const minAcceptanceTermIncrease = 10
+
+// isSupersededByAcceptance is HasAcceptedLossSince, but keeps the evidence of a loss when in doubt.
+func isSupersededByAcceptance(term, earlierTerm uint64, earlierTimeMS int64) bool {
+	return term >= earlierTerm+minAcceptanceTermIncrease && HasAcceptedLossSince(term, earlierTerm, earlierTimeMS)
+}
+
 // reportLostCommit stops the member, unless the group has accepted a loss at the end of gap or later.
 func (c *Core) reportLostCommit(gap *pb.RestartGap, timeMS int64) {
-	if HasAcceptedLossSince(gap.GetEndTerm(), gap.GetStartTerm(), timeMS) ||
-		HasAcceptedLossSince(c.hardState.GetTerm(), gap.GetEndTerm(), gap.GetEndMs()) {
+	if isSupersededByAcceptance(gap.GetEndTerm(), gap.GetStartTerm(), timeMS) ||
+		isSupersededByAcceptance(c.hardState.GetTerm(), gap.GetEndTerm(), gap.GetEndMs()) {
 		return
 	}
 	c.config.Logger.Error("a late witness knows a commit that the log lacks", "time_ms", timeMS)
@@ -138,7 +146,7 @@ func (c *Core) reportLostCommit(gap *pb.RestartGap, timeMS int64) {
 // getAnsweredCommit ignores the LostCommitBound of a peer whose log ends before an accepted loss.
 func (c *Core) getAnsweredCommit(answer *pb.MemberReport) CommitBound {
 	if answer.GetCommittedTimeMs() == LostCommitBound.TimeMS && answer.GetLoggedTimeMs() != 0 &&
-		HasAcceptedLossSince(c.hardState.GetTerm(), answer.GetLastTerm(), answer.GetLoggedTimeMs()) {
+		isSupersededByAcceptance(c.hardState.GetTerm(), answer.GetLastTerm(), answer.GetLoggedTimeMs()) {
 		return CommitBound{}
 	}
 	return GetCommitBound(answer)
