@@ -15,8 +15,20 @@ differ from the submission or have expired, it withdraws the new cycle, and the 
 
 **Cost.** One more look-up of a used ID for each client's swap on each ledger. The repetition waits for every leg of the earlier cycle.
 
-**What is left.** The outcome has the new cycle ID. A shard that reaches none of the ledgers refuses the repetition, and so does one that
-first gets the ID with a leg on another ledger. After a withdrawal the first content also gets `ID_CONFLICT`.
-
 **Tests.** `TestMarkerOfAnotherCycleWithTheIDExcludesNothing` in `internal/settlement/ledger`, and `lost_shard_test.go` in
 `internal/settlement/outcome`.
+
+## Without any ledger
+
+From reading: a shard that reached none of the ledgers refused the repetition after 2 s. It cannot tell a repetition from a new
+submission, so for `id_retention` after its loss it now waits for one of them (`TestShardWithALossRefusesNoRepetitionWithoutItsLedgers`).
+Such a submission can then be `IN_DOUBT` until a ledger returns.
+
+## Still open
+
+- The repetition's outcome has the new cycle ID (`TestKnownIssueRepetitionAfterAShardsLossHasTheFirstCycleID`). A fix needs a shard
+  to log another cycle's terms as its own.
+- A reuse of the ID with other content that precedes the repetition takes the ID (`TestKnownIssueReuseAfterAShardsLossDoesNotTakeTheID`).
+  On the same ledgers it gets `ID_CONFLICT`, but so does the repetition. Reserving the ID for the first digest would be worse, because the
+  shard answers that content with `REFUSED`. With a leg on another ledger, the reuse gets a marker there and is `REFUSED`. One wholly
+  on other ledgers meets no trace of the first cycle.

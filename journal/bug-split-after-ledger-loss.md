@@ -21,7 +21,12 @@ marker or an unlocked leg on an intact ledger, or every leg released. A claim ex
 timeout, and needs all its ledgers. For 10 minutes after the loss, timeouts of that ledger's cycles take an inquiry, 3 to 5 s, and a gateway
 without the shard refuses them later.
 
-**What is left.** The lost leg stays lost, and the cycle `IN_DOUBT` unless its shard has logged an outcome. A shard that gets `EXPIRED`
-from every ledger cancels without the fence, so a participant's claim with a lost claim's secret can race with those cancellations.
+**What is left.** The lost leg stays lost.
 
-**Tests.** `lost_data_test.go` in `internal/settlement/ledger`, `swap` and `outcome`.
+**Tests.** `lost_data_test.go` in `internal/settlement/ledger`, `swap`, `outcome` and `coordinator`.
+
+## The shard's cancellations
+
+From reading: a shard that got `EXPIRED` from every ledger cancelled without the fence, so a participant's claim with a lost claim's secret
+could race with those cancellations. The shard now first queries each ledger's loss time, which costs one round trip, and leaves such a swap
+to the inquiries (`TestShardCancelsNoEscrowAfterALostFirstClaim`).

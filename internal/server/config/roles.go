@@ -38,6 +38,7 @@ func (s Settings) BuildCoordinatorConfig() coordinator.Config {
 		RefundGuard:        s.RefundGuard,
 		SetOff:             s.SetOff,
 		MaxInFlight:        s.MaxInFlightCycles,
+		IDRetention:        max(s.IDRetention, s.HistoryRetention),
 		Reservation:        reservationStrategies[s.Reservation],
 	}
 	for _, ledger := range s.GetLedgers() {

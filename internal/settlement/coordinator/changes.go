@@ -13,6 +13,8 @@ type Changes struct {
 	Shard int
 	// TimeMS is the shard's clock at the last applied entry.
 	TimeMS int64
+	// LossAcceptedBeforeMS is that of the same entry.
+	LossAcceptedBeforeMS int64
 	// Policy and Admission are nil until the first leader has logged them.
 	Policy    *pb.CoordinatorPolicy
 	Admission *pb.AdmissionConditions
@@ -46,7 +48,10 @@ func (m *Machine) BeginChanges(inspect func(cycle *pb.Cycle)) Changes {
 func (m *Machine) TakeChanges() Changes {
 	clear(m.takenChanges)
 	m.changes, m.takenChanges = m.takenChanges[:0], m.changes
-	return Changes{Shard: m.shard, TimeMS: m.timeMS, Policy: m.policy, Admission: m.admission, Records: m.takenChanges}
+	return Changes{
+		Shard: m.shard, TimeMS: m.timeMS, LossAcceptedBeforeMS: m.lossAcceptedBeforeMS,
+		Policy: m.policy, Admission: m.admission, Records: m.takenChanges,
+	}
 }
 
 // EndChanges stops the collection when the replica ceases to be the leader.

@@ -30,6 +30,8 @@ type Config struct {
 	SetOff             bool
 	// MaxInFlight bounds the PENDING cycles. IN_DOUBT cycles do not count.
 	MaxInFlight int
+	// IDRetention is the time for which a used submission ID is remembered.
+	IDRetention time.Duration
 	// Reservation is OPTIMISTIC by default. ORDERED halves the throughput and
 	// doubles the latency without contention. Select it if most submitted cycles
 	// contend: it then needs half the commands. See journal/reservation-order.md.

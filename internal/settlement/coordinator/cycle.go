@@ -67,6 +67,7 @@ type attemptProgress struct {
 	markers     markerDigests
 	// refusalCopyCount counts the calls of copyLateRefusal.
 	refusalCopyCount uint8
+	losses           lossEvidence
 }
 
 // deadline is a time that is fixed by the first check.

@@ -13,6 +13,13 @@ func (c *cycle) isEarlierCycle(derived *pb.Cycle) bool {
 	return len(derived.GetLegs()) > 0 && derived.FirstTimeoutMs != c.record.terms.FirstTimeoutMS
 }
 
+// mayHaveLostUsedIDs reports whether the shard has an accepted loss of data within IDRetention.
+// Without any, the loss time is close to 0, which a retention of decades must not reach.
+func (d *Driver) mayHaveLostUsedIDs() bool {
+	retentionMS := min(d.config.IDRetention.Milliseconds(), d.committed.TimeMS/2)
+	return d.committed.LossAcceptedBeforeMS > d.committed.TimeMS-retentionMS
+}
+
 // withdrawReuse reports whether c.views show an earlier cycle that has expired, or has other content than c. It then
 // withdraws c. The digest of that content is unknown, so the ID is reserved for one that differs from that of c.
 func (d *Driver) withdrawReuse(c *cycle, derived *pb.Cycle) (isWithdrawn bool) {

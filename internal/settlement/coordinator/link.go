@@ -184,7 +184,11 @@ func (d *Driver) applyViews(source *link, tasks []task, encoded []byte) error {
 	for index, answered := range tasks {
 		answered.finish()
 		if answered.isCurrent() {
-			answered.applyView(source.ledger, swap.LedgerView{TimeMS: result.TimeMs, Record: result.Submissions[index]})
+			view := swap.LedgerView{
+				TimeMS: result.TimeMs, Record: result.Submissions[index], LossAcceptedBeforeMS: result.LossAcceptedBeforeMs,
+			}
+			answered.applyView(source.ledger, view)
+			d.observeLoss(answered, view)
 			d.advanceAfterAnswer(answered)
 		}
 	}

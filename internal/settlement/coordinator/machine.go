@@ -61,6 +61,8 @@ type state struct {
 type applyContext struct {
 	entry   *machine.Entry
 	history machine.History
+	// lossAcceptedBeforeMS is that of the latest entry. Only the Driver uses it.
+	lossAcceptedBeforeMS int64
 	// events and notices are the entry's records under construction.
 	events, notices []byte
 	// arena is the block to which the submissions of new records are appended.
@@ -83,6 +85,7 @@ func NewMachine(shard int) *Machine {
 // Apply implements machine.StateMachine.
 func (m *Machine) Apply(entry *machine.Entry, history machine.History) [][]byte {
 	m.cursor, m.timeMS, m.entry, m.history = entry.Index, entry.TimeMS, entry, history
+	m.lossAcceptedBeforeMS = entry.LossAcceptedBeforeMS
 	var responses [][]byte
 	for _, request := range entry.Requests {
 		// An outcome may be decided by a later request of this very entry.

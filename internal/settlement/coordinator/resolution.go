@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"maps"
+	"math"
 	"math/bits"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -27,6 +28,9 @@ func (d *Driver) advanceRevealed(c *cycle) {
 	case open == 0:
 		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_PARTIAL, reasonNone)
 		return
+	case open&^c.losses.lostLegs == 0:
+		d.endLostCycle(c, open, claimed)
+		return
 	case claimed == 0:
 		d.requestOnLedgers(c, taskReveal, d.selectRevealLegs(c))
 		d.cancelFailedReveal(c, open)
@@ -42,14 +46,18 @@ func (d *Driver) advanceRevealed(c *cycle) {
 func (c *cycle) observeExpiry(status *wire.LegStatus) {
 	if status.State == pb.LegLocked || status.State == pb.LegRefunded {
 		c.expiredLegs |= selectLeg(int(status.LegIndex)) & c.allLegs
+		if c.expiredLegs == c.allLegs {
+			// cancelFailedReveal needs the ledgers' loss times.
+			c.pollDeadline = deadline{timeMS: math.MinInt64, isStarted: true}
+		}
 	}
 }
 
 // cancelFailedReveal refunds the open legs without the watchers, once no ledger can make the first claim (S2, S3): each
-// has answered the reveal with EXPIRED, or the guard has proven that by a refund. A ledger gets the cancellation only
-// after its own such answer, because before the first timeout it would write a refusal marker.
+// has answered the reveal with EXPIRED and has lost no claim, or the guard has proven that by a refund. A ledger gets
+// the cancellation only after its own such answer, because before the first timeout it would write a refusal marker.
 func (d *Driver) cancelFailedReveal(c *cycle, open legSet) {
-	isProven := c.expiredLegs == c.allLegs || c.selectLegs(pb.LegRefunded, pb.LegRefunded) != 0
+	isProven := c.expiredLegs&c.losses.intactLegs == c.allLegs || c.selectLegs(pb.LegRefunded, pb.LegRefunded) != 0
 	if c.record.terms.RefundGuard && isProven {
 		d.requestOnLedgers(c, taskCancel, open&c.expiredLegs)
 	}

@@ -57,11 +57,14 @@ func (m *Machine) adoptRefusal(submission *wire.Submission, refusal *pb.DerivedR
 }
 
 // endUnreachableRefusal handles an unadmitted cycle of which no ledger can be asked. It holds nothing there.
+// After a loss of the shard's data it waits, because an earlier cycle with its ID may have settled.
 func (d *Driver) endUnreachableRefusal(c *cycle) (isHandled bool) {
 	if !c.record.isUnadmitted || c.answered[taskCancel] != 0 || d.selectUnavailableLegs(c) != c.allLegs {
 		return false
 	}
-	if c.unreachableDeadline.hasPassed(d.nowMS, unreachableWaitMS) {
+	if d.mayHaveLostUsedIDs() {
+		d.flagIfOverdue(c, c.allLegs)
+	} else if c.unreachableDeadline.hasPassed(d.nowMS, unreachableWaitMS) {
 		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUSED, c.record.reason)
 	}
 	return true

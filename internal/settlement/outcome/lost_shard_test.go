@@ -1,6 +1,7 @@
 package outcome_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/sim"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 // loseClaimedCycle runs a cycle that pays half of each debt until claimedCount legs are
@@ -90,6 +92,40 @@ func TestReuseAfterAShardsLossConflicts(t *testing.T) {
 			}
 			newGateway(t, cluster).requireAnswer(reuse, answerConflict)
 			requireOneClaimOnEachLedger(t, cluster)
+		})
+	}
+}
+
+func TestKnownIssueRepetitionAfterAShardsLossHasTheFirstCycleID(t *testing.T) {
+	cluster, submission := loseClaimedCycle(t, 3, 40*time.Second)
+	expected, g := newIsolatedGateway(t, cluster).lookUpCycle("cycle").GetCycleId(), newGateway(t, cluster)
+	var err error
+	if cycle := g.waitForAnswer(g.startSubmissions(submission)).Cycle; cycle.GetCycleId() != expected {
+		err = fmt.Errorf("status=%s has cycle_id=%s, expected %s", cycle.GetStatus(), cycle.GetCycleId(), expected)
+	}
+	knownissue.ExpectFailure(t, "status=CYCLE_STATUS_SETTLED has cycle_id", err)
+}
+
+func TestKnownIssueReuseAfterAShardsLossDoesNotTakeTheID(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		lastLedger      uint32
+		expectedMessage string
+	}{
+		"same ledgers": {3, "the repetition has answer=" + answerConflict},
+		"other ledger": {4, "the reuse has answer=CYCLE_STATUS_REFUSED"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, submission := loseClaimedCycle(t, 3, 40*time.Second)
+			reuse, g := proto.CloneOf(submission), newGateway(t, cluster)
+			setAmount(reuse, 20)
+			reuse.Legs[2].Ledger = testCase.lastLedger
+			var err error
+			if answer := g.submitCycle(reuse); answer != answerConflict {
+				err = fmt.Errorf("the reuse has answer=%s, expected %s", answer, answerConflict)
+			} else if answer = g.submitCycle(submission); answer != answerSettled {
+				err = fmt.Errorf("the repetition has answer=%s, expected %s", answer, answerSettled)
+			}
+			knownissue.ExpectFailure(t, testCase.expectedMessage, err)
 		})
 	}
 }

@@ -25,16 +25,17 @@ func (d *derivation) listSettledDigests() []uint64 {
 			return digests
 		}
 	}
+	var submission wire.Submission
+	submission.SetMessage(&pb.CycleSubmission{Amount: d.cycle.Amount, Legs: d.cycle.Legs}, nil)
+	content := submission.ComputeDigest()
+	digests := []uint64{wire.BuildMarkerDigest(content, false), wire.BuildMarkerDigest(content, true)}
+	// No ledger has one of them if the cycle began before version 5, or a shard with a loss has admitted a reuse of the ID.
 	for _, ledger := range ledgers {
-		if digest := d.views[ledger].Record.GetSubmissionDigest(); digest != 0 {
+		if digest := d.views[ledger].Record.GetSubmissionDigest(); slices.Contains(digests, digest) {
 			return []uint64{digest}
 		}
 	}
-	// The cycle began before version 5, or the command with its digest was lost.
-	var submission wire.Submission
-	submission.SetMessage(&pb.CycleSubmission{Amount: d.cycle.Amount, Legs: d.cycle.Legs}, nil)
-	digest := submission.ComputeDigest()
-	return []uint64{wire.BuildMarkerDigest(digest, false), wire.BuildMarkerDigest(digest, true)}
+	return digests
 }
 
 // listUnrecordedLedgers returns the reachable ledgers of a SETTLED cycle that lack its record.

@@ -78,26 +78,31 @@ func (f *cycleFacts) deriveStatus() (pb.CycleStatus, pb.RefusalReason) {
 }
 
 // countLocks counts the legs of joined that were locked at the first timeout,
-// and those of which that is unknown.
-func (f *cycleFacts) countLocks(joined *attempt) (lockedCount, unknownCount int) {
+// those of which that is unknown, and those whose ledger may have lost the lock.
+func (f *cycleFacts) countLocks(joined *attempt) (lockedCount, unknownCount, lostCount int) {
 	for index, ledger := range f.terms.Ledgers[:min(len(f.terms.Ledgers), len(joined.legs))] {
-		_, hasAnswered := f.views[ledger]
+		view, hasAnswered := f.views[ledger]
 		switch status := joined.legs[index].GetStatus(); {
 		case joined.lockedLegs&(1<<index) != 0,
 			status.GetState() == pb.LegState_LEG_STATE_LOCKED,
 			status.GetState() == pb.LegState_LEG_STATE_REFUNDED && status.ReleasedAtMs >= f.terms.FirstTimeoutMs:
 			lockedCount++
-		case !hasAnswered && !joined.hasAllLockReports:
+		case joined.hasAllLockReports:
+		case !hasAnswered || view.LossAcceptedBeforeMS == UnknownLossTimeMS:
 			unknownCount++
+		case slices.Contains(f.lostLedgers, ledger) && status.GetState() != pb.LegRefunded:
+			lostCount++
 		}
 	}
-	return lockedCount, unknownCount
+	return lockedCount, unknownCount, lostCount
 }
 
 // findLastCandidate returns the last attempt that may have had every leg locked at the first timeout, or nil.
+// A lost leg counts as locked and refunded, because a shard that has logged REVEAL cannot report REFUSED.
 func (f *cycleFacts) findLastCandidate() *attempt {
 	for _, joined := range slices.Backward(f.attempts) {
-		if lockedCount, unknownCount := f.countLocks(joined); lockedCount+unknownCount == len(joined.legs) {
+		lockedCount, unknownCount, lostCount := f.countLocks(joined)
+		if lockedCount+unknownCount+lostCount == len(joined.legs) && lostCount < len(joined.legs) {
 			return joined
 		}
 	}
@@ -105,9 +110,10 @@ func (f *cycleFacts) findLastCandidate() *attempt {
 }
 
 func (f *cycleFacts) isRefunded(joined *attempt) bool {
-	lockedCount, _ := f.countLocks(joined)
-	return lockedCount == len(joined.legs) &&
-		IsRefundFinal(joined.terms, joined.countLegs(pb.LegState_LEG_STATE_REFUNDED), f.latestTimeMS)
+	lockedCount, _, lostCount := f.countLocks(joined)
+	refundedCount := joined.countLegs(pb.LegState_LEG_STATE_REFUNDED)
+	return lockedCount+lostCount == len(joined.legs) && refundedCount > 0 &&
+		IsRefundFinal(joined.terms, refundedCount+lostCount, f.latestTimeMS)
 }
 
 // IsRefundFinal reports whether a swap that had every leg locked, and has
