@@ -15,7 +15,7 @@ Two gateways closed two ledgers of 60,000 debts each, over one shared link:
 | Link | Before | After |
 |---|---|---|
 | 8 Mbit/s | 51 s | 44 s |
-| 4 Mbit/s | Not within 200 s | 115 s |
+| 4 Mbit/s | Not within 200 s | 110 to 194 s in four runs, and over 200 s in a fifth |
 | 2 Mbit/s | Not within 330 s | 409 s |
 
 **Failed attempt.** With only the first two fixes, the close at 4 Mbit/s did not end within 200 s either.
