@@ -57,14 +57,15 @@ func buildWordReplacements() map[string]string {
 }
 
 // normalizeCharacter returns the lower case of a letter, a hyphen for any dash or connector, a slash for a backslash,
-// and a space for any other punctuation or symbol that occurs in no date.
+// and a space for any other punctuation or symbol that occurs in no date. It keeps "%", because "1 net 30"
+// has the form of a date.
 func normalizeCharacter(character rune) rune {
 	switch {
 	case unicode.In(character, unicode.Dash, unicode.Pc):
 		return '-'
 	case character == '\\':
 		return '/'
-	case unicode.In(character, unicode.P, unicode.S) && !strings.ContainsRune("./", character):
+	case unicode.In(character, unicode.P, unicode.S) && !strings.ContainsRune("./%", character):
 		return ' '
 	}
 	return unicode.ToLower(character)

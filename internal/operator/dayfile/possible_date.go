@@ -41,6 +41,8 @@ var datePatterns = []datePattern{
 	newDatePattern(contextText, `(\d\d?[-/.] ?\d\d?[-/.] ?\d{4}|\d{4}[-/.] ?\d\d?[-/.] ?\d\d?)`, "$1"),
 	newDatePattern(contextText, `(\d{4}|\d\d) ?[年년] ?(\d\d?) ?[月월] ?(\d\d?) ?[日일]?`, "$1/$2/$3"),
 	newDatePattern(contextText, `(\d\d?)_MONTH_(\d{4})|MONTH_(\d\d?)[-/. ]+(\d{4})`, "$1$5 $2$4 $3$6"),
+	newDatePattern(contextText, `(\d\d?) / (\d\d?) / (\d{4})`, "$1/$2/$3"),
+	newDatePattern(contextText, `(\d\d?)[-/. ]+\pL{3,}[-/. ]+(\d{4})`, "$1 dec $2"),
 
 	newDatePattern(contextCellStart, `(\d\d?[-/.]\d\d?[-/.]\d\d)`, "$1"),
 	newDatePattern(contextCellStart, `(\d\d?)_MONTH_(\d\d)|MONTH_(\d\d?)[-/. ]+(\d\d)`, "$1$5 $2$4 $3$6"),
@@ -52,20 +54,36 @@ var datePatterns = []datePattern{
 	newDatePattern(contextWholeCell, `(\d{8})(?:[t ]?\d{6}z?)?`, "$1"),
 	newDatePattern(contextWholeCell, `(\d\d)(\d\d)(\d{4})`, "$1/$2/$3"),
 	newDatePattern(contextWholeCell, `(\d\d?)_\pL+_(\d{4})|(\d{4})_\pL{3,}_(\d\d?)`, "$1$4 dec $2$3"),
-	newDatePattern(contextWholeCell, `(\d\d?)[-/]\pL{3,}\.?[-/](\d\d)`, "$1 dec $2"),
+	newDatePattern(contextWholeCell, `(\d\d?)[-/. ]+\pL{3,}[-/. ]+(\d\d)`, "$1 dec $2"),
+	newDatePattern(contextWholeCell, `(\d\d?)/(\d\d?)`, "$1/$2/NEXT"),
 	// These Portuguese and Italian abbreviations are also English words, so they need a year.
 	newDatePattern(contextWholeCell, `(\d\d?)_(?:set|out)_(\d\d)`, "$1 oct $2"),
 
-	newDatePattern(contextDue, `(\d\d?) \pL{3,} (\d\d)`, "$1 dec $2"),
+	newDatePattern(contextDue, `(\d\d?)\pL{3,}(\d\d)|\pL{3,}\.? (\d\d?) (\d{4})`, "$1$3 dec $2$4"),
 	newDatePattern(contextDue, `(\d\d)(\d\d)(\d\d)`, "$1/$2/$3"),
-	newDatePattern(contextDue, `(\d\d?)/(\d\d?)`, "$1/$2/NEXT"),
+}
+
+var unpaddedFraction = regexp.MustCompile(`^([1-9]\d?)/([1-9]\d?)$`)
+
+// isInstalment reports whether text is N/M with N <= M and no leading zero.
+func isInstalment(text string) bool {
+	match := unpaddedFraction.FindStringSubmatch(text)
+	if match == nil {
+		return false
+	}
+	number, _ := strconv.Atoi(match[1])
+	count, _ := strconv.Atoi(match[2])
+	return number <= count
 }
 
 // parsePossibleDate returns the readings of the dates in text, which parseDate cannot read.
 // They are a reason to refuse a file, and never a value date.
 func parsePossibleDate(text string, hasDateHeader bool, today time.Time) (cell dateCell) {
-	context := contextWholeCell
-	for tail := normalizeWords(removeDateExtras(text)); tail != ""; {
+	context, tail := contextWholeCell, normalizeWords(removeDateExtras(text))
+	if isInstalment(tail) {
+		context = contextText
+	}
+	for tail != "" {
 		if hasDateHeader {
 			context = contextDue
 		}

@@ -31,7 +31,8 @@ func TestDueDateInAnUnknownSpellingIsNotMissed(t *testing.T) {
 		"15 Sept 2027", "15-Sept-27", "Sept. 15, 2027", "Sep 15, 27", "15SEP27", "15. März 2027", "1er août 2027",
 		"15 de septiembre de 2027", "15 сентября 2027 г.", "2027. szept. 15.", "2027年9月15日", "Mi, 15.09.2027",
 		"15 IX 2027", "by 2027-09-15", "2027-09-15+02:00", "15-Sep", "Sept 15th", "Sept 2027", "09/2027", "2027-09",
-		"15.09.", "15092027", "20270915T120000Z",
+		"15/09", "15.09.", "15092027", "20270915T120000Z", "09/15", "1/09", "15/9", "12/11", "15 Eyl 27", "15. Eyl. 27",
+		"15 Eylül 2027 Çarşamba", "środa, 15 września 2027", "15-Eyl-2027 Çar", "15 / 09 / 2027",
 	} {
 		testCases = append(testCases,
 			fileCase{name: cell, content: buildUnusedColumnFile("on receipt", "n/a", cell), expectedError: future})

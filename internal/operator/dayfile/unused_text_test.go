@@ -1,8 +1,11 @@
 package dayfile
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 // buildHeaderCase returns a case whose unused column has header and one row for each of cells.
@@ -18,7 +21,7 @@ func TestUnusedTextWithoutADueDateLoads(t *testing.T) {
 			"2/10 net 30", "2/10, n/30", "100231", "2/3", "11/12", "Rent Q1 2027", "Week 12 2027", "10 x 20 x 30",
 			"Invoice 12 of 2027", "10 boxes 28 kg", "Part 10-12-30", "INV-2027-11-20", "PO 20270915", "10 set",
 			"Delivered 15 December", "Delivered 03.04.2026", "Delivered 09.03.2027", "5. Februar 2027", "Rent April 2027",
-			"paid by cheque 100231", "due in 30 days", "due 1 March 2027",
+			"paid by cheque 100231", "due in 30 days", "due 1 March 2027", "1% net 30", "9/10", "12/12",
 		} {
 			testCases = append(testCases, buildHeaderCase(header, "", cell))
 		}
@@ -38,7 +41,7 @@ func TestDueDateInUnusedTextIsRefused(t *testing.T) {
 		testCases = append(testCases, buildHeaderCase("Other", future, cell, "Order 1", "Order 2"))
 	}
 	for _, header := range []string{"Payment due", "DueOn", "Fälligkeit", "Zahldatum", "Pay by"} {
-		for _, cell := range []string{"15/09", "2/3", "270915", "150927", "Mi 15.09.27"} {
+		for _, cell := range []string{"15/09", "2/3", "270915", "150927", "Mi 15.09.27", "15EYL27", "Eyl 15, 2027"} {
 			testCases = append(testCases, buildHeaderCase(header, future, cell))
 		}
 	}
@@ -62,4 +65,22 @@ func TestCompleteDateWithAnyAdjacentCharacterIsRefused(t *testing.T) {
 		testCases = append(testCases, buildHeaderCase(header, future, "270915"), buildHeaderCase(header, future, "15 Eyl 27"))
 	}
 	runFileCases(t, testCases)
+}
+
+// See journal/bug-import-misses-short-dates.md.
+func TestKnownIssueDueDateInTheFormOfOtherDataIsRefused(t *testing.T) {
+	for _, cell := range []string{
+		"9/15", "270915", "Mer 15/09/27", "15 Eyl 27 Çar", "15EYL27", "Eyl 15, 2027", "2027. szept. 15., szerda",
+	} {
+		t.Run(cell, func(t *testing.T) {
+			options := ReadOptions{Now: testNow, HasAttributes: true}
+			_, err := mixedFormat.NewReader(options).LoadObligations(writeFile(t, buildUnusedColumnFile(cell)))
+			if err == nil {
+				err = fmt.Errorf("cell=%q loads as due at once, expected a refusal", cell)
+			} else if strings.Contains(err.Error(), "has the future date") {
+				err = nil
+			}
+			knownissue.ExpectFailure(t, "loads as due at once", err)
+		})
+	}
 }
