@@ -17,4 +17,5 @@ may have to be repeated. A disk whose marker holds the report stays
 fenced itself until `cluster accept-loss` is repeated.
 
 **Tests.** `TestGapBeforeAnAcceptedLossStopsNoMember`, `TestLostCommitMarkerBeforeAnAcceptedLossStopsNoPeer`,
-`TestLateWitnessStopsAGroupSoonAfterAnAcceptedLoss`.
+`TestLateWitnessStopsAGroupSoonAfterAnAcceptedLoss`, and the expected failures `TestKnownIssueSecondLossIsDetectedAfterTenElections` and
+`TestKnownIssueMemberWithALostCommitMarkerRejoinsAfterAnAcceptedLoss`.
