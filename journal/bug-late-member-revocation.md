@@ -15,5 +15,7 @@ call now reads the list again, and is `UNAVAILABLE` if it has such a token. The 
 **Cost.** While shard 1 is down, a revocation acts on its own gateway up to 1 s later, still before the answer, and a member's takes 1 s longer.
 
 **Left.** As with [`RemoveMember`](bug-late-removal.md), an attempt that is delayed before its gateway starts it looks like a new call.
+Its bytes equal those of a second revocation, which must apply, so a fix needs a new request field. Issuing another token restores access.
+The expected failure `TestKnownIssueRevocationThatIsDelayedBeforeItsGatewayEndsNoLaterToken` shows it.
 
 **Tests.** `TestMemberRevocationThatWaitsForALedgerEndsNoLaterToken` and `TestMemberRevocationCoversATokenThatTheRegistryListsLate`.

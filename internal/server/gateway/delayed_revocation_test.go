@@ -1,0 +1,41 @@
+package gateway_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/internal/lab/fault"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
+)
+
+// See journal/bug-late-member-revocation.md.
+func TestKnownIssueRevocationThatIsDelayedBeforeItsGatewayEndsNoLaterToken(t *testing.T) {
+	t.Parallel()
+	f, ctx := startFixture(t, twoGateways...), newTestContext(t)
+	f.operator = f.newGatewayClient(t, 1)
+	delayedAPI := f.newGatewayClient(t, 0)
+	requireNoError(t, getError(delayedAPI.AddMember(ctx, &pb.AddMemberRequest{Participant: "alice"})))
+	request, delayedErrors := &pb.RevokeTokenRequest{Participant: "alice"}, make(chan error, 1)
+
+	// The first attempt stays in the socket buffer of the paused gateway.
+	_, resumeGateway := f.InjectFault(fault.Fault{Action: fault.ActionPause, Target: "gateway-1"})
+	// SIGSTOP is asynchronous, so the gateway may answer further calls before it stops.
+	for isPaused := false; !isPaused; {
+		probeContext, cancel := context.WithTimeout(ctx, time.Second)
+		isPaused = getError(delayedAPI.GetIdentity(probeContext, &pb.GetIdentityRequest{})) != nil
+		cancel()
+	}
+	go func() { delayedErrors <- getError(delayedAPI.RevokeToken(ctx, request)) }()
+	requireNoError(t, getError(f.operator.RevokeToken(ctx, request)))
+	issued, err := f.operator.IssueToken(ctx,
+		&pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: "alice"})
+	requireNoError(t, err)
+	requireNoError(t, getError(f.operator.WithToken(issued.Token).GetIdentity(ctx, &pb.GetIdentityRequest{})))
+	resumeGateway()
+
+	t.Logf("the delayed attempt has error=%v", <-delayedErrors)
+	err = getError(delayedAPI.WithToken(issued.Token).GetIdentity(ctx, &pb.GetIdentityRequest{}))
+	knownissue.ExpectFailure(t, "revoked", err)
+}
