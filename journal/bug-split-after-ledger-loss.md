@@ -28,5 +28,5 @@ without the shard refuses them later.
 ## The shard's cancellations
 
 From reading: a shard that got `EXPIRED` from every ledger cancelled without the fence, so a participant's claim with a lost claim's secret
-could race with those cancellations. The shard now first queries each ledger's loss time, which costs one round trip, and leaves such a swap
+could race with those cancellations. The answer `EXPIRED` now tells whether the ledger may have lost a claim, and the shard leaves such a swap
 to the inquiries (`TestShardCancelsNoEscrowAfterALostFirstClaim`).

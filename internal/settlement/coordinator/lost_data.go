@@ -11,11 +11,11 @@ import (
 // A ledger whose loss of data was accepted may have lost the escrow of a revealed cycle, which then never ends, or its
 // claim, whose secret a participant may have.
 
-// lossEvidence is what the answers to queries have shown of such losses.
+// lossEvidence is what the ledgers' answers have shown of such losses.
 type lossEvidence struct {
-	// intactLegs are on ledgers that have passed the first timeout without a loss.
-	intactLegs legSet
-	// lostLegs are on ledgers that have passed it with a loss, and without any leg of the attempt.
+	// mayHaveLostClaim is true if an answer EXPIRED had wire.Result.MayHaveLostClaim.
+	mayHaveLostClaim bool
+	// lostLegs are on ledgers that have passed the first timeout with a loss, and without any leg of the attempt.
 	lostLegs legSet
 	// queriedLegs are on ledgers that have answered since lostLegs last grew.
 	queriedLegs legSet
@@ -30,11 +30,8 @@ func (d *Driver) observeLoss(query task, view swap.LedgerView) {
 	hasLeg := slices.ContainsFunc(view.Record.GetSwaps(), func(attempt *pb.SwapRecord) bool {
 		return len(attempt.Legs) > 0 && bytes.Equal(attempt.Terms.GetHashlock(), record.terms.Hashlock[:])
 	})
-	switch {
-	case view.TimeMS < record.terms.FirstTimeoutMS || view.LossAcceptedBeforeMS == swap.UnknownLossTimeMS:
-	case !swap.MayPrecedeLoss(beginMS, view.LossAcceptedBeforeMS):
-		losses.intactLegs |= query.legs
-	case !hasLeg && query.legs&^losses.lostLegs != 0:
+	hasLoss := view.LossAcceptedBeforeMS != swap.UnknownLossTimeMS && swap.MayPrecedeLoss(beginMS, view.LossAcceptedBeforeMS)
+	if hasLoss && !hasLeg && view.TimeMS >= record.terms.FirstTimeoutMS && query.legs&^losses.lostLegs != 0 {
 		losses.lostLegs, losses.queriedLegs = losses.lostLegs|query.legs, 0
 	}
 	losses.queriedLegs |= query.legs

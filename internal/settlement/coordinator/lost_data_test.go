@@ -246,6 +246,26 @@ func TestShardCancelsNoEscrowAfterALostFirstClaim(t *testing.T) {
 	c.requireOutcome(pb.CycleStatus_CYCLE_STATUS_SETTLED)
 }
 
+// Ledger 1 stops directly after its answer EXPIRED, and no watcher runs.
+func TestShardCancelsWithoutAnotherAnswerOfAnExpiredLedger(t *testing.T) {
+	c := newLossCluster(t)
+	c.revealCycle(1, 2)
+	c.runFor(30 * time.Second)
+	isStopped := false
+	c.isCallLost = func(call *coordinator.Call) bool {
+		isLost := call.Ledger == 1 && isStopped
+		isStopped = isStopped || call.Ledger == 1 && call.Kind == coordinator.CallHighPriority
+		return isLost
+	}
+	c.runFor(5 * time.Second)
+	statuses := c.deriveCycle().LegStatuses
+	for index, expected := range []pb.LegState{pb.LegRefunded, pb.LegLocked} {
+		if state := statuses[index].State; state != expected {
+			t.Errorf("leg_index=%d has state=%s, expected %s", index, state, expected)
+		}
+	}
+}
+
 func TestShardWithALossRefusesNoRepetitionWithoutItsLedgers(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		lossAge, outage time.Duration

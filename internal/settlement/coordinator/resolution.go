@@ -3,7 +3,6 @@ package coordinator
 import (
 	"cmp"
 	"maps"
-	"math"
 	"math/bits"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -43,13 +42,10 @@ func (d *Driver) advanceRevealed(c *cycle) {
 }
 
 // observeExpiry takes a leg of a reveal's answer EXPIRED. Only its state proves that it was never claimed.
-func (c *cycle) observeExpiry(status *wire.LegStatus) {
+func (c *cycle) observeExpiry(status *wire.LegStatus, mayHaveLostClaim bool) {
 	if status.State == pb.LegLocked || status.State == pb.LegRefunded {
 		c.expiredLegs |= selectLeg(int(status.LegIndex)) & c.allLegs
-		if c.expiredLegs == c.allLegs {
-			// cancelFailedReveal needs the ledgers' loss times.
-			c.pollDeadline = deadline{timeMS: math.MinInt64, isStarted: true}
-		}
+		c.losses.mayHaveLostClaim = c.losses.mayHaveLostClaim || mayHaveLostClaim
 	}
 }
 
@@ -57,7 +53,7 @@ func (c *cycle) observeExpiry(status *wire.LegStatus) {
 // has answered the reveal with EXPIRED and has lost no claim, or the guard has proven that by a refund. A ledger gets
 // the cancellation only after its own such answer, because before the first timeout it would write a refusal marker.
 func (d *Driver) cancelFailedReveal(c *cycle, open legSet) {
-	isProven := c.expiredLegs&c.losses.intactLegs == c.allLegs || c.selectLegs(pb.LegRefunded, pb.LegRefunded) != 0
+	isProven := c.expiredLegs == c.allLegs && !c.losses.mayHaveLostClaim || c.selectLegs(pb.LegRefunded, pb.LegRefunded) != 0
 	if c.record.terms.RefundGuard && isProven {
 		d.requestOnLedgers(c, taskCancel, open&c.expiredLegs)
 	}

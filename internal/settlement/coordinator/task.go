@@ -143,7 +143,7 @@ func (t task) applyResult(result wire.Result, legs []wire.LegStatus) {
 	for index := range legs {
 		c.observeLeg(&legs[index])
 		if t.kind == taskReveal && result.ErrorCode == pb.ErrorCode_ERROR_CODE_EXPIRED {
-			c.observeExpiry(&legs[index])
+			c.observeExpiry(&legs[index], result.MayHaveLostClaim)
 		}
 	}
 	if (t.kind == taskReveal || t.kind == taskClaim) && result.ErrorCode == pb.ErrorCode_ERROR_CODE_NOT_FOUND {

@@ -41,6 +41,7 @@ func (l *Ledger) claimSwap(state *swapState, command *wire.Command) swapResult {
 	case isLate || l.timeMS >= state.firstTimeoutMS:
 		result.err = pb.NewError(pb.ErrorCode_ERROR_CODE_EXPIRED,
 			"ledger time_ms=%d is past the claim's not_after_ms or the legs' timeouts", l.timeMS)
+		result.mayHaveLostClaim = l.mayHaveLostClaim(state)
 	default:
 		result.err = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_LEG_STATE,
 			"the cycle has no escrow on ledger=%d", l.config.ID)

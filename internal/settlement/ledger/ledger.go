@@ -69,7 +69,7 @@ type Ledger struct {
 	// laterChanges has, for each day between its cut-off and its fence, what later days have added to an account.
 	laterChanges map[dayAccount]int64
 	inheritance  inheritance
-	// lossAcceptedBeforeMS is that of the latest entry, or swap.UnknownLossTimeMS before the first. It affects only queries.
+	// lossAcceptedBeforeMS is that of the latest entry, or swap.UnknownLossTimeMS before the first. It affects only answers.
 	lossAcceptedBeforeMS int64
 
 	// The remaining fields are valid only during Apply.

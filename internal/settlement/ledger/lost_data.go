@@ -28,6 +28,12 @@ func mayHaveLostSwap(firstTimeoutMS, maxLeadMS, lossMS int64) bool {
 	return swap.MayPrecedeLoss(firstTimeoutMS-maxLeadMS, lossMS)
 }
 
+// mayHaveLostClaim reports whether this ledger may have lost a claim of state. Only a response may depend on it.
+func (l *Ledger) mayHaveLostClaim(state *swapState) bool {
+	return l.version >= relayedLossVersion &&
+		mayHaveLostSwap(state.firstTimeoutMS, l.retention.maxLeadMS, l.lossAcceptedBeforeMS)
+}
+
 // selectLostLedgers returns the ledgers of a guarded swap, this one included, that may have lost their legs of it.
 func (l *Ledger) selectLostLedgers(state *swapState) (lost wire.LedgerSet) {
 	for _, ledger := range state.getLedgers() {

@@ -24,6 +24,8 @@ type swapResult struct {
 type swapVerdict struct {
 	refusal     pb.RefusalReason
 	isDuplicate bool
+	// mayHaveLostClaim is that of wire.Result.
+	mayHaveLostClaim bool
 	// endedLegs has a bit for the index of each leg that a tombstone reports as CLAIMED.
 	endedLegs uint8
 }
@@ -123,7 +125,7 @@ func (l *Ledger) appendResult(response *draftResponse, result swapResult) {
 	legs := l.listReportedLegs(result, make([]*leg, 0, swap.MaxHops))
 	response.draft = wire.AppendResult(response.draft, wire.Result{
 		ErrorCode: result.err.GetCode(), Refusal: result.refusal, Duplicate: result.isDuplicate,
-		LegCount: uint8(len(legs)),
+		MayHaveLostClaim: result.mayHaveLostClaim, LegCount: uint8(len(legs)),
 	})
 	for _, reported := range legs {
 		l.appendLegStatus(response, reported)

@@ -94,11 +94,13 @@ func (d *decoder) readLegStatus(status *LegStatus) {
 	}
 }
 
-// Result is the answer to one Command; see pb.LedgerResult. A shard acts on the legs and Refusal alone.
+// Result is the answer to one Command; see pb.LedgerResult. A shard decides no outcome by ErrorCode alone.
 type Result struct {
 	ErrorCode pb.ErrorCode
 	Refusal   pb.RefusalReason
 	Duplicate bool
+	// MayHaveLostClaim qualifies ErrorCode EXPIRED: the ledger has an accepted loss of data that the swap may precede.
+	MayHaveLostClaim bool
 	// LegCount is the number of statuses that follow.
 	LegCount uint8
 }
@@ -110,7 +112,8 @@ func StartResults(buffer []byte, timeMS int64) []byte {
 
 // AppendResult adds result to batch. The caller then calls AppendLegStatus result.LegCount times.
 func AppendResult(batch []byte, result Result) []byte {
-	flags := result.LegCount | flat.SelectFlag(result.Duplicate, flagDuplicate)
+	flags := result.LegCount | flat.SelectFlag(result.Duplicate, flagDuplicate) |
+		flat.SelectFlag(result.MayHaveLostClaim, flagMayHaveLostClaim)
 	if result.ErrorCode == 0 && result.Refusal == 0 {
 		return append(batch, flags)
 	}
@@ -118,8 +121,9 @@ func AppendResult(batch []byte, result Result) []byte {
 }
 
 const (
-	legCountMask  = 15
-	flagDuplicate = 1 << 4
+	legCountMask         = 15
+	flagDuplicate        = 1 << 4
+	flagMayHaveLostClaim = 1 << 5
 )
 
 // ResultReader decodes a batch of results.
@@ -144,6 +148,7 @@ func (r *ResultReader) ReadResult() (result Result, legs []LegStatus, isRead boo
 	}
 	flags := r.ReadUint8()
 	result.LegCount, result.Duplicate = flags&legCountMask, flags&flagDuplicate != 0
+	result.MayHaveLostClaim = flags&flagMayHaveLostClaim != 0
 	if flags&flagHasDetails != 0 {
 		result.ErrorCode, result.Refusal = pb.ErrorCode(r.ReadUint8()), pb.RefusalReason(r.ReadUint8())
 	}
