@@ -28,8 +28,10 @@ type witnessServer struct {
 	watermarks watermarkReader
 	// watermarkHistories is indexed by ledger. The replica's state lock guards it.
 	watermarkHistories [config.MaxLedgerCount + 1]witnessHistory
-	appliedTimeMS      atomic.Int64
-	file               *witnessFile
+	// entryTimes has the same lock, and is empty unless the node is a ledger's replica.
+	entryTimes    entryTimes
+	appliedTimeMS atomic.Int64
+	file          *witnessFile
 
 	mutex sync.Mutex
 	clock core.SteadyClock
@@ -77,9 +79,19 @@ func (s *witnessServer) observeCommit(group string, committed core.CommitBound) 
 // observeEntry runs under the replica's state lock, before the role acts on the entry of timeMS.
 func (s *witnessServer) observeEntry(timeMS int64) {
 	s.appliedTimeMS.Store(timeMS)
-	for ledger := uint32(1); s.watermarks != nil && ledger <= config.MaxLedgerCount; ledger++ {
+	if s.watermarks == nil {
+		return
+	}
+	s.entryTimes.addTime(timeMS)
+	for ledger := uint32(1); ledger <= config.MaxLedgerCount; ledger++ {
 		s.watermarkHistories[ledger].addTime(witnessedTime{s.watermarks.GetWatermarkMS(ledger), timeMS})
 	}
+}
+
+// findEarlierWatermarkMS returns the last time that a watermark of ledger covers, or 0. The watermark itself is 1 ms
+// after an entry if its relay was truncated. The caller holds the replica's state lock.
+func (s *witnessServer) findEarlierWatermarkMS(ledger uint32, beforeMS, learnedByMS int64) int64 {
+	return max(s.watermarkHistories[ledger].findEarlierTimeMS(beforeMS, learnedByMS)-1, 0)
 }
 
 // GetWitnessReport implements the witness service.
@@ -95,11 +107,11 @@ func (s *witnessServer) GetWitnessReport(ctx context.Context, query *pb.WitnessQ
 		// The fence does not matter: what the replica applies was committed.
 		progress := member.GetStatus()
 		isReplaying = progress.Fenced && progress.AppliedIndex < progress.CommitIndex
-		// A watermark that the caller has given since its restart need not be the time of an entry.
+		// A lagging watermark from a replica of release 0.3.0 need not be the time of an entry.
 		restartedAtMS := member.GetTimeMS() - query.GetRestartAgeMs()
 		member.WithState(func() {
 			watermark.TimeMS = s.watermarks.GetWatermarkMS(caller.Group)
-			earlierTimeMS = s.watermarkHistories[caller.Group].findEarlierTimeMS(query.GetRestartTimeMs(), restartedAtMS)
+			earlierTimeMS = s.findEarlierWatermarkMS(caller.Group, query.GetRestartTimeMs(), restartedAtMS)
 		})
 	}
 	s.mutex.Lock()
