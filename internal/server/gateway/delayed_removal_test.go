@@ -44,7 +44,7 @@ func TestKnownIssueRemovalThatIsDelayedBeforeItsGatewayUndoesNoLaterAddition(t *
 	request, delayedErrors := &pb.RemoveMemberRequest{Participant: "alice"}, make(chan error, 1)
 
 	// The first attempt stays in the socket buffer of the paused gateway.
-	_, resumeGateway := f.InjectFault(fault.Fault{Action: fault.ActionPause, Target: "gateway-1"})
+	resumeGateway := f.pauseFirstGateway(t, delayedAPI)
 	go func() { delayedErrors <- getError(delayedAPI.RemoveMember(ctx, request)) }()
 	requireNoError(t, getError(f.operator.RemoveMember(ctx, request)))
 	f.addMembers(t, "alice")

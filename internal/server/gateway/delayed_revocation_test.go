@@ -5,10 +5,23 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/lab/fault"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
 )
+
+// pauseFirstGateway returns once a call of api, which must be a client of gateway-1 alone, has timed out.
+// SIGSTOP is asynchronous, so the gateway may answer further calls before it stops.
+func (f *fixture) pauseFirstGateway(t *testing.T, api *client.Client) (resume func()) {
+	_, resume = f.InjectFault(fault.Fault{Action: fault.ActionPause, Target: "gateway-1"})
+	for isPaused := false; !isPaused; {
+		probeContext, cancel := context.WithTimeout(t.Context(), time.Second)
+		isPaused = getError(api.GetIdentity(probeContext, &pb.GetIdentityRequest{})) != nil
+		cancel()
+	}
+	return resume
+}
 
 // See journal/bug-late-member-revocation.md.
 func TestKnownIssueRevocationThatIsDelayedBeforeItsGatewayEndsNoLaterToken(t *testing.T) {
@@ -20,13 +33,7 @@ func TestKnownIssueRevocationThatIsDelayedBeforeItsGatewayEndsNoLaterToken(t *te
 	request, delayedErrors := &pb.RevokeTokenRequest{Participant: "alice"}, make(chan error, 1)
 
 	// The first attempt stays in the socket buffer of the paused gateway.
-	_, resumeGateway := f.InjectFault(fault.Fault{Action: fault.ActionPause, Target: "gateway-1"})
-	// SIGSTOP is asynchronous, so the gateway may answer further calls before it stops.
-	for isPaused := false; !isPaused; {
-		probeContext, cancel := context.WithTimeout(ctx, time.Second)
-		isPaused = getError(delayedAPI.GetIdentity(probeContext, &pb.GetIdentityRequest{})) != nil
-		cancel()
-	}
+	resumeGateway := f.pauseFirstGateway(t, delayedAPI)
 	go func() { delayedErrors <- getError(delayedAPI.RevokeToken(ctx, request)) }()
 	requireNoError(t, getError(f.operator.RevokeToken(ctx, request)))
 	issued, err := f.operator.IssueToken(ctx,
