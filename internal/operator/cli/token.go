@@ -244,13 +244,18 @@ func newTokenRevokeCommand() *cobra.Command {
 
 func printRevocation(s *session, request *pb.RevokeTokenRequest, response *pb.RevokeTokenResponse) error {
 	return printResult(s.command, response, func(writer io.Writer) {
-		if request.Participant != "" {
-			fmt.Fprintf(writer, "Revoked every token of %s.\n", request.Participant)
-		} else {
+		switch {
+		case request.Participant == "":
 			fmt.Fprintf(writer, "Revoked token %s.\n", response.TokenId)
-		}
-		if response.Unchecked {
-			fmt.Fprintln(writer, "Coordinator shard 1 did not answer, so only the ID's checksum was checked.")
+			if response.Unchecked {
+				fmt.Fprintln(writer, "Coordinator shard 1 did not answer, so only the ID's checksum was checked.")
+			}
+		case response.Unchecked:
+			fmt.Fprintf(writer, "Revoked the tokens of %s that are dated up to now.\n", request.Participant)
+			fmt.Fprintln(writer, "Coordinator shard 1 did not answer, so a token from a clock that is ahead stays valid; "+
+				"repeat the command when it is back.")
+		default:
+			fmt.Fprintf(writer, "Revoked every token of %s.\n", request.Participant)
 		}
 		if len(response.UnreachableLedgers) > 0 {
 			fmt.Fprintf(writer, "Ledgers %v did not record it; repeat the command when they are back.\n",

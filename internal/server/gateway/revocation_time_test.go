@@ -69,3 +69,27 @@ func TestMemberRevocationCoversATokenThatTheRegistryListsLate(t *testing.T) {
 	requireNoError(t, <-revocationErrors)
 	expectRevoked(t, f.operator, token)
 }
+
+func TestMemberRevocationWithoutTheRegistryIsUnchecked(t *testing.T) {
+	t.Parallel()
+	f, ctx := startFixture(t, append(singleProcessGroups, "ledger_count=1")...), newTestContext(t)
+	f.addMembers(t, "alice")
+	currentToken, postdatedToken := f.IssueParticipantToken("alice"), f.issueTokenOfFastClock(t, "alice")
+	requireNoError(t,
+		getError(f.operator.WithToken(postdatedToken).ListTokens(ctx, &pb.ListTokensRequest{Subject: "alice"})))
+	request := &pb.RevokeTokenRequest{Participant: "alice"}
+
+	restartShard := f.killNodes("coordinator")
+	if response, err := f.operator.RevokeToken(ctx, request); !response.GetUnchecked() {
+		t.Errorf("RevokeToken without the registry = %v, %v; expected unchecked=true", response, err)
+	}
+	expectRevoked(t, f.operator, currentToken)
+
+	restartShard()
+	f.RequireReady()
+	requireNoError(t, getError(f.operator.ListTokens(ctx, &pb.ListTokensRequest{Subject: "alice"})))
+	if response, err := f.operator.RevokeToken(ctx, request); err != nil || response.Unchecked {
+		t.Errorf("RevokeToken with the registry = %v, %v; expected unchecked=false", response, err)
+	}
+	expectRevoked(t, f.operator, postdatedToken)
+}

@@ -41,13 +41,15 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 	}
 	if !isListed {
 		// A token that the registry lists only now may follow this call's first step, so only a repetition may revoke it.
-		further, _ := g.listFurtherRevocations(context.WithoutCancel(ctx), revocations[0], request.Participant)
+		var further []*pb.RevokedToken
+		further, isListed = g.listFurtherRevocations(context.WithoutCancel(ctx), revocations[0], request.Participant)
 		if slices.ContainsFunc(further, func(r *pb.RevokedToken) bool { return g.tokens.getRevocation(r.TokenId) == nil }) {
 			return nil, pb.NewError(codeUnavailable, "the revocation is in effect, but not for the tokens of "+
 				"participant=%q with a later date, which the registry has listed too late", request.Participant)
 		}
 	}
-	if response.Unchecked = lookupError != nil; response.Unchecked && !auth.HasTokenIDChecksum(revokedID) {
+	response.Unchecked = lookupError != nil || !isListed
+	if lookupError != nil && !auth.HasTokenIDChecksum(revokedID) {
 		return nil, pb.NewError(codeUnavailable,
 			"the revocation is in effect, but the ID or name may be mistyped, which only the registry can tell: %s",
 			lookupError.Message)

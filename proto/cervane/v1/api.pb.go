@@ -5659,7 +5659,8 @@ type RevokeTokenResponse struct {
 	TokenId string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// The ledgers that did not record the revocation. One ledger is enough for every gateway that reaches it.
 	UnreachableLedgers []uint32 `protobuf:"varint,2,rep,packed,name=unreachable_ledgers,json=unreachableLedgers,proto3" json:"unreachable_ledgers,omitempty"`
-	// True if the registry did not answer, so that only the checksum of token_id was checked.
+	// True if the registry did not answer, so that only the checksum of token_id was checked. For a participant,
+	// a token that is dated after the gateway's clock then stays valid until the call is repeated with the registry.
 	Unchecked     bool `protobuf:"varint,3,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
