@@ -169,10 +169,14 @@ func newParticipantAgentCommand(connection *connectionFlags) *cobra.Command {
 		if isJSONRequested(command) {
 			logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
 		}
+		api, err := connection.newRenewableClient(s.api)
+		if err != nil {
+			return err
+		}
 		logger.Info("agent started", "participant", s.arguments[0])
-		agent := client.NewAgent(s.api,
+		agent := client.NewAgent(api,
 			client.AgentConfig{Participant: s.arguments[0], MinStagger: minStagger, Logger: logger})
-		go keepRenewalsSaved(s.ctx, s.api, connection.getConfiguredToken(), logger)
+		go keepRenewalsSaved(s.ctx, api, connection.getConfiguredToken(), logger)
 		return s.ignoreInterrupt(agent.Run(s.ctx))
 	})
 	return command

@@ -31,9 +31,28 @@ func loadRenewedToken(configuredToken string) string {
 	return cmp.Or(string(renewedToken), configuredToken)
 }
 
+// newRenewableClient returns api if a token is configured. Otherwise the token of api is not renewable, and the
+// result has one that is.
+func (f *connectionFlags) newRenewableClient(api *client.Client) (*client.Client, error) {
+	if f.getConfiguredToken() != "" {
+		return api, nil
+	}
+	access, err := f.openCluster()
+	if err != nil {
+		return nil, err
+	}
+	defer access.Close()
+	token, err := access.IssueRenewableToolToken()
+	return api.WithToken(token), err
+}
+
 // keepRenewalsSaved renews the token of api until ctx ends, and saves each renewal for loadRenewedToken.
 func keepRenewalsSaved(ctx context.Context, api *client.Client, configuredToken string, logger *slog.Logger) {
 	err := api.KeepTokenRenewed(ctx, func(renewedToken string) {
+		if configuredToken == "" {
+			// A restart signs a new token with the cluster's key.
+			return
+		}
 		path, err := getRenewalPath(configuredToken)
 		if err == nil {
 			err = atomicfile.Write(path, []byte(renewedToken))

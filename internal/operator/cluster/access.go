@@ -29,7 +29,7 @@ const (
 	pollInterval = 50 * time.Millisecond
 	// submitTimeout bounds a command to a group, beyond a ledger's commit delay.
 	submitTimeout = 3 * time.Second
-	// toolTokenLifetime outlasts any one command. The token is never stored.
+	// toolTokenLifetime outlasts any command that ends by itself. The token is never stored.
 	toolTokenLifetime = 7 * 24 * time.Hour
 )
 
@@ -128,6 +128,13 @@ func (a *Access) GetTokenIssuer() *auth.TokenIssuer { return a.issuer }
 func (a *Access) NewClientConfig() (client.Config, error) {
 	token, _, err := a.IssueToken(auth.ScopeOperator, auth.AdminID.String(), toolTokenLifetime)
 	return client.Config{Addresses: a.GetGatewayAddresses(), CAFile: a.GetCAFile(), Token: token}, err
+}
+
+// IssueRenewableToolToken signs a token like that of NewClientConfig, which is renewable for auth.MaxTokenLifetime.
+func (a *Access) IssueRenewableToolToken() (string, error) {
+	token, _, err := a.issuer.IssueRenewableToken(
+		auth.ScopeOperator, auth.AdminID.String(), toolTokenLifetime, auth.MaxTokenLifetime)
+	return token, err
 }
 
 // NewGroupClient returns a client of a ledger or shard, with the admin's role.
