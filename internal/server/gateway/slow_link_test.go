@@ -68,7 +68,9 @@ func (s *slowStream) RecvMsg(message any) error {
 }
 
 // runOnSlowLink calls run in virtual time, with a gateway whose one ledger is behind link.
-func runOnSlowLink(t *testing.T, link slowLink, run func(context.Context, *Gateway) *pb.Error) (err error) {
+func runOnSlowLink(
+	t *testing.T, link grpc.ClientConnInterface, run func(context.Context, *Gateway) *pb.Error,
+) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		client := replica.NewClient(replica.ClientConfig{Group: "ledger", Members: []grpc.ClientConnInterface{link}})
 		defer client.Close()

@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/server/auth"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
+)
+
+// statusResponseDelay orders the response to a revocation poll after that to a concurrent account query.
+const statusResponseDelay = 100 * time.Millisecond
+
+// partitionedLedger is a connection to a ledger with one account. It delivers no response before partition.endsAt.
+type partitionedLedger struct {
+	slowLink
+	partition atomic.Pointer[ledgerPartition]
+}
+
+type ledgerPartition struct {
+	endsAt time.Time
+	// revocations are those that another gateway stores at the start of the partition.
+	revocations []*pb.RevokedToken
+}
+
+func (l *partitionedLedger) NewStream(
+	ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	stream, err := l.slowLink.NewStream(ctx, description, method, options...)
+	return &partitionedStream{ClientStream: stream, ledger: l, ctx: ctx}, err
+}
+
+type partitionedStream struct {
+	grpc.ClientStream
+	ledger *partitionedLedger
+	ctx    context.Context
+	query  pb.LedgerQuery
+}
+
+func (s *partitionedStream) SendMsg(message any) error {
+	query, _ := message.(*pb.GroupQuery)
+	return s.query.UnmarshalVT(query.GetPayload())
+}
+
+func (s *partitionedStream) RecvMsg(message any) error {
+	err := s.ClientStream.RecvMsg(message)
+	chunk, isChunk := message.(*pb.GroupChunk)
+	if err != nil || !isChunk {
+		return err
+	}
+	partition := s.ledger.partition.Load()
+	deliveryTime, result := partition.endsAt, &pb.LedgerQueryResult{Accounts: []*pb.Account{{Balance: 5}}}
+	if s.query.GetStatus() != nil {
+		deliveryTime = deliveryTime.Add(statusResponseDelay)
+		result = &pb.LedgerQueryResult{Status: &pb.LedgerStatus{RevokedTokens: partition.revocations}}
+	}
+	wait.SleepUnlessDone(s.ctx, time.Until(deliveryTime))
+	chunk.Data = pb.Encode(result)
+	return s.ctx.Err()
+}
+
+// serveGetAccount passes one request with token through g's authentication and interceptor.
+func serveGetAccount(ctx context.Context, g *Gateway, token string) *httptest.ResponseRecorder {
+	const procedure = "/cervane.v1.ClearingService/GetAccount"
+	handler := connect.NewUnaryHandlerSimple(procedure, g.GetAccount,
+		connect.WithInterceptors(resultInterceptor{metrics: g.metrics, tokens: g.tokens}))
+	body := strings.NewReader(`{"ledger": 1, "participant": "alice"}`)
+	request, response := httptest.NewRequestWithContext(ctx, http.MethodPost, procedure, body), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+token)
+	request.Header.Set("Content-Type", "application/json")
+	g.requireToken(handler, connect.NewErrorWriter()).ServeHTTP(response, request)
+	return response
+}
+
+// See journal/bug-revoked-read-after-partition.md.
+func TestKnownIssueRevokedTokenReadsNothingWhenAPartitionEnds(t *testing.T) {
+	ledger := &partitionedLedger{}
+	ledger.partition.Store(&ledgerPartition{})
+	err := runOnSlowLink(t, ledger, func(ctx context.Context, g *Gateway) *pb.Error {
+		issuer, verifier := createTokenKeys(t)
+		g.tokens, g.metrics = newTokenRegistry(verifier), newMetrics(prometheus.NewRegistry())
+		token, claims, err := issuer.IssueToken(auth.ScopeAuditor, "audrey", time.Hour)
+		if err != nil {
+			return pb.NewError(codeInternal, "issue the token: %v", err)
+		}
+		go g.pollRevocations(ctx)
+		time.Sleep(time.Second)
+		if response := serveGetAccount(ctx, g, token); response.Code != http.StatusOK {
+			return pb.NewError(codeInternal, "GetAccount before the revocation returned %s", response.Body)
+		}
+
+		ledger.partition.Store(&ledgerPartition{
+			endsAt:      time.Now().Add(revocationDelay + time.Second),
+			revocations: []*pb.RevokedToken{{TokenId: claims.TokenID, ExpiresAtMs: claims.ExpiresAt.UnixMilli()}},
+		})
+		time.Sleep(revocationDelay + 500*time.Millisecond)
+		response := serveGetAccount(ctx, g, token)
+
+		time.Sleep(revocationDelay)
+		if !g.tokens.isRevoked(claims) {
+			return pb.NewError(codeInternal, "the gateway has not read the revocation of token_id=%s", claims.TokenID)
+		}
+		if response.Code != http.StatusUnauthorized && response.Code != http.StatusServiceUnavailable {
+			return pb.NewError(codeInternal, "GetAccount with a revoked token has http_status=%d and body=%s, "+
+				"expected 401 or 503", response.Code, response.Body)
+		}
+		return nil
+	})
+	knownissue.ExpectFailure(t, "revoked token has http_status=200", err)
+}
