@@ -10,7 +10,11 @@
 token. `token issue` with the cluster's key cannot know the revocation's time. It now fails if the cluster refuses its token as revoked, and
 names the way through a gateway.
 
-**Cost.** Such a token is listed with a time of issue in the future. Its expiry does not move. Another gateway learns of the revocation
-within 2.5 s, and until then can issue a token that it covers.
+At first, another gateway could still issue a covered token until its next poll, for up to 2.5 s. `IssueToken` now reads the ledgers'
+revocations before it dates a member's token.
 
-**Tests.** `TestIssuedTokenOutlastsAnEarlierRevocationByAFastClock` and `TestTokenIssuePrintsNoTokenThatIsAlreadyRevoked`.
+**Cost.** Such a token is listed with a time of issue in the future. Its expiry does not move. Issuing a member's token takes one query of each
+ledger, and 1 s longer while a ledger does not answer. A gateway that reaches none of the ledgers which recorded the revocation cannot know it.
+
+**Tests.** `TestIssuedTokenOutlastsAnEarlierRevocationByAFastClock`, `TestIssuedTokenOutlastsAnUnpolledRevocationByAFastClock`
+and `TestTokenIssuePrintsNoTokenThatIsAlreadyRevoked`.

@@ -10,8 +10,8 @@
 that, and is otherwise `UNAVAILABLE` without effect. After a pause, every other call first waits for one poll, answered or not.
 
 **Not built.** A check in the ledger would be exact, but it does not know a token's ancestors or date, and would cover no read. Refusing every
-call without a ledger would deny operators the cluster's status. So a read that is in the gateway when a partition heals has the
-documented 2.5 s. [Every other call](bug-revoked-operator-without-ledgers.md) counts as a write.
+call without a ledger would deny operators the cluster's status. A read is instead
+[checked when a ledger answers it](bug-revoked-read-after-partition.md). [Every other call](bug-revoked-operator-without-ledgers.md) counts as a write.
 
 **Cost.** After an outage of every ledger, writes resume up to 0.5 s later.
 

@@ -22,6 +22,8 @@ type caller struct {
 	keyContext context.Context
 	// quota is nil for an operator or an auditor.
 	quota *quota
+	// readGateway is the gateway of a read-only call, and else nil. See recheckReader.
+	readGateway *Gateway
 }
 
 type callerKey struct{}
@@ -103,6 +105,9 @@ func (g *Gateway) admitCall(request *http.Request) (ctx context.Context, endCall
 	}
 	claims := verified.claims
 	client, method := &caller{claims: claims, keyContext: verified.keyContext}, path.Base(request.URL.Path)
+	if isReadOnly(method) {
+		client.readGateway = g
+	}
 	ctx = fairshare.WithCaller(ctx, client.getShareKey())
 	if client.isOperator() || claims.Scope == auth.ScopeAuditor && isReadOnly(method) {
 		return context.WithValue(ctx, callerKey{}, client), endSession, nil

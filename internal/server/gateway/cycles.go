@@ -33,7 +33,7 @@ func (g *Gateway) WatchCycle(
 	var lastSent *pb.Cycle
 	for answeredAt := time.Now(); ; {
 		cycle, err := g.getVisibleCycle(ctx, request)
-		if err == nil {
+		if err = getFirstError(getTokenEnd(ctx), err); err == nil {
 			answeredAt = time.Now()
 		} else if lastSent == nil || !err.Retryable || time.Since(answeredAt) > watchSilenceTimeout {
 			return err

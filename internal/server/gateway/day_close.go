@@ -53,11 +53,13 @@ func (e closingEnvironment) QueryLedger(
 	if query.GetObligations() == nil && query.GetAccounts() == nil && query.GetDay().GetJournal() == nil {
 		return ledger.executeQuery(ctx, query)
 	}
-	// A page waits for the ledger's other scans, and its failure restarts the whole read. So no probe ends it.
-	ctx, cancel := limitLongRead(ctx, new(atomic.Bool), func(context.Context) bool { return true })
-	defer cancel()
-	result := &pb.LedgerQueryResult{}
-	return result, ledger.runLimitedQuery(ctx, ctx, query, result)
+	runPageQuery := func(ctx context.Context, query pb.Marshaler, result queryResult) *pb.Error {
+		// A page waits for the ledger's other scans, and its failure restarts the whole read. So no probe ends it.
+		ctx, cancel := limitLongRead(ctx, new(atomic.Bool), func(context.Context) bool { return true })
+		defer cancel()
+		return ledger.runLimitedQuery(ctx, ctx, query, result)
+	}
+	return ledger.runRecheckedQuery(ctx, query, runPageQuery)
 }
 
 func (e closingEnvironment) ExecuteOnLedger(

@@ -57,11 +57,15 @@ type resultInterceptor struct {
 
 func (i resultInterceptor) WrapUnary(call connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		start := time.Now()
-		if err := i.admitRequest(ctx, path.Base(request.Spec().Procedure)); err != nil {
+		start, method := time.Now(), path.Base(request.Spec().Procedure)
+		if err := i.admitRequest(ctx, method); err != nil {
 			return nil, i.finishCall(ctx, request.Spec().Procedure, err)
 		}
 		response, err := call(ctx, request)
+		if tokenEnd := getTokenEnd(ctx); tokenEnd != nil && isReadOnly(method) {
+			// A partial response would report the ledgers that recheckReader has withheld as unreachable.
+			response, err = nil, tokenEnd
+		}
 		i.metrics.observeDuration(request.Spec().Procedure, time.Since(start))
 		return response, i.finishCall(ctx, request.Spec().Procedure, err)
 	}

@@ -123,6 +123,8 @@ type ledgerGroup struct {
 	currency      string
 	// revocationSequence is that of the last revocation read, whose removal the member cache reflects.
 	revocationSequence atomic.Uint64
+	// revocationCursor is a cursor up to which every revocation of this ledger has been read.
+	revocationCursor atomic.Uint64
 	// presenceReports has the name of each participant for which reportPresenceInBackground is running.
 	presenceReports sync.Map
 }
@@ -139,11 +141,10 @@ func (l *ledgerGroup) executeQuery(ctx context.Context, query *pb.LedgerQuery) (
 		// The answer would have every revocation.
 		query = newStatusQuery(afterAllRevocations)
 	}
-	result := &pb.LedgerQueryResult{}
 	if isLongRead(query) {
-		return result, l.runLongRead(ctx, query, result)
+		return l.runRecheckedQuery(ctx, query, l.runLongRead)
 	}
-	return result, l.runQuery(ctx, query, result)
+	return l.runRecheckedQuery(ctx, query, l.runQuery)
 }
 
 // runChecks returns the checkCount post_results of query. If it fails, each has its error, which is retryable.

@@ -30,6 +30,9 @@ func (g *Gateway) StreamLedgerEvents(
 		renderError = ledger.renderBatches(ctx, request, batches)
 	}()
 	for batch := range batches {
+		if err := getTokenEnd(ctx); err != nil {
+			return err
+		}
 		message := &pb.LedgerEventBatch{Ledger: ledger.number, Cursor: batch.cursor, TimeMs: batch.timeMS}
 		if err := sendRecord(stream, message, &message.Cursor, eventsField, batch.position, batch.fields); err != nil {
 			return err
@@ -53,6 +56,12 @@ func (l *ledgerGroup) renderBatches(ctx context.Context, start streamStart, batc
 	// One buffer is being sent and one rendered, besides those in the channel.
 	buffers, batchCount := make([][]byte, cap(batches)+2), 0
 	render := func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) (err error) {
+		// A heartbeat has no events, and one read of the revocations covers a whole backlog.
+		if len(record) > 0 && cursor > l.revocationCursor.Load() {
+			if err := l.recheckReader(ctx, maxLongReadDuration); err != nil {
+				return err
+			}
+		}
 		if err := l.names.PrepareRenderer(ctx, &renderer, record); err != nil {
 			return l.convertError(err)
 		}

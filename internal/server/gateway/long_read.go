@@ -41,7 +41,7 @@ func limitLongRead(
 }
 
 // runLongRead is runQuery without its limit on a read that the ledger has begun, while it answers other queries.
-func (l *ledgerGroup) runLongRead(ctx context.Context, query *pb.LedgerQuery, result queryResult) *pb.Error {
+func (l *ledgerGroup) runLongRead(ctx context.Context, query pb.Marshaler, result queryResult) *pb.Error {
 	admissionCtx, cancelAdmission := context.WithTimeout(ctx, queryTimeout)
 	defer cancelAdmission()
 	ctx, cancel := limitLongRead(ctx, new(atomic.Bool), func(ctx context.Context) bool {

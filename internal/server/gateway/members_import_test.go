@@ -22,15 +22,24 @@ import (
 )
 
 // startRegistryGroup runs a registry in a group of one member.
-func startRegistryGroup(t *testing.T) *group {
+func startRegistryGroup(t *testing.T, options ...grpc.DialOption) *group {
+	host := registry.NewHost(ledger.New(ledger.Config{ID: 1, LedgerCount: 1}))
+	return new(newGroup("shard", 0, startSingleMemberGroup(t, "registry", host, options...)))
+}
+
+// startSingleMemberGroup returns a client of stateMachine, whose connection has options.
+func startSingleMemberGroup(
+	t *testing.T, name string, stateMachine machine.StateMachine, options ...grpc.DialOption,
+) *replica.Client {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	options = append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	connection, err := grpc.NewClient(listener.Addr().String(), options...)
 	require.NoError(t, err)
 	members := []grpc.ClientConnInterface{connection}
 	member, err := replica.Start(replica.Config{
-		Group: "registry", MemberID: 1, Members: members, Directory: filepath.Join(t.TempDir(), "replica"),
-		StateMachine: registry.NewHost(ledger.New(ledger.Config{ID: 1, LedgerCount: 1})),
+		Group: name, MemberID: 1, Members: members, Directory: filepath.Join(t.TempDir(), "replica"),
+		StateMachine: stateMachine,
 		Permit:       replica.PermitGenesis,
 		Identify: func(context.Context) (replica.Caller, error) {
 			return replica.Caller{Role: machine.RoleGateway}, nil
@@ -40,13 +49,13 @@ func startRegistryGroup(t *testing.T) *group {
 	server := grpc.NewServer(grpc.MaxRecvMsgSize(replica.MaxMessageBytes))
 	member.Register(server)
 	go server.Serve(listener) //nolint:errcheck // It fails only when the test stops it.
-	client := replica.NewClient(replica.ClientConfig{Group: "registry", Members: members, SubmitTimeout: time.Minute})
+	client := replica.NewClient(replica.ClientConfig{Group: name, Members: members, SubmitTimeout: time.Minute})
 	t.Cleanup(func() {
 		client.Close()
 		server.Stop()
 		require.NoError(t, errors.Join(member.Stop(), connection.Close()))
 	})
-	return new(newGroup("shard", 0, client))
+	return client
 }
 
 func TestImportOfNamesAboveTheCommandLimitFinishes(t *testing.T) {

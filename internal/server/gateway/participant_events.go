@@ -161,7 +161,13 @@ func (f *participantFollower) acquirePageSlot(ctx context.Context) (release func
 }
 
 func (f *participantFollower) deliverLiveBatches(ctx context.Context, batches []*pb.LedgerEventBatch) error {
-	if f.encodesEvents && len(batches) > 0 {
+	if len(batches) == 0 {
+		return nil
+	}
+	if err := f.feed.ledger.recheckReader(ctx, queryTimeout); err != nil {
+		return err
+	}
+	if f.encodesEvents {
 		release, err := f.acquirePageSlot(ctx)
 		if err != nil {
 			return err

@@ -13,10 +13,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
+	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/server/auth"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // statusResponseDelay orders the response to a revocation poll after that to a concurrent account query.
@@ -83,8 +83,7 @@ func serveGetAccount(ctx context.Context, g *Gateway, token string) *httptest.Re
 	return response
 }
 
-// See journal/bug-revoked-read-after-partition.md.
-func TestKnownIssueRevokedTokenReadsNothingWhenAPartitionEnds(t *testing.T) {
+func TestRevokedTokenReadsNothingWhenAPartitionEnds(t *testing.T) {
 	ledger := &partitionedLedger{}
 	ledger.partition.Store(&ledgerPartition{})
 	err := runOnSlowLink(t, ledger, func(ctx context.Context, g *Gateway) *pb.Error {
@@ -117,5 +116,14 @@ func TestKnownIssueRevokedTokenReadsNothingWhenAPartitionEnds(t *testing.T) {
 		}
 		return nil
 	})
-	knownissue.ExpectFailure(t, "revoked token has http_status=200", err)
+	require.NoError(t, err)
+}
+
+func TestReadsAreAnsweredWithARoundTripAboveTheRevocationDelay(t *testing.T) {
+	link := slowLink{roundTrip: queryTimeout - time.Second}
+	require.NoError(t, runOnSlowLink(t, link, func(ctx context.Context, g *Gateway) *pb.Error {
+		ctx = context.WithValue(ctx, callerKey{}, &caller{readGateway: g})
+		_, err := g.ledgers[0].executeQuery(ctx, newAccountsQuery(&pb.AccountsQuery{Participant: "alice"}))
+		return err
+	}))
 }

@@ -232,15 +232,30 @@ func (g *Gateway) pollLedgers(ctx context.Context, ledgers []*ledgerGroup, timeo
 	return true
 }
 
+// refreshRevocations reads the revocations of every ledger that answers within a poll's timeouts, and fails if none does.
+func (g *Gateway) refreshRevocations(ctx context.Context) *pb.Error {
+	for _, timeout := range []time.Duration{probeTimeout, revocationDelay} {
+		isRead := mapConcurrently(g.listLedgers(), func(ledger *ledgerGroup) bool {
+			return g.readRevocations(ctx, ledger, timeout)
+		})
+		if slices.Contains(isRead, true) {
+			return getTokenEnd(ctx)
+		}
+	}
+	return getFirstError(getTokenEnd(ctx), errRevocationsUnknown)
+}
+
 // readRevocations reads the revocations that ledger has added, and reports whether it has reached their end.
 func (g *Gateway) readRevocations(ctx context.Context, ledger *ledgerGroup, timeout time.Duration) bool {
 	for {
 		readSequence := ledger.revocationSequence.Load()
 		pageCtx, cancel := context.WithTimeout(ctx, timeout)
-		result, _ := ledger.executeQuery(pageCtx, newStatusQuery(readSequence))
+		// executeQuery would call recheckReader, and so this function.
+		result := &pb.LedgerQueryResult{}
+		err := ledger.runLimitedQuery(pageCtx, pageCtx, newStatusQuery(readSequence), result)
 		cancel()
 		status := result.Status
-		if status == nil {
+		if err != nil || status == nil {
 			return false
 		}
 		if status.RevocationSequence < readSequence {
@@ -254,6 +269,7 @@ func (g *Gateway) readRevocations(ctx context.Context, ledger *ledgerGroup, time
 		// Before version 4, the page is the whole list, and has no sequence of this ledger.
 		if len(page) == 0 || page[len(page)-1].Sequence >= status.RevocationSequence {
 			ledger.revocationSequence.Store(status.RevocationSequence)
+			ledger.revocationCursor.Store(result.Cursor)
 			return true
 		}
 		ledger.revocationSequence.Store(page[len(page)-1].Sequence)

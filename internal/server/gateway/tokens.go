@@ -65,6 +65,10 @@ func (g *Gateway) IssueToken(ctx context.Context, request *pb.IssueTokenRequest)
 	}
 	var minIssuedAtMS int64
 	if scope == auth.ScopeParticipant {
+		// Another gateway may have revoked the member's tokens since the last poll.
+		if err := g.refreshRevocations(ctx); err != nil {
+			return nil, err
+		}
 		reference := memberReference{field: "subject", name: request.Subject, mayRegister: true}
 		if err := g.members.resolveMember(ctx, reference); err != nil {
 			return nil, err

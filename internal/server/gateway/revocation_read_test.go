@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/server/auth"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// expireLastPoll gives the second gateway the state that it has at the end of a partition.
+func (p *gatewayPair) expireLastPoll() {
+	p.gateways[1].tokens.lastAnswer.setStart(time.Now().Add(-2 * revocationDelay))
+}
+
+// revokeDuringPartition revokes the token of reader, a client of the second gateway, on the first.
+func (p *gatewayPair) revokeDuringPartition(ctx context.Context, t *testing.T, reader serviceClient) {
+	identity, err := reader.GetIdentity(ctx, &pb.GetIdentityRequest{})
+	require.NoError(t, err)
+	_, err = p.operators[0].RevokeToken(ctx, &pb.RevokeTokenRequest{TokenId: identity.TokenId})
+	require.NoError(t, err)
+	p.expireLastPoll()
+}
+
+// newListedReader returns a client of the second gateway with an auditor's token that the registry lists.
+func (p *gatewayPair) newListedReader(ctx context.Context, t *testing.T) serviceClient {
+	reader := p.newClient(t, 1, auth.ScopeAuditor, "audrey")
+	_, err := reader.ListTokens(ctx, &pb.ListTokensRequest{})
+	require.NoError(t, err)
+	return reader
+}
+
+func (p *gatewayPair) depositFunds(ctx context.Context, t *testing.T, requestID string) {
+	_, err := p.operators[0].Deposit(ctx, &pb.FundsRequest{Ledger: 1, Participant: "alice", Amount: 5, RequestId: requestID})
+	require.NoError(t, err)
+}
+
+func TestRevokedTokenGetsNoQueryResultBeforeThePoll(t *testing.T) {
+	t.Parallel()
+	ctx, p := startGatewayPair(t)
+	p.depositFunds(ctx, t, "first")
+	for name, callMethod := range map[string]func(serviceClient) (any, error){
+		"missing account": func(reader serviceClient) (any, error) {
+			return reader.GetAccount(ctx, &pb.GetAccountRequest{Ledger: 1, Participant: "bob"})
+		},
+		"partial list": func(reader serviceClient) (any, error) {
+			return reader.ListAccounts(ctx, &pb.ListAccountsRequest{AllowPartial: true})
+		},
+		"long read": func(reader serviceClient) (any, error) {
+			return reader.GetStatement(ctx, &pb.GetStatementRequest{Ledger: 1, Participant: "alice"})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			reader := p.newListedReader(ctx, t)
+			p.revokeDuringPartition(ctx, t, reader)
+			_, err := callMethod(reader)
+			expectCode(t, err, connect.CodeUnauthenticated)
+		})
+	}
+}
+
+func TestRevokedTokenGetsNoEventBeforeThePoll(t *testing.T) {
+	t.Parallel()
+	type eventStream = *connect.ServerStreamForClient[pb.LedgerEventBatch]
+	for name, openStream := range map[string]func(context.Context, serviceClient) (eventStream, error){
+		"ledger": func(ctx context.Context, reader serviceClient) (eventStream, error) {
+			return reader.StreamLedgerEvents(ctx, &pb.StreamLedgerEventsRequest{Ledger: 1, FromTip: true})
+		},
+		"participant": func(ctx context.Context, reader serviceClient) (eventStream, error) {
+			return reader.StreamParticipantEvents(ctx, &pb.StreamParticipantEventsRequest{Participant: "alice", FromTip: true})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, p := startGatewayPair(t)
+			reader := p.newListedReader(ctx, t)
+			stream, err := openStream(ctx, reader)
+			require.NoError(t, err)
+			defer stream.Close()
+			receiveEvents := func() bool {
+				for stream.Receive() {
+					if len(stream.Msg().Events) > 0 {
+						return true
+					}
+				}
+				return false
+			}
+			// The first message reports the cursor at which the stream starts.
+			stream.Receive()
+			p.expireLastPoll()
+			p.depositFunds(ctx, t, "first")
+			if !receiveEvents() {
+				t.Fatalf("the stream of a valid token has error=%v, expected an event", stream.Err())
+			}
+
+			p.revokeDuringPartition(ctx, t, reader)
+			p.depositFunds(ctx, t, "second")
+			if receiveEvents() {
+				t.Fatalf("the stream of a revoked token has message={%v}, expected no event", stream.Msg())
+			}
+			expectCode(t, stream.Err(), connect.CodeUnauthenticated)
+		})
+	}
+}
+
+func TestOnlyLedgerDataIsWithheldWithoutTheRevocations(t *testing.T) {
+	t.Parallel()
+	ctx, p := startGatewayPair(t)
+	p.depositFunds(ctx, t, "first")
+	p.expireLastPoll()
+	p.ledgerFilter.isBlocked.Store(new(func(payload []byte) bool {
+		var query pb.LedgerQuery
+		return query.UnmarshalVT(payload) == nil && query.GetStatus() != nil
+	}))
+	reader := p.newListedReader(ctx, t)
+	_, err := reader.RenewToken(ctx, &pb.RenewTokenRequest{})
+	require.NoError(t, err)
+	response, err := reader.ListAccounts(ctx, &pb.ListAccountsRequest{AllowPartial: true})
+	if len(response.GetAccounts()) != 0 || len(response.GetUnreachableLedgers()) != 1 {
+		t.Errorf("ListAccounts = {%v}, %v; expected no account and unreachable_ledgers=[1]", response, err)
+	}
+}
