@@ -10,15 +10,12 @@
 **Fix.** The answer then has `unchecked`, and the command prints what it has covered and when to repeat it. The call still succeeds,
 because it has revoked every token from a correct clock, and `UNAVAILABLE` would make the SDK retry for as long as the shard is down.
 
-**Test.** `TestMemberRevocationWithoutTheRegistryIsUnchecked`.
+**Test.** `TestMemberRevocationWithoutTheRegistryIsUnchecked`. `RemoveMember` had [the same mistake](bug-removal-without-token-list.md).
 
 ## Still open
 
 Such a token is valid until that repetition, or until it is revoked by its text or ID, although it has been used and the registry lists it.
 The member's revocation covers only the tokens dated up to its own time, and nothing reads the list after the call has returned.
-
-By reading, `RemoveMember` also ignores a failed read of the list, if shard 1 fails just after the call's last membership query.
-That has not been reproduced.
 
 **Fix to try.** A gateway that makes or reads a member's revocation revokes by ID the postdated tokens that it had verified before it.
 A gateway that restarts forgets those, so the revocation also needs a stored flag that makes a gateway read the list when shard 1 returns.

@@ -43,7 +43,10 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 	// The second check must run even if the client leaves.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
 	defer cancel()
-	earlierTokens := g.buildRevocation(ctx, getMemberRevocationID(name), name)
+	earlierTokens, isListed := g.buildRevocations(ctx, getMemberRevocationID(name), name)
+	if !isListed {
+		return nil, newUnlistedTokensError(name)
+	}
 	removalSequence, err := g.publishRemoval(ctx, name, totals.RemovalSequence)
 	if err == nil {
 		time.Sleep(removalPropagationDelay)
@@ -69,21 +72,28 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 }
 
 // revokeRemovedMember revokes the tokens of name. If an operator has added it again, perhaps with a new token, it makes
-// only the revocation earlierTokens, which predates the removal.
-func (g *Gateway) revokeRemovedMember(ctx context.Context, name string, earlierTokens *pb.RevokedToken) *pb.Error {
+// only the revocations earlierTokens, which predate the removal.
+func (g *Gateway) revokeRemovedMember(ctx context.Context, name string, earlierTokens []*pb.RevokedToken) *pb.Error {
 	matches, err := g.members.matchNames(ctx, []string{name}, nil)
 	switch {
 	case err != nil:
 	case matches[name].isRemoved:
-		revocations, _ := g.buildRevocations(ctx, earlierTokens.TokenId, name)
-		_, err = g.revokeTokens(ctx, revocations, name)
+		revocations, isListed := g.buildRevocations(ctx, getMemberRevocationID(name), name)
+		if _, err = g.revokeTokens(ctx, revocations, name); err == nil && !isListed {
+			err = newUnlistedTokensError(name)
+		}
 	default:
-		g.addRevocations(0, earlierTokens)
+		g.addRevocations(0, earlierTokens...)
 		err = getFirstError(mapConcurrently(g.ledgers, func(ledger *ledgerGroup) *pb.Error {
-			return ledger.storeRevocations([]*pb.RevokedToken{earlierTokens})
+			return ledger.storeRevocations(earlierTokens)
 		})...)
 	}
 	return err
+}
+
+// newUnlistedTokensError reports that a token of participant from a clock that is ahead may still be valid.
+func newUnlistedTokensError(participant string) *pb.Error {
+	return pb.NewError(codeUnavailable, "the registry did not list the tokens of participant=%q", participant)
 }
 
 // publishRemoval removes name from the registry, and records that among every ledger's revocations. A gateway that can
