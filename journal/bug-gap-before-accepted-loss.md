@@ -11,11 +11,9 @@ process, so the peers followed its report. A disk whose marker already held that
 **Fix.** The term of an acceptance counts the seconds since 1970, so the log shows it. A member ignores a gap that ends with such a term or
 precedes it, and the report of a peer whose log precedes it.
 
-**Cost.** A gap stores the term of its end. Soon after an acceptance, elections can outrun the clock, so only an increase
-of 10 terms or more counts. Ten such elections can still hide a late witness's evidence, and an acceptance within about 10 s of another
-may have to be repeated. A disk whose marker holds the report stays
-fenced itself until `cluster accept-loss` is repeated.
+**Failed attempt.** Soon after an acceptance, elections can outrun the clock, so only an increase of 10 terms or more counted. Ten such elections
+then hid a late witness's evidence, and a disk whose marker held the report stayed fenced. [Loss epochs](bug-loss-guessed-from-terms.md) have
+replaced that rule.
 
 **Tests.** `TestGapBeforeAnAcceptedLossStopsNoMember`, `TestLostCommitMarkerBeforeAnAcceptedLossStopsNoPeer`,
-`TestLateWitnessStopsAGroupSoonAfterAnAcceptedLoss`, and the expected failures `TestKnownIssueSecondLossIsDetectedAfterTenElections` and
-`TestKnownIssueMemberWithALostCommitMarkerRejoinsAfterAnAcceptedLoss`.
+`TestLateWitnessStopsAGroupSoonAfterAnAcceptedLoss`.

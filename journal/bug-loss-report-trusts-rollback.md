@@ -23,23 +23,6 @@ exceeds both the snapshot's and the backup's time. If that is the registry's sha
 
 **Cost.** A group with that many elections since the backup is named without a loss.
 
-**Left.** A second loss is missed if the clocks are behind the backup and show less than 28 hours since the first. The term cannot
-rise further, because ledgers and shards read it as the time of the loss.
+**Test.** `TestAcceptedLossIsRecognisedWithAClockBehindTheBackup`.
 
-**Tests.** `TestAcceptedLossIsRecognisedWithAClockBehindTheBackup`, and the expected failure
-`TestKnownIssueSecondLossIsRecognisedWithAClockBehindTheBackup`.
-
-## Open: a loss just before the backup
-
-**Found by** an independent test of the first fix, with a backup right after `cluster accept-loss` and three restarts after that.
-
-**Symptom.** The report names the group although it has lost nothing since the backup. For the registry's shard, `cluster reapply` then adds a
-member again that was added, had an account and was removed after the backup.
-
-**Cause.** Each election adds one to the term, which passes the backup's time once the elections outnumber the seconds from the loss to the backup.
-
-**Why it stays.** With a loss at second 0 and a backup at second 2, three elections give term 4. So does a second loss at second 3. No rule on terms
-tells them apart, and a margin would trade this false report for a missed loss. A fix needs the term of the last acceptance in the group's
-replicated state. Until then, take another backup some minutes after the loss.
-
-**Test.** The expected failure `TestKnownIssueElectionsAfterALossBeforeTheBackupAreNoFurtherLoss`.
+Both rules missed some losses and named others that had not occurred. [Loss epochs](bug-loss-guessed-from-terms.md) have replaced them.

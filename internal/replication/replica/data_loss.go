@@ -48,10 +48,14 @@ func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.GroupEmpty) (*pb.Gro
 	return &pb.GroupEmpty{}, s.serveCall(ctx, allowAdmin, func(context.Context, Caller) error {
 		n.markerMutex.Lock()
 		defer n.markerMutex.Unlock()
-		isAccepted := false
-		n.driveCore(func(now core.Instant) { isAccepted = n.core.AcceptDataLoss(now) })
-		if isAccepted {
-			n.replaceMarker(&pb.WitnessReport{})
+		var marker *pb.WitnessReport
+		n.driveCore(func(now core.Instant) {
+			if n.core.AcceptDataLoss(now) {
+				marker = n.core.GetAcceptanceBound().BuildReport()
+			}
+		})
+		if marker != nil {
+			n.replaceMarker(marker)
 		}
 		return nil
 	})

@@ -55,7 +55,7 @@ func TestSavedCommitIsKeptAcrossARestartWithoutWitnesses(t *testing.T) {
 	g.expectLossReports(g.members...)
 }
 
-func TestAcceptanceCoversAMemberThatDetectsTheLossLater(t *testing.T) {
+func startGroupWithLostCommit(t *testing.T) *testGroup {
 	g := startGroup(t, nil)
 	g.addKey("key")
 	for _, member := range g.members {
@@ -67,6 +67,22 @@ func TestAcceptanceCoversAMemberThatDetectsTheLossLater(t *testing.T) {
 		g.startMember(member)
 	}
 	g.expectLossReports(g.members...)
+	return g
+}
+
+// The marker is written before the term, so it is all that a reboot may leave of an acceptance.
+func TestMarkerRequiresTheTermOfAnAcceptance(t *testing.T) {
+	g := startGroupWithLostCommit(t)
+	earlier := g.members[0].node.GetStatus()
+	_, err := g.newClient(Caller{Role: machine.RoleAdmin}).AcceptDataLoss(t.Context())
+	requireNoError(t, err)
+	if term := g.members[0].node.readMarker().CommittedTerm; !core.HasAcceptedLossSince(term, earlier.Term, earlier.TimeMs) {
+		t.Errorf("the marker has committed_term=%d, expected a later loss epoch than that of term=%d", term, earlier.Term)
+	}
+}
+
+func TestAcceptanceCoversAMemberThatDetectsTheLossLater(t *testing.T) {
+	g := startGroupWithLostCommit(t)
 	admin := g.newClient(Caller{Role: machine.RoleAdmin})
 	admin.members[2] = &lateLossMember{GroupServiceClient: admin.members[2]}
 	_, err := admin.AcceptDataLoss(t.Context())

@@ -253,7 +253,10 @@ func (n *Node) shutDown() {
 	n.metrics.unregisterCollectors()
 	cause := context.Cause(n.ctx)
 	if errors.Is(cause, core.ErrLostCommit) {
-		n.replaceMarker(core.LostCommitBound.BuildReport())
+		n.coreMutex.Lock()
+		marker := n.core.GetLostCommitBound().BuildReport()
+		n.coreMutex.Unlock()
+		n.replaceMarker(marker)
 	}
 	n.err = errors.Join(n.store.Close(), n.records.closeFile())
 	if !errors.Is(cause, errStopped) {

@@ -6,29 +6,93 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
-// See journal/bug-gap-before-accepted-loss.md.
-func TestKnownIssueMemberWithALostCommitMarkerRejoinsAfterAnAcceptedLoss(t *testing.T) {
-	g, _ := startRolledBackGroup(t)
-	g.restartAfterLostCommit(1, 2, 3)
-	oldDisk := g.copyDisk(g.members[2])
-	g.acceptLossOn(g.members...)
-	g.restartMembers(1, 2, 3)
-	g.runFor(2 * time.Second)
-	g.expectNoFailure(g.members...)
+// An empty disk stands for a quarantine, which leaves the marker.
+func TestMemberWithALostCommitMarkerRejoinsAfterAnAcceptedLoss(t *testing.T) {
+	for _, testCase := range []struct{ hasRecord, hasLog bool }{{true, true}, {false, true}, {false, false}} {
+		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
+			g, _ := startRolledBackGroup(t)
+			g.restartAfterLostCommit(1, 2, 3)
+			oldDisk, oldMarker := g.copyDisk(g.members[2]), g.members[2].core.GetLostCommitBound()
+			g.acceptLossOn(g.members...)
+			g.restartMembers(1, 2, 3)
+			g.runFor(2 * time.Second)
+			g.expectNoFailure(g.members...)
 
-	g.members[2].disk = oldDisk
-	g.restartAfterLostCommit(3)
-	g.runFor(30 * time.Second)
-	g.expectNoFailure(g.members[:2]...)
-	err := g.members[2].err
-	if err == nil && g.members[2].core.IsFenced() {
-		err = errors.New("member 3 has fenced=true after 30 s, expected false")
+			if g.members[2].disk = oldDisk; !testCase.hasLog {
+				g.members[2].disk = vfs.NewMem()
+			}
+			if !testCase.hasRecord {
+				g.members[2].record = VotingRecord{}
+			}
+			// The second start has the marker and the current log.
+			for range 2 {
+				g.restartWithMarker(3, oldMarker)
+				g.runFor(3 * time.Second)
+				g.expectNoFailure(g.members...)
+			}
+		})
 	}
-	knownissue.ExpectFailure(t, "fenced=true", err)
+}
+
+func TestLostCommitMarkerAfterAnAcceptedLossStopsThePeersWithoutItsLog(t *testing.T) {
+	g, _ := startGroupAfterAcceptedLoss(t)
+	g.rebootOnDisks(g.listDisks())
+	g.members[2].disk = vfs.NewMem()
+	g.restartAfterLostCommit(3)
+	for _, m := range g.members[:2] {
+		if !errors.Is(m.err, ErrLostCommit) {
+			t.Errorf("member %d has error=%v, expected ErrLostCommit", m.getID(), m.err)
+		}
+	}
+}
+
+// The group reboots at each step from the acceptance until it serves. Its only evidence is in the markers.
+func TestAcceptanceIsRecordedDespiteARebootAtAnyStep(t *testing.T) {
+	g, _ := startRolledBackGroup(t)
+	for delay, hasServed := time.Duration(0), false; !hasServed; delay += testStep {
+		earlierTerm := g.getAppliedCommit().Term
+		g.restartAfterLostCommit(1, 2, 3)
+		var markers []CommitBound
+		for _, m := range g.members {
+			if !m.core.AcceptDataLoss(g.getInstant()) {
+				t.Fatalf("delay=%s: member %d reports no loss, expected one", delay, m.getID())
+			}
+			markers = append(markers, m.core.GetAcceptanceBound())
+		}
+		g.runFor(delay)
+		hasServed = !g.members[0].core.IsFenced()
+		for index, m := range g.members {
+			m.record = VotingRecord{}
+			g.restartWithMarker(m.getID(), markers[index])
+		}
+		g.runFor(time.Second)
+		for _, m := range g.members {
+			m.core.AcceptDataLoss(g.getInstant())
+		}
+		g.runFor(time.Second)
+		g.expectNoFailure(g.members...)
+		if term := g.getAppliedCommit().Term; !hasLaterLossEpoch(term, earlierTerm) {
+			t.Fatalf("delay=%s: term=%d, expected a later loss epoch than that of term=%d", delay, term, earlierTerm)
+		}
+	}
+}
+
+// Member 1 has set its required term before it detects the loss, and is the only one that accepts it.
+func TestAcceptanceAfterACompleteSurveyStartsALossEpoch(t *testing.T) {
+	g, lost := startRolledBackGroup(t)
+	g.observe = func(message Message) bool { return message.Raft == nil }
+	g.rebootOnDisks(g.listDisks())
+	g.restartWithMarker(2, CommitBound{TimeMS: lost.TimeMs + time.Hour.Milliseconds()})
+	g.runFor(time.Second)
+	g.acceptLossOn(g.members[0])
+	if term := g.members[0].core.hardState.GetTerm(); !hasLaterLossEpoch(term, lost.Term) {
+		t.Errorf("term=%d, expected a later loss epoch than that of term=%d", term, lost.Term)
+	}
 }
 
 // checkSecondLossIsDetected loses a commit just after an accepted loss. A witness reports that commit after
@@ -56,10 +120,10 @@ func checkSecondLossIsDetected(t *testing.T, electionCount uint64) error {
 	return nil
 }
 
-// See journal/bug-gap-before-accepted-loss.md.
-func TestKnownIssueSecondLossIsDetectedAfterTenElections(t *testing.T) {
-	if err := checkSecondLossIsDetected(t, 3); err != nil {
-		t.Fatal(err)
+func TestSecondLossIsDetectedAfterTenElections(t *testing.T) {
+	for _, electionCount := range []uint64{3, 10} {
+		if err := checkSecondLossIsDetected(t, electionCount); err != nil {
+			t.Errorf("election_count=%d: %v", electionCount, err)
+		}
 	}
-	knownissue.ExpectFailure(t, "the group serves without commit", checkSecondLossIsDetected(t, 10))
 }

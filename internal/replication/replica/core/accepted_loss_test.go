@@ -52,10 +52,16 @@ func (g *testGroup) acceptLossOn(members ...*testMember) {
 
 // restartAfterLostCommit restarts the members with the marker that ErrLostCommit leaves.
 func (g *testGroup) restartAfterLostCommit(ids ...uint64) {
-	g.config.Committed = LostCommitBound
-	g.restartMembers(ids...)
-	g.config.Committed = CommitBound{}
+	for _, id := range ids {
+		g.restartWithMarker(id, g.members[id-1].core.GetLostCommitBound())
+	}
 	g.runFor(2 * time.Second)
+}
+
+func (g *testGroup) restartWithMarker(id uint64, marker CommitBound) {
+	g.config.Committed = marker
+	g.restartMembers(id)
+	g.config.Committed = CommitBound{}
 }
 
 func (g *testGroup) expectNoFailure(members ...*testMember) {
@@ -119,12 +125,13 @@ func TestGapThatEndsWithAnAcceptedLossStopsNoMember(t *testing.T) {
 func TestLostCommitMarkerBeforeAnAcceptedLossStopsNoPeer(t *testing.T) {
 	g, _ := startRolledBackGroup(t)
 	g.restartAfterLostCommit(1, 2, 3)
-	oldDisk := g.copyDisk(g.members[2])
+	oldDisk, oldMarker := g.copyDisk(g.members[2]), g.members[2].core.GetLostCommitBound()
 	g.acceptLossOn(g.members...)
 	g.restartMembers(1, 2, 3)
 	g.runFor(2 * time.Second)
 	g.members[2].disk = oldDisk
-	g.restartAfterLostCommit(3)
+	g.restartWithMarker(3, oldMarker)
+	g.runFor(2 * time.Second)
 	g.expectNoFailure(g.members[:2]...)
 }
 
@@ -201,7 +208,7 @@ func TestKnownIssueLossIsDetectedAfterASlowClockPassesTheCommit(t *testing.T) {
 	knownissue.ExpectFailure(t, "the group serves without commit", err)
 }
 
-// The elections of the restarts put the term ahead of the clock's seconds, like an acceptance.
+// The elections of the restarts outnumber the seconds since the acceptance.
 func TestLateWitnessStopsAGroupSoonAfterAnAcceptedLoss(t *testing.T) {
 	g, _ := startGroupAfterAcceptedLoss(t)
 	for range 10 {
@@ -212,8 +219,8 @@ func TestLateWitnessStopsAGroupSoonAfterAnAcceptedLoss(t *testing.T) {
 	disks := g.copyDisks()
 	g.commitCommand()
 	lost := g.getAppliedCommit()
-	if getLossAcceptedBeforeMS(lost.Term) <= lost.TimeMs {
-		t.Fatalf("commit = %v, expected a term above its time in seconds", lost)
+	if electionCount := lost.Term % termsPerLossEpoch; int64(getLossEpoch(lost.Term)+electionCount)*1000 <= lost.TimeMs {
+		t.Fatalf("commit = %v, expected more elections than seconds since the acceptance", lost)
 	}
 	if !g.rebootWithSavedCommit(disks, lost, true) {
 		t.Error("the group serves, expected it to report a loss")

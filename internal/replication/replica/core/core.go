@@ -135,6 +135,7 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 		settings:  newSettingsState(config),
 		loss:      lossEvidence{committed: config.Committed, saved: config.SavedCommit},
 	}
+	c.loss.committed = c.loss.committed.dropIfSuperseded(last.term)
 	c.restartGap = restartGap{
 		index: applied.Index, startTerm: applied.Term, startMS: applied.TimeMS, memberStartedAt: now.Monotonic,
 	}

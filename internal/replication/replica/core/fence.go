@@ -302,17 +302,26 @@ func (c *Core) requireLog(required logPosition) {
 		return
 	}
 	c.initializeClock()
-	highestTerm := max(c.hardState.GetTerm(), c.voting.earlierTerm, c.getLostTermBound())
+	c.requireTermAbove(c.getSurveyedTerm())
+	c.config.Logger.Info("completed the survey", "required_term", c.fence.requiredTerm,
+		"required_index", c.fence.requiredLog.index, "last_index", c.last.index)
+}
+
+// getSurveyedTerm returns the highest term of the member and of the peers that have answered.
+func (c *Core) getSurveyedTerm() uint64 {
+	highestTerm := max(c.hardState.GetTerm(), c.voting.earlierTerm)
 	for _, other := range c.peers {
 		highestTerm = max(highestTerm, other.answer.GetTerm())
 	}
+	return highestTerm
+}
+
+func (c *Core) requireTermAbove(highestTerm uint64) {
 	c.fence.requiredTerm = highestTerm + 1
 	c.fence.nextQuestionAt = c.now.Monotonic
 	c.voting.earlierTerm = highestTerm
 	c.raiseTerm(highestTerm)
 	c.scheduleEarlyElection()
-	c.config.Logger.Info("completed the survey", "required_term", c.fence.requiredTerm,
-		"required_index", c.fence.requiredLog.index, "last_index", c.last.index)
 }
 
 // getAwaitedMemberIDs lists the peers that keep the first survey incomplete.

@@ -11,12 +11,25 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// ErrLostCommit stops a member whose group has gone on without a commit. The driver then stores LostCommitBound as the
-// Config.Committed of the next start.
+// ErrLostCommit stops a member whose group has gone on without a commit. The driver then stores the result of
+// GetLostCommitBound as the Config.Committed of the next start.
 var ErrLostCommit = errors.New("the group has gone on without a commit that a witness knows")
 
 // LostCommitBound is a bound that no log reaches, because later entries have passed the time of the lost one.
 var LostCommitBound = CommitBound{TimeMS: math.MaxInt64}
+
+// GetLostCommitBound returns LostCommitBound with the member's term, so that only a later acceptance supersedes it.
+func (c *Core) GetLostCommitBound() CommitBound {
+	return CommitBound{TimeMS: LostCommitBound.TimeMS, Term: c.hardState.GetTerm()}
+}
+
+// dropIfSuperseded returns the zero value for a result of GetLostCommitBound from before the loss epoch of term.
+func (b CommitBound) dropIfSuperseded(term uint64) CommitBound {
+	if b.TimeMS == LostCommitBound.TimeMS && hasLaterLossEpoch(term, b.Term) {
+		return CommitBound{}
+	}
+	return b
+}
 
 // emptyLogStartMargin moves back the start of a member whose gap begins at time 0. It exceeds the duration of a query,
 // so that a witness does not take a new group's first watermark for one from before that start.
@@ -71,12 +84,12 @@ func (c *Core) GetRestartGap(now Instant) *pb.RestartGap {
 // ReceiveLateWitnessReport takes a witness's answer about a result of GetRestartGap, which may be of an earlier run.
 func (c *Core) ReceiveLateWitnessReport(gap *pb.RestartGap, report *pb.WitnessReport) {
 	if timeMS := report.GetEarlierTimeMs(); gap.GetStartMs() < timeMS && timeMS < gap.GetEndMs() {
-		c.reportLostCommit(gap, timeMS)
+		c.reportLostCommit(gap, &pb.SavedCommit{TimeMs: timeMS})
 	}
 	switch saved := report.GetSavedCommit(); {
 	case saved.GetTerm() < gap.GetStartTerm() || saved.GetTimeMs() <= gap.GetStartMs():
 	case saved.GetTimeMs() < gap.GetEndMs() || saved.GetTerm() < gap.GetEndTerm():
-		c.reportLostCommit(gap, saved.GetTimeMs())
+		c.reportLostCommit(gap, saved)
 	default:
 		c.lateCommits = append(c.lateCommits, &lateCommit{gap: gap, saved: saved, lastQuestionAt: c.fence.lastQuestionAt})
 		c.resolveLateCommits()
@@ -119,37 +132,24 @@ func (c *Core) resolveLateCommits() {
 		}
 		isLost := !c.IsFenced() && c.isQuorumWith(late.lacking)
 		if isLost {
-			c.reportLostCommit(late.gap, late.saved.GetTimeMs())
+			c.reportLostCommit(late.gap, late.saved)
 		}
 		return isLost
 	})
 }
 
-// minAcceptanceTermIncrease tells an acceptance from the elections soon after an earlier one, which outrun the clock.
-const minAcceptanceTermIncrease = 10
-
-// isSupersededByAcceptance is HasAcceptedLossSince, but keeps the evidence of a loss when in doubt.
-func isSupersededByAcceptance(term, earlierTerm uint64, earlierTimeMS int64) bool {
-	return term >= earlierTerm+minAcceptanceTermIncrease && HasAcceptedLossSince(term, earlierTerm, earlierTimeMS)
-}
-
-// reportLostCommit stops the member, unless the group has accepted a loss at the end of gap or later.
-func (c *Core) reportLostCommit(gap *pb.RestartGap, timeMS int64) {
-	if isSupersededByAcceptance(gap.GetEndTerm(), gap.GetStartTerm(), timeMS) ||
-		isSupersededByAcceptance(c.hardState.GetTerm(), gap.GetEndTerm(), gap.GetEndMs()) {
+// reportLostCommit stops the member, unless the group has accepted a loss since both the start of gap and lost.
+func (c *Core) reportLostCommit(gap *pb.RestartGap, lost *pb.SavedCommit) {
+	if hasLaterLossEpoch(c.hardState.GetTerm(), max(gap.GetStartTerm(), lost.GetTerm())) {
 		return
 	}
-	c.config.Logger.Error("a late witness knows a commit that the log lacks", "time_ms", timeMS)
+	c.config.Logger.Error("a late witness knows a commit that the log lacks", "time_ms", lost.GetTimeMs())
 	c.stopAfterLostCommit()
 }
 
-// getAnsweredCommit ignores the LostCommitBound of a peer whose log ends before an accepted loss.
+// getAnsweredCommit ignores a peer's report of a lost commit from before an accepted loss.
 func (c *Core) getAnsweredCommit(answer *pb.MemberReport) CommitBound {
-	if answer.GetCommittedTimeMs() == LostCommitBound.TimeMS && answer.GetLoggedTimeMs() != 0 &&
-		isSupersededByAcceptance(c.hardState.GetTerm(), answer.GetLastTerm(), answer.GetLoggedTimeMs()) {
-		return CommitBound{}
-	}
-	return GetCommitBound(answer)
+	return GetCommitBound(answer).dropIfSuperseded(max(c.hardState.GetTerm(), c.fence.requiredTerm))
 }
 
 // observeLostCommit stops the members that have not asked the witness themselves.

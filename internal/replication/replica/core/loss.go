@@ -32,6 +32,7 @@ func GetCommitBound(report CommitReport) CommitBound {
 
 // Merge returns the bound that follows from b and other.
 func (b CommitBound) Merge(other CommitBound) CommitBound {
+	b, other = b.dropIfSuperseded(other.Term), other.dropIfSuperseded(b.Term)
 	return CommitBound{TimeMS: max(b.TimeMS, other.TimeMS), Term: max(b.Term, other.Term)}
 }
 
@@ -279,19 +280,6 @@ func (c *Core) observeLeaderPause() {
 	}
 }
 
-// getLostTermBound returns a term that the lost entries have not passed, or 0 unless a loss is accepted. A witness that
-// is silent now may report their term later, so it counts the seconds since 1970, which elections do not outrun.
-// It reads the group's clock, because one fast clock would put the term above that of the next acceptance.
-func (c *Core) getLostTermBound() uint64 {
-	if !c.loss.isAccepted {
-		return 0
-	}
-	return max(c.loss.committed.Term, c.loss.saved.GetTerm(), uint64(max(c.getMedianWallTime(), 0)/time.Second))
-}
-
-// getLossAcceptedBeforeMS takes the term of a committed entry, which exceeds every earlier getLostTermBound.
-func getLossAcceptedBeforeMS(term uint64) int64 { return int64(term) * time.Second.Milliseconds() }
-
 func (c *Core) getDataLoss() string {
 	if c.fence.isLifted {
 		return ""
@@ -299,15 +287,22 @@ func (c *Core) getDataLoss() string {
 	return c.loss.description
 }
 
-// AcceptDataLoss lets a member that has detected a loss support the most complete log that is left, and reports whether
-// it had detected one. The acceptance ends with the member's process.
+// AcceptDataLoss lets a member that has detected a loss support the most complete log that is left, in a new loss epoch.
+// It returns false unless the member's current survey shows a loss. The acceptance ends with the member's process.
 func (c *Core) AcceptDataLoss(now Instant) bool {
 	c.now = now
-	if c.getDataLoss() == "" {
+	if c.getDataLoss() == "" || c.selectAwaited() != 0 {
 		return false
 	}
 	c.config.Logger.Warn("the operator has accepted the loss of data", "evidence", c.loss.description)
 	c.loss.isAccepted, c.loss.description = true, ""
 	c.evaluateSurvey()
+	// This is the group's clock, because one fast clock would put the epoch above that of the next acceptance.
+	knownTerm := max(c.getSurveyedTerm(), c.loss.committed.Term, c.loss.saved.GetTerm())
+	c.requireTermAbove(getAcceptanceTerm(knownTerm, c.getMedianWallTime()))
 	return true
 }
+
+// GetAcceptanceBound returns the Config.Committed that replaces the stored evidence after AcceptDataLoss. Until a log
+// has an entry of the new loss epoch, a restarted member therefore reports a loss again.
+func (c *Core) GetAcceptanceBound() CommitBound { return CommitBound{Term: c.fence.requiredTerm} }

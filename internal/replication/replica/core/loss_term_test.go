@@ -13,9 +13,7 @@ const backupTime = 1_800_000_000 * time.Second
 
 // getTermAfterLoss returns the first term of a group that has term and accepts a loss at wallTime.
 func getTermAfterLoss(term uint64, wallTime time.Duration) uint64 {
-	member := &Core{now: Instant{Wall: wallTime}}
-	member.loss.isAccepted = true
-	return max(term, member.getLostTermBound()) + 1
+	return getAcceptanceTerm(term, wallTime) + 1
 }
 
 func TestAcceptedLossIsRecognisedWithAClockBehindTheBackup(t *testing.T) {
@@ -32,18 +30,46 @@ func TestAcceptedLossIsRecognisedWithAClockBehindTheBackup(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSecondLossIsRecognisedWithAClockBehindTheBackup(t *testing.T) {
+func TestSecondLossIsRecognisedWithAClockBehindTheBackup(t *testing.T) {
 	backupTerm := getTermAfterLoss(7, backupTime-time.Hour)
-	var err error
-	if !HasAcceptedLossSince(getTermAfterLoss(backupTerm, backupTime-time.Minute), backupTerm, backupTime.Milliseconds()) {
-		err = errors.New("no loss is recognised, expected one")
+	for _, wallTime := range []time.Duration{backupTime - time.Minute, backupTime - time.Hour, 0, -time.Hour} {
+		if !HasAcceptedLossSince(getTermAfterLoss(backupTerm, wallTime), backupTerm, backupTime.Milliseconds()) {
+			t.Errorf("wall_time=%s: no loss is recognised, expected one", wallTime)
+		}
 	}
-	knownissue.ExpectFailure(t, "no loss is recognised", err)
 }
 
-func TestKnownIssueElectionsAfterALossBeforeTheBackupAreNoFurtherLoss(t *testing.T) {
-	const electionCount = 3
+func TestElectionsAfterALossBeforeTheBackupAreNoFurtherLoss(t *testing.T) {
 	backupTerm := getTermAfterLoss(7, backupTime-2*time.Second)
+	for _, electionCount := range []uint64{3, 900_000} {
+		if HasAcceptedLossSince(backupTerm+electionCount, backupTerm, backupTime.Milliseconds()) {
+			t.Errorf("election_count=%d is recognised as a loss, expected none", electionCount)
+		}
+	}
+}
+
+// getFormat4TermAfterLoss is getTermAfterLoss for a build of format 4.
+func getFormat4TermAfterLoss(wallTime time.Duration) uint64 { return uint64(wallTime/time.Second) + 1 }
+
+func TestLossThatFormat4AcceptedIsRecognised(t *testing.T) {
+	before, after := getFormat4TermAfterLoss(backupTime-time.Minute), getFormat4TermAfterLoss(backupTime+time.Minute)
+	for _, terms := range [][2]uint64{{7, before}, {before, after}, {after, getTermAfterLoss(after, 0)}} {
+		if !HasAcceptedLossSince(terms[1], terms[0], backupTime.Milliseconds()) || terms[1] <= terms[0] {
+			t.Errorf("backup_term=%d term=%d: expected a higher term and a recognised loss", terms[0], terms[1])
+		}
+	}
+	expectedMS := (backupTime + time.Minute + time.Second).Milliseconds()
+	for _, term := range []uint64{after, getTermAfterLoss(before, backupTime+time.Minute) + 500} {
+		if timeMS := getLossAcceptedBeforeMS(term); timeMS != expectedMS {
+			t.Errorf("term=%d has loss_accepted_before_ms=%d, expected %d", term, timeMS, expectedMS)
+		}
+	}
+}
+
+// See journal/bug-loss-guessed-from-terms.md.
+func TestKnownIssueElectionsAfterALossThatFormat4AcceptedAreNoFurtherLoss(t *testing.T) {
+	const electionCount = 3
+	backupTerm := getFormat4TermAfterLoss(backupTime - 2*time.Second)
 	var err error
 	if HasAcceptedLossSince(backupTerm+electionCount, backupTerm, backupTime.Milliseconds()) {
 		err = errors.New("three elections are recognised as a loss, expected none")
