@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/ledger"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 func TestLaggingWatermarkIsTheTimeOfAnEntry(t *testing.T) {
@@ -62,4 +64,19 @@ func TestWatermarkOfATruncatedRelayIsNoEvidence(t *testing.T) {
 	if actual := witness.findEarlierWatermarkMS(1, gapEndMS, 17_000); actual != gapStartMS {
 		t.Errorf("earlier_time_ms = %d, expected %d", actual, gapStartMS)
 	}
+}
+
+// A source before version 5 does not call alignLaggingQuery. See journal/bug-lagging-watermark-fence.md.
+func TestKnownIssueLaggingWatermarkOfAnEarlierReleaseIsNoEvidence(t *testing.T) {
+	const gapStartMS, memberStartMS, gapEndMS, lagMS = 10_000, 14_000, 15_000, 3000
+	witness := &witnessServer{watermarks: constantWatermark(gapEndMS - lagMS)}
+	witness.observeEntry(gapEndMS + 100)
+	checkReport := func(queryDelayMS int64) error {
+		if timeMS := witness.findEarlierWatermarkMS(1, gapEndMS, memberStartMS+queryDelayMS); timeMS > gapStartMS {
+			return fmt.Errorf("earlier_time_ms=%d is inside the restart gap, expected at most %d", timeMS, gapStartMS)
+		}
+		return nil
+	}
+	require.NoError(t, checkReport(0))
+	knownissue.ExpectFailure(t, "inside the restart gap", checkReport(1500))
 }
