@@ -15,14 +15,7 @@ import (
 func TestMemberWithALostCommitMarkerRejoinsAfterAnAcceptedLoss(t *testing.T) {
 	for _, testCase := range []struct{ hasRecord, hasLog bool }{{true, true}, {false, true}, {false, false}} {
 		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
-			g, _ := startRolledBackGroup(t)
-			g.restartAfterLostCommit(1, 2, 3)
-			oldDisk, oldMarker := g.copyDisk(g.members[2]), g.members[2].core.GetLostCommitBound()
-			g.acceptLossOn(g.members...)
-			g.restartMembers(1, 2, 3)
-			g.runFor(2 * time.Second)
-			g.expectNoFailure(g.members...)
-
+			g, oldDisk, oldMarker := startGroupAfterAcceptedLostCommit(t)
 			if g.members[2].disk = oldDisk; !testCase.hasLog {
 				g.members[2].disk = vfs.NewMem()
 			}

@@ -122,13 +122,20 @@ func TestGapThatEndsWithAnAcceptedLossStopsNoMember(t *testing.T) {
 	g.expectNoFailure(g.members...)
 }
 
-func TestLostCommitMarkerBeforeAnAcceptedLossStopsNoPeer(t *testing.T) {
+// startGroupAfterAcceptedLostCommit also returns the disk and the marker of member 3 from before the acceptance.
+func startGroupAfterAcceptedLostCommit(t *testing.T) (*testGroup, vfs.FS, CommitBound) {
 	g, _ := startRolledBackGroup(t)
 	g.restartAfterLostCommit(1, 2, 3)
 	oldDisk, oldMarker := g.copyDisk(g.members[2]), g.members[2].core.GetLostCommitBound()
 	g.acceptLossOn(g.members...)
 	g.restartMembers(1, 2, 3)
 	g.runFor(2 * time.Second)
+	g.expectNoFailure(g.members...)
+	return g, oldDisk, oldMarker
+}
+
+func TestLostCommitMarkerBeforeAnAcceptedLossStopsNoPeer(t *testing.T) {
+	g, oldDisk, oldMarker := startGroupAfterAcceptedLostCommit(t)
 	g.members[2].disk = oldDisk
 	g.restartWithMarker(3, oldMarker)
 	g.runFor(2 * time.Second)
