@@ -1,10 +1,13 @@
 package dayfile
 
 import (
+	_ "embed"
 	"regexp"
 	"slices"
 	"strings"
 	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 const monthPattern = `(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)`
@@ -40,7 +43,33 @@ var (
 		`(?-i:\p{Ll}(?:Date|Due))`)
 
 	wordReplacements = buildWordReplacements()
+
+	//go:embed month_names.txt
+	monthNamesText string
+	// monthNames has no month numbers, because they differ between languages: "listopad" is October or November.
+	monthNames = parseMonthNames()
 )
+
+func parseMonthNames() map[string]bool {
+	names := map[string]bool{}
+	for line := range strings.Lines(monthNamesText) {
+		_, spellings, _ := strings.Cut(line, ":")
+		for name := range strings.FieldsSeq(spellings) {
+			names[name] = true
+		}
+	}
+	return names
+}
+
+// foldWord returns word in lower case and without diacritics. Letters that share an upper case become equal.
+func foldWord(word string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.Is(unicode.Mn, character) {
+			return -1
+		}
+		return unicode.ToLower(unicode.ToUpper(character))
+	}, norm.NFD.String(word))
+}
 
 func buildWordReplacements() map[string]string {
 	replacements := map[string]string{}

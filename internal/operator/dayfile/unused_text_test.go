@@ -70,7 +70,7 @@ func TestCompleteDateWithAnyAdjacentCharacterIsRefused(t *testing.T) {
 // See journal/bug-import-misses-short-dates.md.
 func TestKnownIssueDueDateInTheFormOfOtherDataIsRefused(t *testing.T) {
 	for _, cell := range []string{
-		"9/15", "270915", "Mer 15/09/27", "15 Eyl 27 Çar", "15EYL27", "Eyl 15, 2027", "2027. szept. 15., szerda",
+		"9/15", "270915", "Mer 15/09/27", "15 Eyl 27 Çar", "15EYL27", "Eyl 15, 2027", "2027. szept. 15., szerda", "15 Spt 27",
 	} {
 		t.Run(cell, func(t *testing.T) {
 			options := ReadOptions{Now: testNow, HasAttributes: true}
@@ -82,5 +82,41 @@ func TestKnownIssueDueDateInTheFormOfOtherDataIsRefused(t *testing.T) {
 			}
 			knownissue.ExpectFailure(t, "loads as due at once", err)
 		})
+	}
+}
+
+func TestOrdinaryWordBetweenNumbersIsNoMonth(t *testing.T) {
+	var testCases []fileCase
+	for _, cell := range []string{
+		"Flat 12 rent 2027", "Week 2 wages 2027", "10 Net 30", "Rent 12 months 2027", "10 boxes 28", "Unit 4 gas 2027",
+		"10-ABC-28", "2027-INV-15", "2027 week 12", "Wohnung 3 Miete 2027", "Stall 5 market 2027", "12 months 2027 rent",
+	} {
+		testCases = append(testCases, buildHeaderCase("Other", "", cell), buildHeaderCase("Payment terms", "", cell))
+	}
+	runFileCases(t, testCases)
+}
+
+func TestDueDateWithAForeignOrMisspeltMonthIsRefused(t *testing.T) {
+	const future = "has the future date"
+	var testCases []fileCase
+	for _, month := range []string{
+		"Eyl", "KASIM", "Kasım", "EKİM", "Ağu", "wrz", "wrzesnia", "září", "szept.", "syyskuuta", "rugsėjo", "сентября",
+		"МАЙ", "вересня", "Σεπτεμβρίου", "ΜΑΪΟΣ", "Μάιος", "سبتمبر", "בספטמבר", "Agustus", "Des", "set", "out", "VIII",
+	} {
+		for _, layout := range []string{"15 %s 27", "Order 7, 15 %s 2027 EOD", "2027 %s 15"} {
+			testCases = append(testCases, buildHeaderCase("Other", future, fmt.Sprintf(layout, month)))
+		}
+	}
+	for _, cell := range []string{"15 Setpember 2027 EOD", "15 Spt 27", "2027-Spt-15"} {
+		testCases = append(testCases, buildHeaderCase("Due", future, cell), buildHeaderCase("Other", future, "by "+cell))
+	}
+	runFileCases(t, append(testCases, buildHeaderCase("Other", future, "15 Setpember 2027")))
+}
+
+func TestMonthNamesAreFolded(t *testing.T) {
+	for name := range monthNames {
+		if folded := foldWord(name); folded != name {
+			t.Errorf("month_names.txt has name=%q, expected %q", name, folded)
+		}
 	}
 }
