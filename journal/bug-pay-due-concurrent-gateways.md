@@ -14,7 +14,7 @@ A partial payment between the reads, also by the debtor itself, had the same eff
 of which the plan saw only the debit.
 
 **Fix.** A gateway plans again until a plan is empty and its account pages have one cursor. No debtor of a due debt has free funds at
-that cursor. The limit of four plans stays, so that continuous traffic cannot prevent the cut-off.
+that cursor. The [limit of four plans](bug-pay-due-pass-limit.md) stays, so that continuous traffic cannot prevent the cut-off.
 
 **Failed attempt.** Planning again only if the ledger's count of payments is below the plan's missed the partial payment and the pages.
 An independent test of the close showed the former by killing the other gateway: a debtor closed with 1,000 in funds and 1,000 unpaid.

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxPaymentPasses bounds the payments with which a little cash could circle among large debts.
-	maxPaymentPasses = 16
+	// maxPaymentsPerDebt bounds a debtor's average in a plan, in case small funds circulate among large debts.
+	maxPaymentsPerDebt = 16
 	// maxPaymentPlans bounds the plans for one ledger, which concurrent writes and cycles can make outdated.
 	maxPaymentPlans = 4
 	// paymentsPerCommand take a ledger about 10 ms.
@@ -23,13 +23,14 @@ type plannedPayment struct{ debt, precedingDebt int32 }
 const noDebt = -1
 
 // payDueDebts plans again until no debtor of a due debt has free funds. A plan's own success does not show that: a
-// payment between the reads of the debts and of the accounts is deducted twice.
+// payment between the reads of the debts and of the accounts is deducted twice. So the last plan is followed by one
+// that depends on no balance.
 func (c *Closer) payDueDebts(ctx context.Context, ledger, date uint32) *pb.Error {
 	getFreeAmount := func(debt *pb.Obligation, timeMS int64) (int64, bool) {
 		return debt.Amount - debt.Pending - debt.Settled,
 			!debt.HeldByDebtor && !debt.HeldByCreditor && swap.IsDueInClose(debt.DueAtMs, date, timeMS)
 	}
-	for range maxPaymentPlans {
+	for planCount := 1; ; planCount++ {
 		table, err := readOpenDebts(ctx, c.environment, ledger, getFreeAmount)
 		if err != nil {
 			return err
@@ -38,7 +39,8 @@ func (c *Closer) payDueDebts(ctx context.Context, ledger, date uint32) *pb.Error
 		if err != nil {
 			return err
 		}
-		plan := planPayments(table, pages)
+		planner := newPaymentPlanner(table, pages)
+		plan := planner.planPayments()
 		// Account pages of different cursors can have a payment's debit without its credit.
 		if len(plan) == 0 && pages[0].Cursor == pages[len(pages)-1].Cursor {
 			return nil
@@ -46,8 +48,10 @@ func (c *Closer) payDueDebts(ctx context.Context, ledger, date uint32) *pb.Error
 		if err := c.executePlan(ctx, ledger, date, table, plan); err != nil {
 			return err
 		}
+		if planCount == maxPaymentPlans {
+			return c.executePlan(ctx, ledger, date, table, planner.listAllPayments())
+		}
 	}
-	return nil
 }
 
 // executePlan leaves out the rest of a debtor's payments once the ledger has found an older debt of it unpaid.
@@ -55,9 +59,10 @@ func (c *Closer) executePlan(
 	ctx context.Context, ledger, date uint32, table *debtTable, plan []plannedPayment,
 ) *pb.Error {
 	isSkipped := map[string]bool{}
-	for payments := range slices.Chunk(plan, paymentsPerCommand) {
+	for len(plan) > 0 {
 		command := &pb.PayDueCommand{Date: date}
-		for _, payment := range payments {
+		for ; len(plan) > 0 && len(command.Debts) < paymentsPerCommand; plan = plan[1:] {
+			payment := plan[0]
 			debt, precedingID := &table.debts[payment.debt], ""
 			if payment.precedingDebt != noDebt {
 				precedingID = table.debts[payment.precedingDebt].getID()
@@ -79,10 +84,16 @@ func (c *Closer) executePlan(
 	return nil
 }
 
-// planPayments lists the debts to pay, each debtor's oldest first, and again where a receipt funds more of one.
-// It modifies table and accountPages. The plan is a hint: the ledger decides each payment when it applies it.
-func planPayments(table *debtTable, accountPages []*pb.LedgerQueryResult) (plan []plannedPayment) {
-	accounts := make([]*pb.Account, len(table.names))
+// paymentPlanner orders the debts of one ledger. A plan is a hint: the ledger decides each payment when it applies it.
+type paymentPlanner struct {
+	debts []openDebt
+	// accounts and debtIndexes are indexed like debtTable.names. Each debtor's debts are listed oldest first.
+	accounts    []*pb.Account
+	debtIndexes [][]int32
+}
+
+func newPaymentPlanner(table *debtTable, accountPages []*pb.LedgerQueryResult) *paymentPlanner {
+	accounts, debtIndexes := make([]*pb.Account, len(table.names)), make([][]int32, len(table.names))
 	for _, page := range accountPages {
 		for _, account := range page.Accounts {
 			if index, isParty := table.nameIndexes[account.Participant]; isParty {
@@ -90,33 +101,79 @@ func planPayments(table *debtTable, accountPages []*pb.LedgerQueryResult) (plan 
 			}
 		}
 	}
-	table.debts = slices.DeleteFunc(table.debts, func(debt openDebt) bool {
-		return accounts[debt.debtor].Suspended || accounts[debt.debtor].SelfLocking || accounts[debt.creditor].Suspended
-	})
-	lastPaidDebts := slices.Repeat([]int32{noDebt}, len(accounts))
-	for range maxPaymentPasses {
-		previousCount, hasUnpaidDebt := len(plan), make([]bool, len(accounts))
-		for index := range table.debts {
-			debt := &table.debts[index]
-			if debt.amount == 0 || hasUnpaidDebt[debt.debtor] {
-				continue
-			}
-			debtor := accounts[debt.debtor]
-			if amount := min(debt.amount, debtor.Balance-debtor.Reserved); amount > 0 {
-				debt.amount -= amount
-				debtor.Balance -= amount
-				accounts[debt.creditor].Balance += amount
-				plan = append(plan, plannedPayment{int32(index), lastPaidDebts[debt.debtor]})
-			}
-			if debt.amount == 0 {
-				lastPaidDebts[debt.debtor] = int32(index)
-			} else {
-				hasUnpaidDebt[debt.debtor] = true
-			}
+	for index, debt := range table.debts {
+		if debtor := accounts[debt.debtor]; !debtor.Suspended && !debtor.SelfLocking &&
+			!accounts[debt.creditor].Suspended && debt.amount > 0 {
+			debtIndexes[debt.debtor] = append(debtIndexes[debt.debtor], int32(index))
 		}
-		if len(plan) == previousCount {
-			break
+	}
+	return &paymentPlanner{table.debts, accounts, debtIndexes}
+}
+
+// sortParties returns the parties in reverse postorder: a debtor precedes its creditor unless both are on a cycle.
+func (p *paymentPlanner) sortParties() (parties []uint32) {
+	isVisited := make([]bool, len(p.accounts))
+	var visitParty func(party uint32)
+	visitParty = func(party uint32) {
+		if isVisited[party] {
+			return
+		}
+		isVisited[party] = true
+		for _, index := range p.debtIndexes[party] {
+			visitParty(p.debts[index].creditor)
+		}
+		parties = append(parties, party)
+	}
+	for party := range p.accounts {
+		visitParty(uint32(party))
+	}
+	slices.Reverse(parties)
+	return parties
+}
+
+// planPayments lists the debts to pay, each debtor's oldest first, and again where a receipt funds more of one.
+// It modifies the debts' amounts and the accounts' balances.
+func (p *paymentPlanner) planPayments() (plan []plannedPayment) {
+	// paidCounts has the number of each debtor's debts that the plan pays in full.
+	paidCounts, paymentCounts := make([]int, len(p.accounts)), make([]int, len(p.accounts))
+	isQueued := slices.Repeat([]bool{true}, len(p.accounts))
+	for queue := p.sortParties(); len(queue) > 0; queue = queue[1:] {
+		debtor := queue[0]
+		isQueued[debtor] = false
+		account, indexes := p.accounts[debtor], p.debtIndexes[debtor]
+		for paidCounts[debtor] < len(indexes) && paymentCounts[debtor] < maxPaymentsPerDebt*(paidCounts[debtor]+1) &&
+			account.Balance > account.Reserved {
+			plan = append(plan, newPlannedPayment(indexes, paidCounts[debtor]))
+			debt := &p.debts[indexes[paidCounts[debtor]]]
+			amount := min(debt.amount, account.Balance-account.Reserved)
+			debt.amount -= amount
+			account.Balance -= amount
+			p.accounts[debt.creditor].Balance += amount
+			paymentCounts[debtor]++
+			if debt.amount == 0 {
+				paidCounts[debtor]++
+			}
+			if !isQueued[debt.creditor] {
+				isQueued[debt.creditor], queue = true, append(queue, debt.creditor)
+			}
 		}
 	}
 	return plan
+}
+
+// listAllPayments lists every debt once. That spends all funds that reach no cycle of debts, whatever the balances are.
+func (p *paymentPlanner) listAllPayments() (plan []plannedPayment) {
+	for _, debtor := range p.sortParties() {
+		for position := range p.debtIndexes[debtor] {
+			plan = append(plan, newPlannedPayment(p.debtIndexes[debtor], position))
+		}
+	}
+	return plan
+}
+
+func newPlannedPayment(debtIndexes []int32, position int) plannedPayment {
+	if position == 0 {
+		return plannedPayment{debtIndexes[0], noDebt}
+	}
+	return plannedPayment{debtIndexes[position], debtIndexes[position-1]}
 }

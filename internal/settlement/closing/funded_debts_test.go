@@ -1,0 +1,190 @@
+package closing_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/settlement/closing"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
+)
+
+func formatDeposit(requestID string, firm, amount int) string {
+	return fmt.Sprintf(`transfer {request_id: %q payer: "$issuer" payee: "firm-%d" amount: %d}`, requestID, firm, amount)
+}
+
+func (f *fixture) depositFunds(firm, amount int) {
+	f.applyText(1, formatDeposit(fmt.Sprint("deposit-", f.index), firm, amount))
+}
+
+// postDebt returns the ID of a new debt on ledger 1.
+func (f *fixture) postDebt(debtor, creditor, amount int) string {
+	id := fmt.Sprint("debt-", f.index)
+	f.applyText(1,
+		fmt.Sprintf(`post {debtor: "firm-%d" id: %q creditor: "firm-%d" amount: %d}`, debtor, id, creditor, amount))
+	return id
+}
+
+// checkNoDebtIsFunded fails if the debtor of an open debt on ledger 1 has funds.
+func (f *fixture) checkNoDebtIsFunded() error {
+	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenState{OpenState: &pb.OpenStateQuery{}}}
+	state, _ := f.QueryLedger(f.t.Context(), 1, query)
+	balances := map[string]int64{}
+	for _, account := range state.Accounts {
+		balances[account.Participant] = account.Balance
+	}
+	for _, debt := range state.Obligations {
+		if balance := balances[debt.Debtor]; balance > 0 {
+			return fmt.Errorf("id=%s is unpaid although debtor=%s has balance=%d", debt.Id, debt.Debtor, balance)
+		}
+	}
+	return nil
+}
+
+func TestClosePaysLongChainInReversePostingOrder(t *testing.T) {
+	const debtCount = 200
+	for _, fundedCount := range []int{1, debtCount} {
+		t.Run(fmt.Sprint("fundedCount=", fundedCount), func(t *testing.T) {
+			f := newFixture(t)
+			for firm := debtCount; firm > 0; firm-- {
+				f.postDebt(firm-1, firm, 1000)
+			}
+			for firm := range fundedCount {
+				f.depositFunds(firm, 1000/fundedCount)
+			}
+			f.closeDayWithPayments(monday)
+			require.NoError(t, f.checkNoDebtIsFunded())
+		})
+	}
+}
+
+func TestClosePaysManyDebtsWithCirculatingFunds(t *testing.T) {
+	f := newFixture(t)
+	for firm := range 3 {
+		for range 100 {
+			f.postDebt(firm, (firm+1)%3, 100)
+		}
+		f.postDebt(firm, (firm+1)%3, 10_000)
+	}
+	f.depositFunds(0, 70)
+	f.closeDayWithPayments(monday)
+	require.NoError(t, f.checkNoDebtIsFunded())
+	f.requireOpenDebts(1)
+}
+
+func TestCloseMatchesUnlimitedPassesOnRandomDebts(t *testing.T) {
+	const firmCount = 12
+	type modelDebt struct {
+		id                       string
+		debtor, creditor, amount int
+	}
+	for seed := range uint64(20) {
+		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
+		debts, balances := make([]modelDebt, 80), make([]int, firmCount)
+		for index := range debts {
+			debtor, amount := random.IntN(firmCount), 1+random.IntN(50)
+			creditor := (debtor + 1 + random.IntN(firmCount-1)) % firmCount
+			debts[index] = modelDebt{f.postDebt(debtor, creditor, amount), debtor, creditor, amount}
+		}
+		for firm := range firmCount / 2 {
+			balances[firm] = 1 + random.IntN(20)
+			f.depositFunds(firm, balances[firm])
+		}
+		for hasPaid := true; hasPaid; {
+			hasPaid = false
+			for firm := range firmCount {
+				for index, debt := range debts {
+					if amount := min(debt.amount, balances[firm]); debt.debtor == firm && amount > 0 {
+						debts[index].amount -= amount
+						balances[firm] -= amount
+						balances[debt.creditor] += amount
+						hasPaid = true
+					}
+				}
+			}
+		}
+		var expected []string
+		for _, debt := range debts {
+			if debt.amount > 0 {
+				expected = append(expected, fmt.Sprintf("%s=%d", debt.id, debt.amount))
+			}
+		}
+		f.closeDayWithPayments(monday)
+		f.requireOpenDebts(1, expected...)
+	}
+}
+
+// accountReadEnvironment calls beforeRead between all reads of the open debts and of the accounts of ledger 1.
+type accountReadEnvironment struct {
+	*fixture
+	beforeRead func()
+}
+
+func (e accountReadEnvironment) QueryLedger(
+	ctx context.Context, number uint32, query *pb.LedgerQuery,
+) (*pb.LedgerQueryResult, *pb.Error) {
+	if number == 1 && query.GetAccounts() != nil {
+		e.beforeRead()
+	}
+	return e.fixture.QueryLedger(ctx, number, query)
+}
+
+func TestClosePaysAllFundedDebtsIfAnotherGatewayOutdatesEveryPlan(t *testing.T) {
+	f := newFixture(t)
+	f.postDebt(1, 2, 2560)
+	var unpaidIDs []string
+	for range 256 {
+		unpaidIDs = append(unpaidIDs, f.postDebt(0, 1, 10))
+	}
+	olderID, newerID := f.postDebt(0, 3, 10), f.postDebt(0, 2, 10)
+	f.depositFunds(0, 2561)
+	payOlderHalf := func() {
+		for _, id := range unpaidIDs[:len(unpaidIDs)/2] {
+			f.applyText(1, fmt.Sprintf(`day {pay_due {date: 20822 debts {debtor: "firm-0" obligation_id: %q}}}`, id))
+		}
+		unpaidIDs = unpaidIDs[len(unpaidIDs)/2:]
+	}
+	f.closer = closing.NewCloser(accountReadEnvironment{f, payOlderHalf}, "gateway-1")
+	f.closeDayWithPayments(monday)
+	f.requireOpenDebts(1, olderID+"=9", newerID+"=10")
+}
+
+func TestCloseEndsUnderContinuousTraffic(t *testing.T) {
+	f := newFixture(t)
+	f.postDebt(0, 1, 1_000_000_000)
+	f.closer = closing.NewCloser(accountReadEnvironment{f, func() { f.depositFunds(0, 1) }}, "gateway-1")
+	f.closeDayWithPayments(monday)
+	if date := f.closer.GetClosedDate(); date != monday {
+		t.Errorf("closed date = %d, expected %d", date, monday)
+	}
+}
+
+// See journal/bug-pay-due-pass-limit.md.
+func TestKnownIssueClosePaysLargeCircularDebtsWithSmallFunds(t *testing.T) {
+	const firmCount = 9
+	f := newFixture(t)
+	for firm := range firmCount {
+		f.postDebt(firm, (firm+1)%firmCount, 10_000)
+	}
+	f.depositFunds(0, 1)
+	f.closeDayWithPayments(monday)
+	knownissue.ExpectFailure(t, "is unpaid although", f.checkNoDebtIsFunded())
+}
+
+// See journal/bug-pay-due-pass-limit.md.
+func TestKnownIssueCloseSpendsDepositJustBeforeCutOff(t *testing.T) {
+	f := newFixture(t)
+	f.postDebt(0, 1, 100)
+	depositBeforeCutOff := func(number uint32, command *pb.DayCommand) *pb.Error {
+		if number == 1 && command.GetAdvance().GetPhase() == pb.DayCutOff {
+			f.applyText(1, formatDeposit("late", 0, 100))
+		}
+		return nil
+	}
+	f.closer = closing.NewCloser(interceptingEnvironment{f, depositBeforeCutOff}, "gateway-1")
+	f.closeDayWithPayments(monday)
+	knownissue.ExpectFailure(t, "is unpaid although", f.checkNoDebtIsFunded())
+}
