@@ -208,9 +208,9 @@ func (c *consoleTest) checkFaultAfterReload(t *testing.T) {
 
 func (c *consoleTest) checkFaultFocusAfterBack(t *testing.T) {
 	c.interceptCalls(t, "InjectFault", acceptFault)
-	c.selectOption(t, "target", "ledger/2/follower")
+	c.selectOption(t, "target", "ledger/2/leader")
 	c.runSteps(t, chromedp.SendKeys(chromedp.CSS("button[name=kill]"), "\r"))
-	c.waitForText(t, `Kill a follower of ledger 2: ends in`)
+	c.waitForText(t, `Kill the leader of ledger 2: ends in`)
 	c.openRoute(t, "/cycles")
 	c.waitForText(t, `shown`)
 	c.runScript(t, `history.back()`)

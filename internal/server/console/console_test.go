@@ -245,6 +245,10 @@ func (c *consoleTest) checkOutages(t *testing.T) {
 	c.waitForText(t, `conserved`)
 	_, restartGateway := c.cluster.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "gateway"})
 	c.runSteps(t, chromedp.Click(chromedp.CSS("button[name=partition]")))
+	// A fault on a leader is not sent without the cluster's status. One on a whole group is.
+	c.waitForText(t, `Partition the coordinator leader: refused\. The gateway does not answer`)
+	c.selectOption(t, "target", "coordinator")
+	c.clickButton(t, "partition")
 	c.waitForText(t, `The gateway does not answer\. The grey data is ([6-9]\S*|\d\d) s old`, `Result unknown`,
 		`conserved`)
 	c.saveScreenshot(t, "overview-gateway-down")

@@ -48,19 +48,15 @@ export function hasErrorCode(error, ...codes) {
   return error instanceof ApiError && codes.includes(error.code);
 }
 
-/** Reports whether a failed request may still have taken effect. @param {unknown} error */
-export function isResultUnknown(error) {
-  return !(error instanceof ApiError) ||
-    hasErrorCode(error, 'unavailable', 'deadline_exceeded', 'canceled', 'internal', 'unknown');
-}
-
 /**
- * Reports whether every attempt of a write would end with error. Any other error describes one attempt alone.
+ * Reports whether every attempt of a write would end with error. Any other error describes one attempt alone,
+ * and one fetch can be several attempts: the browser or a proxy resends a POST whose connection has closed.
  * @param {unknown} error
  */
 export function isVerdict(error) {
   const {code, retryable} = error instanceof ApiError ? error.detail : {};
-  return code !== undefined && !retryable && !isResultUnknown(error) && !ATTEMPT_ERROR_CODES.includes(code);
+  return code !== undefined && !retryable && !ATTEMPT_ERROR_CODES.includes(code) &&
+    !hasErrorCode(error, 'unavailable', 'deadline_exceeded', 'canceled', 'internal', 'unknown');
 }
 
 /** Describes an error to the user. @param {unknown} error */

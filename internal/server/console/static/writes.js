@@ -1,7 +1,7 @@
 // Sends a write until its result is known. It keeps its request ID, also over a reload, so it applies at most once.
 
 import {callApi, getToken} from './api.js';
-import {isResultUnknown, isVerdict} from './errors.js';
+import {isVerdict} from './errors.js';
 import {session} from './session.js';
 
 /** @import {ObligationKey, WriteResult} from './types.js' */
@@ -57,7 +57,6 @@ export function isRepeatable(write) {
  */
 export async function executeWrite(key, write, signal, handleRetry) {
   const [token, deadlineMs] = [getToken(), Date.now() + RETRY_TIMEOUT_MS];
-  let mayHaveApplied = loadUnfinishedWrite(key) !== null;
   sessionStorage.setItem(getStorageKey(key), JSON.stringify(write));
   while (!signal.aborted && Date.now() < deadlineMs && getToken() === token && isRepeatable(write)) {
     try {
@@ -65,8 +64,7 @@ export async function executeWrite(key, write, signal, handleRetry) {
       deleteUnfinishedWrite(key);
       return result;
     } catch (error) {
-      mayHaveApplied ||= isResultUnknown(error);
-      if (!mayHaveApplied || isVerdict(error)) {
+      if (isVerdict(error)) {
         deleteUnfinishedWrite(key);
         throw error;
       }

@@ -2,7 +2,7 @@
 
 import {callApi} from '../api.js';
 import {createButton, createElement, createMutedText} from '../dom.js';
-import {isResultUnknown} from '../errors.js';
+import {getErrorMessage, isVerdict} from '../errors.js';
 import {formatDuration} from '../format.js';
 import {requestRefresh} from '../refresh.js';
 import {session} from '../session.js';
@@ -42,6 +42,27 @@ function listTargets() {
   ];
 }
 
+/**
+ * Replaces a target that selects a node by its state with that node's name. InjectFault has no request ID, so a
+ * resend by the browser or a proxy would otherwise select a second node.
+ * @param {string} target
+ * @returns {Promise<string | undefined>} Undefined if no reachable node is in that state.
+ */
+async function resolveTarget(target) {
+  if (!/^finder$|\/(leader|follower)$/.test(target)) {
+    return target;
+  }
+  const {ledgers, shards, finders} = await callApi('GetClusterStatus');
+  if (target === 'finder') {
+    return finders.find(({status}) => status?.active)?.name;
+  }
+  const group = target === 'coordinator/leader' ? shards.find(({shard}) => shard === 1)
+    : ledgers.find(({description}) => target.startsWith(`ledger/${description.ledger}/`));
+  // A deposed leader may not know it yet, so the highest term prevails.
+  return group?.replicas.filter(({reachable, leader}) => reachable && leader === target.endsWith('/leader'))
+    .sort((first, second) => second.term - first.term)[0]?.name;
+}
+
 /** @param {{action: string, target: string, durationMs: number}} request @param {string} description */
 async function injectFault(request, description) {
   const {target, durationMs} = request;
@@ -53,14 +74,26 @@ async function injectFault(request, description) {
   }
   // This entry remains if the tab is reloaded before the response.
   saveFault(target, {description, state: 'requested', endMs: Date.now() + durationMs + ERROR_DISPLAY_MS});
+  /** @param {string} note */
+  const saveRefusal = (note) =>
+    saveFault(target, {description, state: 'refused', endMs: Date.now() + ERROR_DISPLAY_MS, note});
+  let resolvedTarget;
   try {
-    await callApi('InjectFault', request);
+    resolvedTarget = await resolveTarget(target);
+    if (!resolvedTarget) {
+      saveRefusal('No reachable node has that role at the moment.');
+      return;
+    }
+    await callApi('InjectFault', {...request, target: resolvedTarget});
     saveFault(target, {...loadFaults()[target], state: 'active', endMs: Date.now() + durationMs});
   } catch (error) {
-    saveFault(target, isResultUnknown(error)
-      ? {description, state: 'unknown', endMs: Date.now() + durationMs + ERROR_DISPLAY_MS}
-      : {description, state: 'refused', endMs: Date.now() + ERROR_DISPLAY_MS,
-        note: /** @type {Error} */ (error).message});
+    if (!resolvedTarget) {
+      saveRefusal(getErrorMessage(error));
+    } else if (isVerdict(error)) {
+      saveRefusal(/** @type {Error} */ (error).message);
+    } else {
+      saveFault(target, {description, state: 'unknown', endMs: Date.now() + durationMs + ERROR_DISPLAY_MS});
+    }
   }
 }
 
