@@ -32,10 +32,14 @@ func (b *backoff) waitForRetry(ctx context.Context) error {
 }
 
 // classifyError is GetError, except that an untrusted certificate, which no
-// retry can cure, is not retryable.
+// retry can cure, is not retryable, and that a missing method is INTERNAL.
 func classifyError(err error) *pb.Error {
 	if _, found := errors.AsType[*tls.CertificateVerificationError](err); found {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "verify the gateway against CAFile: %v", err)
+	}
+	// A proxy without a route sends this status, so it is no verdict of a write that an earlier attempt has applied.
+	if connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeUnimplemented {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INTERNAL, "%v, expected a gateway that serves the method", err)
 	}
 	return GetError(err)
 }

@@ -96,6 +96,8 @@ func (t *failoverTransport) sendRequest(request *http.Request) (*http.Response, 
 	target.Host = t.addresses[index]
 	routed := *request
 	routed.URL, routed.Host = &target, target.Host
+	// With GetBody, net/http resends a request after a reset with PROTOCOL_ERROR, although it may have applied.
+	routed.GetBody = nil
 	transport := t.base
 	switch target.Path {
 	case cervanev1connect.ClearingServiceStreamLedgerEventsProcedure,

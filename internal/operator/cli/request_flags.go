@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cervane/cervane/client"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -70,6 +71,10 @@ func explainWriteError(err error, condition string) error {
 	if code := apiError.GetCode(); errors.Is(err, context.Canceled) || code == pb.ErrorCode_ERROR_CODE_INTERNAL ||
 		apiError.GetRetryable() && code != pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED {
 		return fmt.Errorf("%w; it may have taken effect, so repeat the command%s", err, condition)
+	}
+	// A proxy may have resent the write, and err describes only the last attempt.
+	if !client.IsVerdict(apiError) {
+		return fmt.Errorf("%w; this is no final result, so remove the cause and repeat the command%s", err, condition)
 	}
 	return err
 }
