@@ -2,7 +2,7 @@
 
 Usage: reconcile.py DEBTS.csv YYYY-MM-DD
 
-DEBTS.csv has the columns id, ledger, creditor and amount. CERVANE_ADDRESS, CERVANE_CA_FILE and CERVANE_TOKEN give
+DEBTS.csv has only the columns id, ledger, creditor and amount. CERVANE_ADDRESS, CERVANE_CA_FILE and CERVANE_TOKEN give
 the gateway and the member's token. The exit status is 0 only if the events and the statement agree.
 """
 
@@ -21,11 +21,11 @@ import urllib.request
 from collections import Counter
 from collections.abc import Iterator
 from datetime import date, timedelta
-from decimal import Decimal
 from typing import Any, NamedTuple
 
 Message = dict[str, Any]
 
+COLUMNS = ["id", "ledger", "creditor", "amount"]
 BATCH_SIZE = 10_000
 TIMEOUT_SECONDS = 30
 RETRY_DELAY_SECONDS = 0.5
@@ -108,19 +108,34 @@ def call_method(method: str, request: Message) -> Message:
             time.sleep(RETRY_DELAY_SECONDS)
 
 
+def read_debts(path: str, decimal_places: dict[str, int]) -> list[Message]:
+    """Return the debts in the file at path, and exit on anything ambiguous. decimal_places is keyed by ledger."""
+    debts: dict[tuple[str, str], Message] = {}
+    with open(path, newline="", encoding="utf-8-sig") as file:
+        reader = csv.DictReader(file, strict=True)
+        if sorted(reader.fieldnames or []) != sorted(COLUMNS):
+            sys.exit(f"header={reader.fieldnames}, expected exactly the columns {COLUMNS}")
+        for row in reader:
+            line, ledger = f"line={reader.line_num}", row["ledger"]
+            if None in row or None in row.values():
+                sys.exit(f"{line}: the row and the header differ in their number of cells")
+            if ledger not in decimal_places:
+                sys.exit(f"{line}: ledger={ledger!r}, expected one of {list(decimal_places)}")
+            if (ledger, row["id"]) in debts:
+                sys.exit(f"{line}: id={row['id']!r} repeats an earlier row of ledger={ledger}")
+            whole, _, fraction = row["amount"].strip().partition(".")
+            decimal_count = decimal_places[ledger]
+            if not (whole + fraction).isdecimal() or len(fraction) > decimal_count:
+                sys.exit(f"{line}: amount={row['amount']!r}, expected digits with at most {decimal_count} decimals")
+            amount = int(whole + fraction.ljust(decimal_count, "0"))
+            debts[ledger, row["id"]] = {**row, "ledger": int(ledger), "amount": str(amount)}
+    return list(debts.values())
+
+
 def import_debts(path: str) -> int:
     """Post the debts in the file at path, and return their number. A second run posts nothing twice."""
-    decimal_places = {ledger["ledger"]: ledger["decimalPlaces"] for ledger in call_method("GetNetwork", {})["ledgers"]}
-    debts: list[Message] = []
-    with open(path, newline="", encoding="utf-8-sig") as file:
-        for row in csv.DictReader(file):
-            if None in row or None in row.values():
-                sys.exit(f"id={row['id']}: the row and the header differ in their number of cells")
-            ledger = int(row["ledger"])
-            amount = Decimal(row["amount"]).scaleb(decimal_places[ledger])
-            if amount != int(amount):
-                sys.exit(f"id={row['id']}: amount={row['amount']} has more decimals than ledger={ledger}")
-            debts.append({"ledger": ledger, "id": row["id"], "creditor": row["creditor"], "amount": str(int(amount))})
+    ledgers = call_method("GetNetwork", {})["ledgers"]
+    debts = read_debts(path, {str(ledger["ledger"]): ledger["decimalPlaces"] for ledger in ledgers})
     for start in range(0, len(debts), BATCH_SIZE):
         batch = debts[start : start + BATCH_SIZE]
         while batch := post_batch(batch):
@@ -133,7 +148,9 @@ def post_batch(debts: list[Message]) -> list[Message]:
     unanswered: list[Message] = []
     for debt, result in zip(debts, call_method("PostObligations", {"obligations": debts})["results"], strict=True):
         if (error := result.get("error")) and not error["retryable"]:
-            sys.exit(f"id={debt['id']}: {error['message']}; {RERUN_ADVICE}")
+            if "attempt" in debt or not error.get("nextAttempt"):
+                sys.exit(f"id={debt['id']}: {error['message']}; {RERUN_ADVICE}")
+            debt["attempt"] = error["nextAttempt"]  # The rejection may be that of an earlier run.
         if error:
             if not unanswered:
                 print(f"retrying from id={debt['id']}: {error['message']}", file=sys.stderr)

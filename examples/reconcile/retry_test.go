@@ -22,21 +22,29 @@ import (
 
 // scriptedReply answers one call of PostObligations.
 type scriptedReply struct {
-	status           int
-	body             string
-	missingByteCount int
+	status              int
+	body                string
+	missingByteCount    int
+	expectedRequestText string
 }
 
 // runImport runs the example's import against a server with replies.
 func runImport(t *testing.T, replies []scriptedReply) (output string, postCount int, err error) {
+	return runImportOfFile(t, "debts.csv", replies)
+}
+
+func runImportOfFile(t *testing.T, filePath string, replies []scriptedReply) (output string, postCount int, err error) {
 	var requestCount atomic.Int32
 	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		_, _ = io.Copy(io.Discard, request.Body)
+		requestBody, _ := io.ReadAll(request.Body)
 		if path.Base(request.URL.Path) == "GetNetwork" {
 			fmt.Fprint(writer, `{"ledgers": [{"ledger": 1, "decimalPlaces": 2}, {"ledger": 2, "decimalPlaces": 2}]}`)
 			return
 		}
 		reply := replies[requestCount.Add(1)-1]
+		if !strings.Contains(string(requestBody), reply.expectedRequestText) {
+			t.Errorf("request=%s, expected it to contain %s", requestBody, reply.expectedRequestText)
+		}
 		writer.Header().Set("Content-Length", strconv.Itoa(len(reply.body)+reply.missingByteCount))
 		writer.WriteHeader(reply.status)
 		fmt.Fprint(writer, reply.body)
@@ -48,7 +56,8 @@ func runImport(t *testing.T, replies []scriptedReply) (output string, postCount 
 
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, "python3", "-B", "-c", "import reconcile; reconcile.import_debts('debts.csv')")
+	command := exec.CommandContext(ctx, "python3", "-B", "-c",
+		"import reconcile, sys; reconcile.import_debts(sys.argv[1])", filePath)
 	command.Env = append(os.Environ(), "CERVANE_ADDRESS="+server.Listener.Addr().String(), "CERVANE_CA_FILE="+caFile,
 		"CERVANE_TOKEN=token")
 	outputBytes, err := command.CombinedOutput()
@@ -83,6 +92,42 @@ func TestExampleExitsWithAdviceOnFinalHTTPError(t *testing.T) {
 		output, _, err := runImport(t, []scriptedReply{reply})
 		if err == nil || !strings.Contains(output, "a second run") || strings.Contains(output, "Traceback") {
 			t.Errorf("status=%d: error=%v and output=%q, expected a failure with advice", reply.status, err, output)
+		}
+	}
+}
+
+func TestExampleRepeatsARejectedPostOnceAsANewAttempt(t *testing.T) {
+	const rejection = `{"error": {"retryable": false, "message": "suspended", "nextAttempt": 4}}`
+	for secondResult, isFailureExpected := range map[string]bool{`{}`: false, rejection: true} {
+		output, postCount, err := runImport(t, []scriptedReply{
+			{status: http.StatusOK, body: `{"results": [{}, {}, ` + rejection + `]}`},
+			{status: http.StatusOK, body: `{"results": [` + secondResult + `]}`, expectedRequestText: `"attempt": 4`},
+		})
+		if postCount != 2 || (err != nil) != isFailureExpected {
+			t.Errorf("error=%v, post_count=%d and output=%q, expected 2 posts and failure=%t",
+				err, postCount, output, isFailureExpected)
+		}
+	}
+}
+
+func TestExampleRefusesAFileThatItCouldMisread(t *testing.T) {
+	const header = "id,ledger,creditor,amount"
+	for text, expectedMessage := range map[string]string{
+		header + "\na,1,birch,25.000\n":                      "line=2: amount='25.000'",
+		header + "\na,1,birch,1.23457E+11\n":                 "amount='1.23457E+11'",
+		header + "\na,9,birch,25.00\n":                       "ledger='9'",
+		header + "\na,1,birch,25.00\na,1,birch,25.00\n":      "line=3: id='a'",
+		header + ",value_date\na,1,birch,25.00,2099-06-01\n": "'value_date'",
+		header + ",debtor\na,1,birch,25.00,cedar\n":          "'debtor'",
+		header + ",amount\na,1,birch,25.00,30.00\n":          "'amount', 'amount'",
+	} {
+		filePath := filepath.Join(t.TempDir(), "debts.csv")
+		require.NoError(t, os.WriteFile(filePath, []byte(text), 0o600))
+		output, postCount, err := runImportOfFile(t, filePath,
+			[]scriptedReply{{status: http.StatusOK, body: `{"results": [{}]}`}})
+		if err == nil || postCount != 0 || !strings.Contains(output, expectedMessage) {
+			t.Errorf("file=%q: error=%v, post_count=%d and output=%q, expected no post and %q",
+				text, err, postCount, output, expectedMessage)
 		}
 	}
 }
