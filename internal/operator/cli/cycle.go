@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -127,10 +128,6 @@ func writeLegs(s *session, writer io.Writer, cycle *pb.Cycle) {
 		if leg.Payer == "" {
 			continue
 		}
-		var obligationIDs []string
-		for _, allocation := range leg.Allocations {
-			obligationIDs = append(obligationIDs, allocation.ObligationId)
-		}
 		funding, timeoutMS := "cash", int64(0)
 		if index < len(timeoutsMS) {
 			timeoutMS = timeoutsMS[index]
@@ -138,9 +135,23 @@ func writeLegs(s *session, writer io.Writer, cycle *pb.Cycle) {
 		if leg.SetOff {
 			funding = "set-off"
 		}
-		writeCells(writer, index, leg.Ledger, leg.Payer, leg.Payee, strings.Join(obligationIDs, ","),
+		writeCells(writer, index, leg.Ledger, leg.Payer, leg.Payee, formatLegDebts(cycle, leg),
 			funding, formatTime(timeoutMS), cmp.Or(states[index], "-"))
 	}
+}
+
+// formatLegDebts returns the OBLIGATIONS cell of a leg of cycle.
+func formatLegDebts(cycle *pb.Cycle, leg *pb.Leg) string {
+	if slices.ContainsFunc(cycle.CandidateDebts, func(debt *pb.Obligation) bool {
+		return debt.Ledger == leg.Ledger && debt.Debtor == leg.Payer && debt.Creditor == leg.Payee
+	}) {
+		return "see below"
+	}
+	var obligationIDs []string
+	for _, allocation := range leg.Allocations {
+		obligationIDs = append(obligationIDs, allocation.ObligationId)
+	}
+	return cmp.Or(strings.Join(obligationIDs, ","), "unknown")
 }
 
 func newCycleListCommand(connection *connectionFlags) *cobra.Command {

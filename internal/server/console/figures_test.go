@@ -193,4 +193,11 @@ func TestEscrowedLegIsNotShownAsUnreserved(t *testing.T) {
 	c.openRoute(t, "/cycle?id="+submissionID)
 	c.waitForText(t, `REFUSED`, `No money has moved`, `cash\s+REFUNDED`)
 	c.requireNoText(t, `reserved nothing`)
+	c.requireText(t, `dave\s+erin\s+dave-0`)
+	requireMatches(t, c.runCommand(t, "cycle", "get", submissionID), `dave\s+erin\s+dave-0`)
+
+	c.cluster.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "ledger/2"})
+	requireMatches(t, c.runCommand(t, "cycle", "get", submissionID), `dave\s+erin\s+unknown`)
+	c.reloadPage(t)
+	c.waitForText(t, `dave\s+erin\s+unknown`)
 }

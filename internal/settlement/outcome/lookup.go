@@ -155,7 +155,21 @@ func (r *Resolver) addLegStatuses(ctx context.Context, cycle *pb.Cycle) *derivat
 			cycle.Status, cycle.AwaitedLedgers = pb.CycleStatus_CYCLE_STATUS_IN_DOUBT, slices.Compact(awaited)
 		}
 	}
+	copyAllocations(cycle, derived)
 	setUnconfirmedLedgers(cycle, found.views)
 	cycle.AnsweredAtMs = findAnswerTime(found.views)
 	return found
+}
+
+// copyAllocations gives the legs of a found cycle the debts that their ledgers chose, if derived is the same attempt.
+// The shard logs them only with a reveal.
+func copyAllocations(cycle, derived *pb.Cycle) {
+	if derived.GetCycleId() != cycle.CycleId || len(derived.GetLegs()) != len(cycle.Legs) {
+		return
+	}
+	for index, leg := range cycle.Legs {
+		if len(leg.Allocations) == 0 {
+			leg.Allocations = derived.Legs[index].GetAllocations()
+		}
+	}
 }

@@ -9,7 +9,7 @@ import {
   createObligationLink, createObligationTable, createParticipantLink, createStateBadge, formatCycleAmount, getTone,
 } from '../widgets/tables.js';
 
-/** @import {Cycle, Page} from '../types.js' */
+/** @import {Cycle, Leg, Page} from '../types.js' */
 /** @import {LegView} from '../widgets/legs.js' */
 
 /** Looks id up as a submission ID and, if it has that form, as a cycle ID. @param {string} id */
@@ -98,14 +98,22 @@ function describeStatus(cycle, views) {
   }
 }
 
-/** @param {LegView[]} views */
-function createLegTable(views) {
+/** @param {Cycle} cycle @param {Leg} leg Has no allocations. */
+function describeMissingDebts({candidateDebts}, leg) {
+  const hasCandidate = candidateDebts.some(({ledger, debtor, creditor}) =>
+    ledger === leg.ledger && debtor === leg.payer && creditor === leg.payee);
+  return hasCandidate ? 'see below' : 'unknown';
+}
+
+/** @param {Cycle} cycle @param {LegView[]} views */
+function createLegTable(cycle, views) {
   return createTable([
     {title: 'Leg', getCell: ({index}) => index},
     {title: 'Ledger', getCell: ({leg}) => leg?.ledger},
     {title: 'Payer', getCell: ({leg}) => leg && createParticipantLink(leg.payer)},
     {title: 'Payee', getCell: ({leg}) => leg && createParticipantLink(leg.payee)},
     {title: 'Obligations', getCell: ({leg}) => leg && createElement('div', {},
+      leg.allocations.length === 0 && createMutedText(describeMissingDebts(cycle, leg)),
       ...leg.allocations.map(({obligationId, amount}) => createElement('div', {},
         createObligationLink(leg.ledger, leg.payer, obligationId), ` ${formatAmount(leg.ledger, amount)}`)))},
     {title: 'Funded by', getCell: ({leg}) => leg && (leg.setOff ? 'set-off' : 'cash')},
@@ -142,7 +150,7 @@ function renderCycle(cycle) {
           createMutedText(`time from ${isDerived(cycle) ? 'its start' : 'submission'} · bar: claim window`),
           drawTimeline(cycle, views)),
         createCard('Details', null, fields))),
-    createCard('Legs', null, createLegTable(views)),
+    createCard('Legs', null, createLegTable(cycle, views)),
     cycle.candidateDebts.length > 0 && createCard('Debts of the legs that reserved nothing', null,
       createObligationTable({obligations: cycle.candidateDebts})),
   ];
