@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/pem"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -16,9 +17,11 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/require"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 // resetRequests reads each request of an HTTP/2 connection to its end, and resets it with PROTOCOL_ERROR.
@@ -93,4 +96,24 @@ func TestUnimplementedStatusIsNoVerdict(t *testing.T) {
 			t.Errorf("method=%s has error=%v, expected code=%s", methodName, err, codeUnavailable)
 		}
 	}
+}
+
+// retryingProxy loses the reply to a post that was applied, and returns the error of its own resend.
+type retryingProxy struct {
+	cervanev1connect.UnimplementedClearingServiceHandler
+}
+
+func (retryingProxy) PostObligation(context.Context, *pb.PostObligationRequest) (*pb.WriteResult, error) {
+	return nil, contract.EncodeError(pb.NewError(codeUnauthenticated, "the token has expired"))
+}
+
+// See journal/bug-sdk-hidden-resend.md.
+func TestKnownIssueErrorOfAProxysResendIsUncertain(t *testing.T) {
+	_, config := startServer(t, retryingProxy{})
+	_, err := newClient(t, config).PostObligation(t.Context(), &pb.PostObligationRequest{Id: "debt"})
+	var failure error
+	if client.GetError(err).GetCode() != codeUnavailable {
+		failure = fmt.Errorf("error=%w, expected code=%s", err, codeUnavailable)
+	}
+	knownissue.ExpectFailure(t, "error=UNAUTHENTICATED", failure)
 }

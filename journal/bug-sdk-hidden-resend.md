@@ -18,3 +18,9 @@ with `UNAVAILABLE`.
 
 **Test.** `TestResetOfASentRequestKeepsUncertainty`, `TestUnimplementedStatusIsNoVerdict` and
 `TestEveryErrorExceptAVerdictNamesTheRequestID`.
+
+## Still open
+
+A proxy's resend that a gateway rejects has the same response as a rejected first attempt, so no rule in the SDK can tell them apart.
+Reporting both as `UNAVAILABLE` would hide every expired token and rate limit from programs that handle those codes.
+The expected failure is `TestKnownIssueErrorOfAProxysResendIsUncertain`.
