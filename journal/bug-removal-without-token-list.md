@@ -10,6 +10,6 @@ name again during the call, it did not read the list at all.
 **Fix.** The call reads the list before the removal, and revokes those tokens if the name is added again. If that read or the one after the
 removal fails, the answer is `UNAVAILABLE`, and the repetition revokes the token.
 
-**Cost.** One more query of shard 1, which the call already needs. Each read of the list has a timeout of 1 s.
+**Cost.** One more query of shard 1, which the call already needs.
 
 **Tests.** `TestRemovalWithoutTheTokenListIsUnavailable` and `TestAdditionDuringRemovalKeepsNoEarlierTokenOfFastClock`.

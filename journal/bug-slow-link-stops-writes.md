@@ -4,7 +4,7 @@
 
 **Cause.** A write needs a recent poll of the revocations, and each poll timed out after 1 s.
 
-**Fix.** When no ledger answers in time, a second poll waits for 2.5 s.
+**Fix.** When no ledger answers in time, a second poll waits for 2.5 s. Such polls [overlap](bug-slow-link-delays-events.md).
 
 **Cost.** One more query of each ledger during an outage.
 

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/settlement/journal"
@@ -125,6 +127,8 @@ type ledgerGroup struct {
 	revocationSequence atomic.Uint64
 	// revocationCursor is a cursor up to which every revocation of this ledger has been read.
 	revocationCursor atomic.Uint64
+	// revocationReads holds the running reads of readSharedRevocations.
+	revocationReads singleflight.Group
 	// presenceReports has the name of each participant for which reportPresenceInBackground is running.
 	presenceReports sync.Map
 }

@@ -53,12 +53,13 @@ type renderedBatch struct {
 // done with a batch when it takes the next one.
 func (l *ledgerGroup) renderBatches(ctx context.Context, start streamStart, batches chan<- renderedBatch) error {
 	var renderer journal.Renderer
+	var backlog checkedBacklog
 	// One buffer is being sent and one rendered, besides those in the channel.
 	buffers, batchCount := make([][]byte, cap(batches)+2), 0
 	render := func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) (err error) {
-		// A heartbeat has no events, and one read of the revocations covers a whole backlog.
-		if len(record) > 0 && cursor > l.revocationCursor.Load() {
-			if err := l.recheckReader(ctx, maxLongReadDuration); err != nil {
+		// A heartbeat has no events, and one read of the revocations covers many records.
+		if len(record) > 0 && !backlog.containsCursor(cursor) {
+			if err := l.recheckBacklogReader(ctx, maxLongReadDuration, &backlog); err != nil {
 				return err
 			}
 		}

@@ -15,6 +15,9 @@ import (
 // removals. It lets them poll the registry or a ledger, and their earlier writes commit.
 const removalPropagationDelay = 3 * memberPollInterval
 
+// removalTimeout bounds the steps of a removal. Each call of the registry also has registryTimeout.
+const removalTimeout = time.Minute
+
 // RemoveMember implements ClearingService. The member's empty accounts and its history stay.
 func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequest) (*pb.RemoveMemberResponse, error) {
 	name := request.Participant
@@ -41,9 +44,9 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 		}
 	}
 	// The second check must run even if the client leaves.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), removalTimeout)
 	defer cancel()
-	earlierTokens, isListed := g.buildRevocations(ctx, getMemberRevocationID(name), name)
+	earlierTokens, isListed := g.buildRevocations(ctx, getMemberRevocationID(name), name, removalTimeout)
 	if !isListed {
 		return nil, newUnlistedTokensError(name)
 	}
@@ -78,7 +81,7 @@ func (g *Gateway) revokeRemovedMember(ctx context.Context, name string, earlierT
 	switch {
 	case err != nil:
 	case matches[name].isRemoved:
-		revocations, isListed := g.buildRevocations(ctx, getMemberRevocationID(name), name)
+		revocations, isListed := g.buildRevocations(ctx, getMemberRevocationID(name), name, removalTimeout)
 		if _, err = g.revokeTokens(ctx, revocations, name); err == nil && !isListed {
 			err = newUnlistedTokensError(name)
 		}

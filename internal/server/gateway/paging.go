@@ -14,6 +14,8 @@ type pageSource[Item pb.Sizer] struct {
 	group uint32
 	// isCostly keeps the later sources of a page from being read before this one has answered.
 	isCostly bool
+	// isRechecked is true if read runs one query and then recheckReader, each with its own queryTimeout.
+	isRechecked bool
 	// read returns the items from token on, and the token of the rest, if any.
 	read func(ctx context.Context, token []byte) (items []Item, nextToken []byte, err *pb.Error)
 }
@@ -52,7 +54,7 @@ func newLedgerSources[Item pb.Sizer](
 ) []pageSource[Item] {
 	sources := make([]pageSource[Item], len(ledgers))
 	for index, ledger := range ledgers {
-		sources[index] = pageSource[Item]{group: ledger.number, read: func(
+		sources[index] = pageSource[Item]{group: ledger.number, isRechecked: true, read: func(
 			ctx context.Context, token []byte,
 		) ([]Item, []byte, *pb.Error) {
 			result, err := ledger.executeQuery(ctx, newQuery(token))
@@ -78,7 +80,11 @@ func startReads[Item pb.Sizer](
 	for index, source := range sources {
 		answers[index] = make(chan sourceAnswer[Item], 1)
 		go func() {
-			ctx, cancel := context.WithTimeout(ctx, getSourceTimeout(allowPartial))
+			timeout := getSourceTimeout(allowPartial)
+			if source.isRechecked && !allowPartial {
+				timeout += queryTimeout
+			}
+			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			items, nextToken, err := source.read(ctx, token)
 			answers[index] <- sourceAnswer[Item]{items: items, nextToken: nextToken, err: err}

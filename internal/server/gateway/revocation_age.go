@@ -22,9 +22,21 @@ type pollTime struct{ startedAt atomic.Pointer[time.Time] }
 
 func (p *pollTime) setStart(startedAt time.Time) { p.startedAt.Store(&startedAt) }
 
-func (p *pollTime) isRecent() bool {
+// advanceStart is setStart for polls that overlap. It keeps a later start.
+func (p *pollTime) advanceStart(startedAt time.Time) {
+	for {
+		previous := p.startedAt.Load()
+		if previous != nil && previous.After(startedAt) || p.startedAt.CompareAndSwap(previous, &startedAt) {
+			return
+		}
+	}
+}
+
+func (p *pollTime) isRecent() bool { return p.isWithin(revocationDelay) }
+
+func (p *pollTime) isWithin(maxAge time.Duration) bool {
 	startedAt := p.startedAt.Load()
-	return startedAt != nil && time.Since(*startedAt) <= revocationDelay
+	return startedAt != nil && time.Since(*startedAt) <= maxAge
 }
 
 // waitUntilRecent gives up at deadline, or when ctx ends.

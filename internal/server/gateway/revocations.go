@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica"
@@ -26,6 +26,8 @@ const (
 	revocationSlack = time.Hour
 	// maxCopiedRevocations keeps a batch below 2 MB.
 	maxCopiedRevocations = 2000
+	// maxSlowPolls lets a poll of one page start in every revocationPollInterval.
+	maxSlowPolls = int64(revocationDelay/revocationPollInterval) + 1
 )
 
 // getMemberRevocationID names the revocation of all of a participant's tokens. No token has such an ID.
@@ -181,27 +183,45 @@ func (g *Gateway) addRevocations(ledger uint32, revocations ...*pb.RevokedToken)
 // pollRevocations keeps the union of the ledgers' revocations, and copies each
 // to the ledgers that were down when it was made.
 func (g *Gateway) pollRevocations(ctx context.Context) {
-	var slowPoll errgroup.Group
-	slowPoll.SetLimit(1)
-	defer func() { _ = slowPoll.Wait() }()
+	var slowPolls sync.WaitGroup
+	defer slowPolls.Wait()
+	// A ledger is polled only after markAllMissing.
+	var polledLedgers atomic.Pointer[[]*ledgerGroup]
+	polledLedgers.Store(new([]*ledgerGroup))
+	slowPolls.Go(func() { g.runSlowPolls(ctx, &polledLedgers) })
 	for knownCount := 0; ; {
 		ledgers := g.listLedgers()
 		for ; knownCount < len(ledgers); knownCount++ {
 			g.tokens.markAllMissing(ledgers[knownCount].number)
 		}
+		polledLedgers.Store(&ledgers)
 		startedAt := time.Now()
-		isAnyRead := g.pollLedgers(ctx, ledgers, probeTimeout)
+		g.pollLedgers(ctx, ledgers, probeTimeout)
 		g.tokens.lastPoll.setStart(startedAt)
-		if !isAnyRead {
-			// Calls need an answer, which on a slow link takes longer than probeTimeout.
-			slowPoll.TryGo(func() error {
-				g.pollLedgers(ctx, ledgers, revocationDelay)
-				return nil
-			})
-		}
 		if !wait.SleepUntilMultiple(ctx, revocationPollInterval) {
 			return
 		}
+	}
+}
+
+// runSlowPolls polls with a timeout of revocationDelay while no answer is newer than probeTimeout. These polls overlap,
+// because the last answer would otherwise become two round trips old. After a failure only one runs, so that they do
+// not compete for a saturated link.
+func (g *Gateway) runSlowPolls(ctx context.Context, ledgers *atomic.Pointer[[]*ledgerGroup]) {
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	var runningCount atomic.Int64
+	var wasAnswered atomic.Bool
+	for wait.SleepUntilMultiple(ctx, revocationPollInterval) {
+		count := runningCount.Load()
+		if g.tokens.lastAnswer.isWithin(probeTimeout) || count == maxSlowPolls || count > 0 && !wasAnswered.Load() {
+			continue
+		}
+		runningCount.Add(1)
+		polls.Go(func() {
+			defer runningCount.Add(-1)
+			wasAnswered.Store(g.pollLedgers(ctx, *ledgers.Load(), revocationDelay))
+		})
 	}
 }
 
@@ -212,7 +232,7 @@ func (g *Gateway) pollLedgers(ctx context.Context, ledgers []*ledgerGroup, timeo
 	isRead := mapConcurrently(ledgers, func(ledger *ledgerGroup) bool {
 		isAnswered := g.readRevocations(ctx, ledger, timeout)
 		if isAnswered {
-			g.tokens.lastAnswer.setStart(startedAt)
+			g.tokens.lastAnswer.advanceStart(startedAt)
 		}
 		return isAnswered
 	})

@@ -28,6 +28,8 @@ type tokenRegistry struct {
 	loaded chan struct{}
 	// lastPoll is the last finished poll of the revocations, and lastAnswer the last one that a ledger has answered.
 	lastPoll, lastAnswer pollTime
+	// createdAt is the origin of the intervals of readSharedRevocations on the monotonic clock.
+	createdAt time.Time
 
 	mutex    sync.Mutex
 	verified map[string]verifiedToken
@@ -62,6 +64,7 @@ type session struct {
 func newTokenRegistry(verifier *auth.TokenVerifier) *tokenRegistry {
 	return &tokenRegistry{
 		verifier:   verifier,
+		createdAt:  time.Now(),
 		loaded:     make(chan struct{}),
 		verified:   map[string]verifiedToken{},
 		unrecorded: map[string]*pb.TokenRecord{},

@@ -18,7 +18,7 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 	var revocations []*pb.RevokedToken
 	isListed := true
 	if name := request.Participant; swap.ValidateParticipant("participant", name) == nil {
-		revocations, isListed = g.buildRevocations(ctx, getMemberRevocationID(name), name)
+		revocations, isListed = g.buildRevocations(ctx, getMemberRevocationID(name), name, probeTimeout)
 	}
 	gateError := (&revocationGate{tokens: g.tokens}).admitWrites(ctx)
 	if tokenEnd := getTokenEnd(ctx); tokenEnd != nil {
@@ -30,7 +30,7 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 		return nil, lookupError
 	}
 	if revocations == nil {
-		revocations, _ = g.buildRevocations(ctx, revokedID, "")
+		revocations, _ = g.buildRevocations(ctx, revokedID, "", probeTimeout)
 	}
 	if gateError != nil {
 		return nil, g.revokeProvisionally(ctx, revocations, request.Participant)
@@ -42,7 +42,7 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 	if !isListed {
 		// A token that the registry lists only now may follow this call's first step, so only a repetition may revoke it.
 		var further []*pb.RevokedToken
-		further, isListed = g.listFurtherRevocations(context.WithoutCancel(ctx), revocations[0], request.Participant)
+		further, isListed = g.listFurtherRevocations(ctx, revocations[0], request.Participant, probeTimeout)
 		if slices.ContainsFunc(further, func(r *pb.RevokedToken) bool { return g.tokens.getRevocation(r.TokenId) == nil }) {
 			return nil, pb.NewError(codeUnavailable, "the revocation is in effect, but not for the tokens of "+
 				"participant=%q with a later date, which the registry has listed too late", request.Participant)
@@ -59,9 +59,11 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 
 // buildRevocations returns the revocation with id, which is that of participant's tokens unless that is empty, and then
 // the results of listFurtherRevocations.
-func (g *Gateway) buildRevocations(ctx context.Context, id, participant string) (_ []*pb.RevokedToken, isListed bool) {
+func (g *Gateway) buildRevocations(
+	ctx context.Context, id, participant string, listTimeout time.Duration,
+) (_ []*pb.RevokedToken, isListed bool) {
 	revocation := g.buildRevocation(ctx, id, participant)
-	further, isListed := g.listFurtherRevocations(context.WithoutCancel(ctx), revocation, participant)
+	further, isListed := g.listFurtherRevocations(ctx, revocation, participant, listTimeout)
 	return slices.Insert(further, 0, revocation), isListed
 }
 
@@ -115,11 +117,11 @@ func (l *ledgerGroup) storeRevocations(revocations []*pb.RevokedToken) *pb.Error
 // listFurtherRevocations revokes by ID the listed tokens whose own claims may hide them from revocation. Those are
 // participant's tokens from a clock that is ahead or, without participant, the descendants of the revoked token,
 // which lose their ancestors if a gateway of release 0.3.0 renews them. isListed is false if the registry has not
-// reported all of them in time.
+// reported all of them within timeout.
 func (g *Gateway) listFurtherRevocations(
-	ctx context.Context, revocation *pb.RevokedToken, participant string,
+	ctx context.Context, revocation *pb.RevokedToken, participant string, timeout time.Duration,
 ) (further []*pb.RevokedToken, isListed bool) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
 	query := &pb.TokensQuery{Subject: participant, Limit: maxRecordedTokens}
 	if participant == "" {
