@@ -196,13 +196,14 @@ func (a *Access) GetNodeStatuses(ctx context.Context, ids []config.NodeID) map[c
 }
 
 // WaitUntilReady returns when each of the nodes, or of all nodes if there are
-// none, has reported that it is ready.
+// none, reports in the same poll that it is ready.
 func (a *Access) WaitUntilReady(ctx context.Context, ids ...config.NodeID) error {
 	if len(ids) == 0 {
 		ids = a.Config.Settings.ListNodeIDs()
 	}
 	// A reason outlasts a last poll that ctx cuts short.
 	reasons := map[config.NodeID]string{}
+	var previousIDs []config.NodeID
 	for {
 		statuses := a.GetNodeStatuses(ctx, ids)
 		var pendingIDs []config.NodeID
@@ -212,13 +213,17 @@ func (a *Access) WaitUntilReady(ctx context.Context, ids ...config.NodeID) error
 				reasons[id] = cmp.Or(status.GetNotReadyReason(), reasons[id], "no answer")
 			}
 		}
-		ids = pendingIDs
-		if len(ids) == 0 {
+		if len(pendingIDs) == 0 {
 			return nil
 		}
 		if !wait.SleepUnlessDone(ctx, pollInterval) {
+			// A cancelled poll also lists the nodes that are ready.
+			if previousIDs != nil {
+				pendingIDs = previousIDs
+			}
 			return fmt.Errorf("%d nodes are not ready, among them %s (%s): %w",
-				len(ids), ids[0], reasons[ids[0]], context.Cause(ctx))
+				len(pendingIDs), pendingIDs[0], reasons[pendingIDs[0]], context.Cause(ctx))
 		}
+		previousIDs = pendingIDs
 	}
 }
