@@ -88,9 +88,8 @@ func (r *ledgerReapplication) simulateWrites(ctx context.Context) error {
 	go func() { writer.CloseWithError(r.group.ExportSnapshot(ctx, writer)) }()
 	state, groupName := ledger.New(r.config), config.NodeID{Role: config.RoleLedger, Group: r.config.ID}.GetGroupName()
 	return withSnapshotCopy(reader, groupName, r.directory, state, func(copied snapshotCopy) error {
-		if copied.position.Version < reapplicationVersion {
-			return fmt.Errorf("%s has version=%d, expected at least %d: start all of its members", groupName,
-				copied.position.Version, reapplicationVersion)
+		if err := checkReapplicationVersion(groupName, copied.position.Version); err != nil {
+			return err
 		}
 		execute := func(command *pb.LedgerCommand) (*pb.LedgerResult, error) {
 			return copied.executeCommand(state, command)
@@ -105,6 +104,16 @@ func (r *ledgerReapplication) simulateWrites(ctx context.Context) error {
 		}
 		return r.classifyRun(ctx, ledgerCopy{execute: execute, executeQuery: executeQuery})
 	})
+}
+
+// checkReapplicationVersion refuses a ledger that would ignore pb.Reapplication.
+func checkReapplicationVersion(groupName string, version uint8) error {
+	if version >= reapplicationVersion {
+		return nil
+	}
+	return fmt.Errorf("%s has version=%d, expected at least %d: not all of its members have run this release; "+
+		`install this binary on every machine, start any node that is down, run "cervane cluster restart", `+
+		"and repeat this command", groupName, version, reapplicationVersion)
 }
 
 // classifyRun applies every command of the run to state, in order, and then checks the removals of members.
