@@ -1,17 +1,28 @@
 # The audit refuses history that only an open day retains
 
-**Found by** the project's own review. It is still open.
+**Found by** the project's own review.
 
-**Symptom.** From the first close on, the ledgers keep an open day's events beyond `history_retention`. `cervane audit --since` refuses
-a time in that part, and the default period omits it. A day that is longer than `history_retention` is thus verified in the archive,
-but never compared with the events.
+**Symptom.** From the first close on, the ledgers keep an open day's events beyond `history_retention`. `cervane audit --since` refused
+a time in that part, and the default period omitted it.
 
-**Cause.** `live.GetEarliestSinceMS` derives the limit from `history_retention` alone.
+**Cause.** `live.GetEarliestSinceMS` derives the limit from `history_retention` alone. The API does not report a group's horizon, and
+`findCursorAtTime` skips expired records silently, so the limit could not just be dropped.
 
-**Why it is open.** The API does not report where a group's retained history starts. Without the limit, `findCursorAtTime` skips expired
-records silently, so the audit could report a period that it has not read. A fix must find the oldest record of every ledger and shard,
-and handle a close that lets those records expire during the audit.
+**Fix.** `live.FindCompleteSinceMS` searches every ledger's and shard's stream for its last expired cursor. A stream is complete from
+genesis if there is none, and otherwise from its oldest retained record. A ledger is also complete from the last closed day's cut-off if
+no later cursor has expired. The default period reaches back no further than that cut-off, because older records may be about to expire.
+The follower repeats the check after its own search, so a close that expires the period meanwhile fails the audit with `CURSOR_EXPIRED`.
 
-**Workaround.** Keep `history_retention` longer than the interval between closes plus the delay of the audit.
+**Cost.** An audit of the default period first lists the days, which takes up to 5 s while a ledger is down. It then keeps the former period.
 
-**Test.** The expected failure `TestKnownIssueAuditReadsHistoryThatOnlyAnOpenDayRetains`.
+**Tests.** `TestAuditReadsHistoryThatOnlyAnOpenDayRetains` and `TestOpenDayIsAuditedUntilItsCloseExpiresIt`.
+
+## Still open
+
+Only its oldest retained outcome dates a shard's expired ones. Beyond `history_retention`, the period therefore starts after each
+shard's oldest retained outcome, which is late if a shard was idle: `TestKnownIssueAuditCoversAnOpenDayBeforeItsFirstOutcome`.
+Assuming that a shard holds the whole open day was rejected: a shard of release 0.3.0 did not, so after an upgrade the audit
+could pass outcomes that it has not read. A fix needs the horizon in the API.
+
+The statements of a day that is longer than `history_retention` are not compared with its events. The close that writes them also
+lets those events expire, so a fix needs another replicated retention rule.

@@ -38,7 +38,7 @@ The exit status is 0 only if every promise holds.`,
 		"a known outage of a whole ledger, or of all, that may explain OVERDUE escrows and late outcomes, "+
 			"as `LEDGER,START[,END]` with RFC 3339 times (repeatable)")
 	command.RunE = connection.withSession(func(s *session) error {
-		sinceMS, err := parseSinceFlag(s, sinceText)
+		sinceMS, err := parseSinceFlag(s, sinceText, options.UnreachableTimeout)
 		if err != nil {
 			return err
 		}
@@ -86,7 +86,7 @@ The exit status is 0 only if every promise holds.`,
 	return command
 }
 
-func parseSinceFlag(s *session, text string) (int64, error) {
+func parseSinceFlag(s *session, text string, timeout time.Duration) (int64, error) {
 	nowMS := time.Now().UnixMilli()
 	earliestMS := live.GetEarliestSinceMS(s.network, nowMS)
 	if earliestMS > nowMS {
@@ -95,11 +95,25 @@ func parseSinceFlag(s *session, text string) (int64, error) {
 			time.Duration(s.network.RetentionMs)*time.Millisecond)
 	}
 	sinceMS, err := parseTimeFlag("since", text)
-	if sinceMS != 0 && (sinceMS < earliestMS || sinceMS > nowMS) {
+	if err != nil {
+		return 0, err
+	}
+	if sinceMS == 0 {
+		return live.FindDefaultSinceMS(s.ctx, s.api, s.network, nowMS, timeout), nil
+	}
+	if sinceMS < earliestMS {
+		completeSinceMS, err := live.FindCompleteSinceMS(s.ctx, s.api, s.network, timeout)
+		if err != nil {
+			return 0, fmt.Errorf("--since %q: a time before %s needs every ledger and shard: %w",
+				text, formatTime(earliestMS), err)
+		}
+		earliestMS = min(earliestMS, completeSinceMS)
+	}
+	if sinceMS < earliestMS || sinceMS > nowMS {
 		return 0, fmt.Errorf("--since %q: expected a time from %s, where the retained history starts, until now",
 			text, formatTime(earliestMS))
 	}
-	return max(sinceMS, earliestMS), err
+	return sinceMS, nil
 }
 
 func parseOutage(s *session, text string) (outage audit.Outage, err error) {

@@ -1,17 +1,16 @@
 package cli
 
 import (
-	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // See journal/bug-audit-refuses-open-day.md.
-func TestKnownIssueAuditReadsHistoryThatOnlyAnOpenDayRetains(t *testing.T) {
+func TestAuditReadsHistoryThatOnlyAnOpenDayRetains(t *testing.T) {
 	t.Parallel()
 	// The audit needs 62 s of history before its start, and a margin of a tenth of the retention.
 	const retention = 70 * time.Second
@@ -26,9 +25,10 @@ func TestKnownIssueAuditReadsHistoryThatOnlyAnOpenDayRetains(t *testing.T) {
 	operator.getOutput(t, "account", "deposit", "alice", "--ledger", "1", "--amount", "1")
 	time.Sleep(retention + time.Second)
 
-	output, err := operator.newCommand(t.Context(), "audit", "--since", sinceText).CombinedOutput()
-	if err != nil {
-		err = fmt.Errorf("audit --since %s returned %w: %s", sinceText, err, output)
+	for _, arguments := range [][]string{{"audit", "--since", sinceText}, {"audit"}} {
+		output, err := operator.newCommand(t.Context(), arguments...).CombinedOutput()
+		if err != nil || strings.Contains(string(output), "Audited 0 events") {
+			t.Errorf("arguments=%q returned error=%v, expected a pass that reads the deposit: %s", arguments, err, output)
+		}
 	}
-	knownissue.ExpectFailure(t, "where the retained history starts", err)
 }

@@ -1,0 +1,120 @@
+package live_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/operator/audit"
+	"github.com/cervane/cervane/internal/operator/audit/live"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
+)
+
+// shortLeadMS is the first timeout of startOpenDay and the clocks' spread.
+const shortLeadMS = 3000 + 60_000
+
+// closeDay returns the latest cut-off time among the ledgers, once the day is closed.
+func closeDay(t *testing.T, api *client.Client, ageDays int) (cutOffMS int64) {
+	t.Helper()
+	date := time.Now().UTC().AddDate(0, 0, -ageDays).Format(time.DateOnly)
+	clustertest.WaitUntil(t, func() error {
+		day, err := api.CloseDay(t.Context(), &pb.CloseDayRequest{Date: date})
+		if day.GetPhase() != pb.DayClosed {
+			return fmt.Errorf("day={%v} with error=%w, expected CLOSED", day, err)
+		}
+		for _, ledger := range day.Ledgers {
+			cutOffMS = max(cutOffMS, ledger.CutOffAtMs)
+		}
+		return nil
+	})
+	return cutOffMS
+}
+
+// waitForExpiry returns once an audit that needs the history from timeMS is refused.
+func waitForExpiry(t *testing.T, api *client.Client, timeMS int64) {
+	t.Helper()
+	clustertest.WaitUntil(t, func() error {
+		auditor := audit.New(audit.Config{LedgerCount: ledgerCount, Detached: true, SinceMS: timeMS + shortLeadMS})
+		_, err := live.Follow(t.Context(), api, auditor, live.Options{}).Finish(t.Context())
+		if client.GetError(err).GetCode() != pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED {
+			return fmt.Errorf("an audit from time_ms=%d ended with error=%w, expected CURSOR_EXPIRED", timeMS, err)
+		}
+		return nil
+	})
+}
+
+// startOpenDay returns a cluster whose first day, with one cycle, has just closed.
+func startOpenDay(t *testing.T) (api *client.Client, network *pb.Network, cutOffMS int64) {
+	t.Helper()
+	api = clustertest.Start(t, "finder_count=0", "replica_count=1", "history_retention=8s",
+		"first_timeout=3s", "stagger=200ms", "max_stagger=200ms", "max_clock_skew=200ms").NewOperatorClient()
+	network, err := api.GetNetwork(t.Context(), &pb.GetNetworkRequest{})
+	require.NoError(t, err)
+	settleRing(t, api, audit.New(audit.Config{LedgerCount: ledgerCount}), "closed", 1, 2, 3)
+	// A shard also retains the first timeout and twice the skew before an open day.
+	time.Sleep(4 * time.Second)
+	return api, network, closeDay(t, api, 3)
+}
+
+// waitForCompleteSince returns FindCompleteSinceMS once it exceeds minimumMS.
+func waitForCompleteSince(t *testing.T, api *client.Client, network *pb.Network, minimumMS int64) (sinceMS int64) {
+	t.Helper()
+	clustertest.WaitUntil(t, func() (err error) {
+		if sinceMS, err = live.FindCompleteSinceMS(t.Context(), api, network, 0); sinceMS <= minimumMS {
+			return fmt.Errorf("since_ms=%d with error=%w, expected more than %d", sinceMS, err, minimumMS)
+		}
+		return nil
+	})
+	return sinceMS
+}
+
+func TestOpenDayIsAuditedUntilItsCloseExpiresIt(t *testing.T) {
+	t.Parallel()
+	api, network, cutOffMS := startOpenDay(t)
+	// Ledger 3 stays idle, so only its cut-off dates its expired records.
+	settleRing(t, api, audit.New(audit.Config{LedgerCount: ledgerCount}), "first", 1, 2)
+	startMS := waitForLedgerTime(t, api)
+	settleRing(t, api, audit.New(audit.Config{LedgerCount: ledgerCount}), "second", 1, 2)
+	time.Sleep(time.Duration(network.RetentionMs) * time.Millisecond)
+	waitForCompleteSince(t, api, network, 0)
+
+	sinceMS := live.FindDefaultSinceMS(t.Context(), api, network, time.Now().UnixMilli(), 0)
+	if fromMS := sinceMS - shortLeadMS; fromMS < cutOffMS || fromMS > startMS {
+		t.Fatalf("the history starts at time_ms=%d, expected %d to %d", fromMS, cutOffMS, startMS)
+	}
+	auditor := audit.New(audit.Config{LedgerCount: ledgerCount, Detached: true, SinceMS: sinceMS})
+	report := finishAudit(t, live.Follow(t.Context(), api, auditor, live.Options{})).Report
+	if !report.Passed || report.Counts.PostedObligations < 2 {
+		t.Errorf("error=%v with counts=%+v, expected a pass with the second cycle", report.GetError(), report.Counts)
+	}
+
+	closeDay(t, api, 2)
+	waitForExpiry(t, api, startMS)
+	waitForCompleteSince(t, api, network, startMS+shortLeadMS)
+}
+
+// See journal/bug-audit-refuses-open-day.md.
+func TestKnownIssueAuditCoversAnOpenDayBeforeItsFirstOutcome(t *testing.T) {
+	t.Parallel()
+	api, network, _ := startOpenDay(t)
+	startMS := waitForLedgerTime(t, api)
+	settleRing(t, api, audit.New(audit.Config{LedgerCount: ledgerCount}), "first", 1, 2)
+	clustertest.WaitUntil(t, func() error {
+		err := api.FollowCycles(t.Context(), &pb.StreamCyclesRequest{Shard: 1}, func(batch *pb.StreamCyclesResponse) error {
+			return fmt.Errorf("read cursor=%d, expected CURSOR_EXPIRED", batch.Cursor)
+		})
+		if client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED {
+			return nil
+		}
+		return err
+	})
+	var err error
+	if fromMS := waitForCompleteSince(t, api, network, 0) - shortLeadMS; fromMS > startMS {
+		err = fmt.Errorf("the history starts at time_ms=%d, expected at most %d", fromMS, startMS)
+	}
+	knownissue.ExpectFailure(t, "the history starts at", err)
+}
