@@ -9,7 +9,7 @@ under half of a cycle of 300 debts of 100, and a second gateway that outdated al
 they paid debts in full. The last plan was trusted although its reads could be inconsistent.
 
 **Fix.** The debtors are queued in topological order, so debts without a cycle need one payment each. A receipt queues its creditor again.
-A debtor gets 16 payments in a plan, and 16 more for each debt that it pays in full. After a fourth plan that is not final, the closer sends
+A debtor gets 16 payments in a plan ([now 64](bug-pay-due-split-funds.md)), and 16 more for each debt that it pays in full. After a fourth plan that is not final, the closer sends
 every debt once in that order. The ledger decides the amounts, so this depends on no balance that was read.
 
 With 10,000 random debts (log-normal, median 10,000), these stayed open. An asterisk marks a close that left no debt funded.
@@ -29,7 +29,7 @@ and continuous deposits on a busy machine, a close took 4.5, 4.7 and 4.0 s inste
 
 ## Still open
 
-- Funds that circulate among far larger debts stop after about 64 rounds. Without the limit, 1 in funds cleared 9 debts of 10,000, but in 90,000
+- Funds that circulate among far larger debts stop after about 320 rounds. Without the limit, 1 in funds cleared 9 debts of 10,000, but in 90,000
   payments. Their number grows with the amounts, so such a close need not end in practice. It would take a set-off as a new ledger command.
   For the same reason the final list passes only once through a cycle, also if every plan was outdated.
 - Funds or debts that arrive after the last plan are missed. Any further plan leaves the same interval before the cut-off. The ledger would have to

@@ -3,7 +3,6 @@ package closing_test
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/cervane/cervane/internal/base/require"
@@ -73,48 +72,6 @@ func TestClosePaysManyDebtsWithCirculatingFunds(t *testing.T) {
 	f.closeDayWithPayments(monday)
 	require.NoError(t, f.checkNoDebtIsFunded())
 	f.requireOpenDebts(1)
-}
-
-func TestCloseMatchesUnlimitedPassesOnRandomDebts(t *testing.T) {
-	const firmCount = 12
-	type modelDebt struct {
-		id                       string
-		debtor, creditor, amount int
-	}
-	for seed := range uint64(20) {
-		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
-		debts, balances := make([]modelDebt, 80), make([]int, firmCount)
-		for index := range debts {
-			debtor, amount := random.IntN(firmCount), 1+random.IntN(50)
-			creditor := (debtor + 1 + random.IntN(firmCount-1)) % firmCount
-			debts[index] = modelDebt{f.postDebt(debtor, creditor, amount), debtor, creditor, amount}
-		}
-		for firm := range firmCount / 2 {
-			balances[firm] = 1 + random.IntN(20)
-			f.depositFunds(firm, balances[firm])
-		}
-		for hasPaid := true; hasPaid; {
-			hasPaid = false
-			for firm := range firmCount {
-				for index, debt := range debts {
-					if amount := min(debt.amount, balances[firm]); debt.debtor == firm && amount > 0 {
-						debts[index].amount -= amount
-						balances[firm] -= amount
-						balances[debt.creditor] += amount
-						hasPaid = true
-					}
-				}
-			}
-		}
-		var expected []string
-		for _, debt := range debts {
-			if debt.amount > 0 {
-				expected = append(expected, fmt.Sprintf("%s=%d", debt.id, debt.amount))
-			}
-		}
-		f.closeDayWithPayments(monday)
-		f.requireOpenDebts(1, expected...)
-	}
 }
 
 // accountReadEnvironment calls beforeRead between all reads of the open debts and of the accounts of ledger 1.

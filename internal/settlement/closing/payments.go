@@ -1,6 +1,7 @@
 package closing
 
 import (
+	"container/heap"
 	"context"
 	"slices"
 
@@ -9,8 +10,12 @@ import (
 )
 
 const (
-	// maxPaymentsPerDebt bounds a debtor's average in a plan, in case small funds circulate among large debts.
-	maxPaymentsPerDebt = 16
+	// maxPaymentsPerDebtor bounds a plan, in case small funds circulate among large debts. A debtor gets
+	// maxPaymentsPerDebt more for each debt that it pays in full.
+	maxPaymentsPerDebtor = 64
+	maxPaymentsPerDebt   = 16
+	// postingOrderPassCount is the number of passes over all debts at the end of a plan.
+	postingOrderPassCount = 16
 	// maxPaymentPlans bounds the plans for one ledger, which concurrent writes and cycles can make outdated.
 	maxPaymentPlans = 4
 	// paymentsPerCommand take a ledger about 10 ms.
@@ -90,6 +95,9 @@ type paymentPlanner struct {
 	// accounts and debtIndexes are indexed like debtTable.names. Each debtor's debts are listed oldest first.
 	accounts    []*pb.Account
 	debtIndexes [][]int32
+	// paidCounts has the number of each debtor's debts that plan pays in full.
+	paidCounts []int
+	plan       []plannedPayment
 }
 
 func newPaymentPlanner(table *debtTable, accountPages []*pb.LedgerQueryResult) *paymentPlanner {
@@ -107,7 +115,9 @@ func newPaymentPlanner(table *debtTable, accountPages []*pb.LedgerQueryResult) *
 			debtIndexes[debt.debtor] = append(debtIndexes[debt.debtor], int32(index))
 		}
 	}
-	return &paymentPlanner{table.debts, accounts, debtIndexes}
+	return &paymentPlanner{
+		debts: table.debts, accounts: accounts, debtIndexes: debtIndexes, paidCounts: make([]int, len(accounts)),
+	}
 }
 
 // sortParties returns the parties in reverse postorder: a debtor precedes its creditor unless both are on a cycle.
@@ -133,32 +143,63 @@ func (p *paymentPlanner) sortParties() (parties []uint32) {
 
 // planPayments lists the debts to pay, each debtor's oldest first, and again where a receipt funds more of one.
 // It modifies the debts' amounts and the accounts' balances.
-func (p *paymentPlanner) planPayments() (plan []plannedPayment) {
-	// paidCounts has the number of each debtor's debts that the plan pays in full.
-	paidCounts, paymentCounts := make([]int, len(p.accounts)), make([]int, len(p.accounts))
-	isQueued := slices.Repeat([]bool{true}, len(p.accounts))
-	for queue := p.sortParties(); len(queue) > 0; queue = queue[1:] {
-		debtor := queue[0]
-		isQueued[debtor] = false
-		account, indexes := p.accounts[debtor], p.debtIndexes[debtor]
-		for paidCounts[debtor] < len(indexes) && paymentCounts[debtor] < maxPaymentsPerDebt*(paidCounts[debtor]+1) &&
-			account.Balance > account.Reserved {
-			plan = append(plan, newPlannedPayment(indexes, paidCounts[debtor]))
-			debt := &p.debts[indexes[paidCounts[debtor]]]
-			amount := min(debt.amount, account.Balance-account.Reserved)
-			debt.amount -= amount
-			account.Balance -= amount
-			p.accounts[debt.creditor].Balance += amount
+func (p *paymentPlanner) planPayments() []plannedPayment {
+	var queue debtorQueue
+	paymentCounts := make([]int, len(p.accounts))
+	spendFunds := func(debtor uint32) {
+		for p.canPay(debtor) && paymentCounts[debtor] < maxPaymentsPerDebtor+maxPaymentsPerDebt*p.paidCounts[debtor] {
 			paymentCounts[debtor]++
-			if debt.amount == 0 {
-				paidCounts[debtor]++
-			}
-			if !isQueued[debt.creditor] {
-				isQueued[debt.creditor], queue = true, append(queue, debt.creditor)
+			creditor := p.payOldestDebt(debtor)
+			heap.Push(&queue, fundedDebtor{creditor, p.getFreeFunds(creditor)})
+		}
+	}
+	for _, debtor := range p.sortParties() {
+		spendFunds(debtor)
+	}
+	// The largest funds move first, so they merge with the other funds on their cycle.
+	for len(queue) > 0 {
+		if next := heap.Pop(&queue).(fundedDebtor); next.freeFunds == p.getFreeFunds(next.debtor) {
+			spendFunds(next.debtor)
+		}
+	}
+	p.payInPostingOrder()
+	return p.plan
+}
+
+// payInPostingOrder ignores the debtors' limits. An earlier payment never reduces what a pass has paid in total, so
+// any plan pays at least as much of each debt as postingOrderPassCount passes alone.
+func (p *paymentPlanner) payInPostingOrder() {
+	for range postingOrderPassCount {
+		for index := range p.debts {
+			debtor := p.debts[index].debtor
+			if p.canPay(debtor) && p.debtIndexes[debtor][p.paidCounts[debtor]] == int32(index) {
+				p.payOldestDebt(debtor)
 			}
 		}
 	}
-	return plan
+}
+
+func (p *paymentPlanner) getFreeFunds(party uint32) int64 {
+	return p.accounts[party].Balance - p.accounts[party].Reserved
+}
+
+func (p *paymentPlanner) canPay(debtor uint32) bool {
+	return p.paidCounts[debtor] < len(p.debtIndexes[debtor]) && p.getFreeFunds(debtor) > 0
+}
+
+// payOldestDebt appends one payment to the plan. It requires canPay(debtor).
+func (p *paymentPlanner) payOldestDebt(debtor uint32) (creditor uint32) {
+	payment := newPlannedPayment(p.debtIndexes[debtor], p.paidCounts[debtor])
+	p.plan = append(p.plan, payment)
+	debt := &p.debts[payment.debt]
+	amount := min(debt.amount, p.getFreeFunds(debtor))
+	debt.amount -= amount
+	p.accounts[debtor].Balance -= amount
+	p.accounts[debt.creditor].Balance += amount
+	if debt.amount == 0 {
+		p.paidCounts[debtor]++
+	}
+	return debt.creditor
 }
 
 // listAllPayments lists every debt once. That spends all funds that reach no cycle of debts, whatever the balances are.

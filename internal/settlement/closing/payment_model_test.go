@@ -1,0 +1,131 @@
+package closing_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+)
+
+const circulatingFunds = 1000
+
+type modelDebt struct{ debtor, creditor, amount int }
+
+// payWithoutLimit is the reference model of a close's payments. It modifies debts and balances.
+func payWithoutLimit(debts []modelDebt, balances []int) {
+	for hasPaid := true; hasPaid; {
+		hasPaid = false
+		for firm := range balances {
+			for index, debt := range debts {
+				if amount := min(debt.amount, balances[firm]); debt.debtor == firm && amount > 0 {
+					debts[index].amount -= amount
+					balances[firm] -= amount
+					balances[debt.creditor] += amount
+					hasPaid = true
+				}
+			}
+		}
+	}
+}
+
+func requireCloseMatchesModel(t *testing.T, debts []modelDebt, balances []int) {
+	t.Helper()
+	f := newFixture(t)
+	var ids, expected []string
+	for _, debt := range debts {
+		ids = append(ids, f.postDebt(debt.debtor, debt.creditor, debt.amount))
+	}
+	for firm, balance := range balances {
+		if balance > 0 {
+			f.depositFunds(firm, balance)
+		}
+	}
+	payWithoutLimit(debts, balances)
+	for index, debt := range debts {
+		if debt.amount > 0 {
+			expected = append(expected, fmt.Sprintf("%s=%d", ids[index], debt.amount))
+		}
+	}
+	f.closeDayWithPayments(monday)
+	f.requireOpenDebts(1, expected...)
+}
+
+func generateRandomDebts(random *rand.Rand, firmCount, debtCount, maxAmount int) (debts []modelDebt) {
+	for range debtCount {
+		debtor, amount := random.IntN(firmCount), 1+random.IntN(maxAmount)
+		debts = append(debts, modelDebt{debtor, (debtor + 1 + random.IntN(firmCount-1)) % firmCount, amount})
+	}
+	return debts
+}
+
+// generateRing returns small random debts, and then a cycle of all firms in random posting order.
+func generateRing(random *rand.Rand, firmCount, roundCount int) []modelDebt {
+	debts := generateRandomDebts(random, firmCount, 2*firmCount, circulatingFunds/firmCount)
+	for _, firm := range random.Perm(firmCount) {
+		debts = append(debts, modelDebt{firm, (firm + 1) % firmCount, circulatingFunds * roundCount})
+	}
+	return debts
+}
+
+// generateSupplierChain returns small debts of firm 0 to all other firms, whose chain of debts ends at firm 0.
+func generateSupplierChain(random *rand.Rand, firmCount, roundCount int) (debts []modelDebt) {
+	order, amount := random.Perm(firmCount-1), circulatingFunds/(firmCount-1)
+	for range roundCount {
+		for _, index := range order {
+			debts = append(debts, modelDebt{0, index + 1, amount})
+		}
+	}
+	for _, index := range random.Perm(firmCount - 1) {
+		debts = append(debts, modelDebt{index + 1, (index + 2) % firmCount, (index + 1) * amount * roundCount})
+	}
+	return debts
+}
+
+// generateConsecutiveCycles returns cycles of two firms, each of which then pays its funds to the next.
+func generateConsecutiveCycles(_ *rand.Rand, firmCount, roundCount int) (debts []modelDebt) {
+	amount := circulatingFunds * roundCount
+	for firm := 0; firm+2 < firmCount; firm += 2 {
+		debts = append(debts, modelDebt{firm, firm + 1, amount}, modelDebt{firm + 1, firm, amount},
+			modelDebt{firm, firm + 2, circulatingFunds})
+	}
+	return debts
+}
+
+func TestCloseMatchesUnlimitedPassesOnRandomDebts(t *testing.T) {
+	const firmCount = 12
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		debts, balances := generateRandomDebts(random, firmCount, 80, 50), make([]int, firmCount)
+		for firm := range firmCount / 2 {
+			balances[firm] = 1 + random.IntN(20)
+		}
+		requireCloseMatchesModel(t, debts, balances)
+	}
+}
+
+func TestCloseMatchesUnlimitedPassesOnGeneratedCycles(t *testing.T) {
+	for _, testCase := range []struct {
+		name              string
+		generateDebts     func(random *rand.Rand, firmCount, roundCount int) []modelDebt
+		isEveryFirmFunded bool
+	}{
+		{"ring", generateRing, false},
+		{"funded ring", generateRing, true},
+		{"supplier chain", generateSupplierChain, false},
+		{"funded supplier chain", generateSupplierChain, true},
+		{"consecutive cycles", generateConsecutiveCycles, false},
+	} {
+		for seed := range uint64(30) {
+			t.Run(fmt.Sprintf("%s/seed=%d", testCase.name, seed), func(t *testing.T) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				balances, fundedCount := make([]int, 3+random.IntN(22)), 1
+				if testCase.isEveryFirmFunded {
+					fundedCount = len(balances)
+				}
+				for unit := range circulatingFunds {
+					balances[unit%fundedCount]++
+				}
+				requireCloseMatchesModel(t, testCase.generateDebts(random, len(balances), 1+random.IntN(64)), balances)
+			})
+		}
+	}
+}
