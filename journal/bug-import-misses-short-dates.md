@@ -10,10 +10,10 @@
 between a day and a year may be a month: anywhere if the year has four digits, and otherwise as the whole cell. After a date word or under
 such a header, `15EYL27` and `Eyl 15, 2027` count too, and `15 / 09 / 2027` counts anywhere.
 
-**Cost.** `24/7` and `01/12` need `--column value_date=`. So did `Rent 12 months 2027`, until the word [had to be a month's name](bug-import-takes-words-for-months.md).
+**Cost.** `24/7`, `01/12`, `10 boxes 28` and `Rent 12 months 2027` need `--column value_date=`.
 
 **Still open.** Without a date word in the cell or its header, these load: `9/15` (like an instalment), `270915` (an order number), `Mer 15/09/27`
-(`Part 10-12-30`), `15 Eyl 27 Çar` (`10 boxes 28 kg`), `15EYL27` (a part number), `15 Spt 27` (`10 Net 30`), `Eyl 15, 2027` (`Week 12 2027`) and `2027. szept. 15., szerda`
+(`Part 10-12-30`), `15 Eyl 27 Çar` (`10 boxes 28 kg`), `15EYL27` (a part number), `Eyl 15, 2027` (`Week 12 2027`) and `2027. szept. 15., szerda`
 (`2027 batch 15 paper`). Refusing these forms would refuse those ordinary cells too.
 
 **Tests.** `TestDueDateInAnUnknownSpellingIsNotMissed`, and the expected failure `TestKnownIssueDueDateInTheFormOfOtherDataIsRefused`.

@@ -1,7 +1,6 @@
 package dayfile
 
 import (
-	_ "embed"
 	"regexp"
 	"slices"
 	"strings"
@@ -43,33 +42,7 @@ var (
 		`(?-i:\p{Ll}(?:Date|Due))`)
 
 	wordReplacements = buildWordReplacements()
-
-	//go:embed month_names.txt
-	monthNamesText string
-	// monthNames has no month numbers, because they differ between languages: "listopad" is October or November.
-	monthNames = parseMonthNames()
 )
-
-func parseMonthNames() map[string]bool {
-	names := map[string]bool{}
-	for line := range strings.Lines(monthNamesText) {
-		_, spellings, _ := strings.Cut(line, ":")
-		for name := range strings.FieldsSeq(spellings) {
-			names[name] = true
-		}
-	}
-	return names
-}
-
-// foldWord returns word in lower case and without diacritics. Letters that share an upper case become equal.
-func foldWord(word string) string {
-	return strings.Map(func(character rune) rune {
-		if unicode.Is(unicode.Mn, character) {
-			return -1
-		}
-		return unicode.ToLower(unicode.ToUpper(character))
-	}, norm.NFD.String(word))
-}
 
 func buildWordReplacements() map[string]string {
 	replacements := map[string]string{}
@@ -103,7 +76,7 @@ func normalizeCharacter(character rune) rune {
 // normalizeWords returns text in lower case, with wordReplacements applied and one space between its words.
 func normalizeWords(text string) string {
 	var replaced strings.Builder
-	for text = strings.Map(normalizeCharacter, text); text != ""; {
+	for text = strings.Map(normalizeCharacter, norm.NFC.String(text)); text != ""; {
 		tail := strings.TrimLeftFunc(text, unicode.IsLetter)
 		letters := text[:len(text)-len(tail)]
 		if replacement, found := wordReplacements[letters]; found {

@@ -21,7 +21,7 @@ const (
 // datePattern rewrites the start of a result of normalizeWords to a spelling that parseDate reads.
 type datePattern struct {
 	minContext dateContext
-	// expression has a last group with the text after the date. A group "name" must be one of monthNames.
+	// expression has a last group with the text after the date.
 	expression *regexp.Regexp
 	// template gives an unknown field its latest value: an unknown month is December, and NEXT is the next year.
 	template string
@@ -32,8 +32,7 @@ type datePattern struct {
 const tailPattern = `\.?($| .*|t\d.*|z(?: .*)?|-\d\d?[:/. ].*|[-/]\d{4}-.*|[\p{Han}\p{Hiragana}\p{Hangul}].*)$`
 
 func newDatePattern(minContext dateContext, expression, template string) datePattern {
-	expression = strings.NewReplacer("MONTH", monthPattern, "NAME", `(?P<name>\pL+)`, "_", `[-/. ]*`).
-		Replace(expression)
+	expression = strings.NewReplacer("MONTH", monthPattern, "_", `[-/. ]*`, `\pL`, `[\pL\pM]`).Replace(expression)
 	return datePattern{minContext, regexp.MustCompile(`^(?:` + expression + `)` + tailPattern), template}
 }
 
@@ -43,7 +42,7 @@ var datePatterns = []datePattern{
 	newDatePattern(contextText, `(\d{4}|\d\d) ?[年년] ?(\d\d?) ?[月월] ?(\d\d?) ?[日일]?`, "$1/$2/$3"),
 	newDatePattern(contextText, `(\d\d?)_MONTH_(\d{4})|MONTH_(\d\d?)[-/. ]+(\d{4})`, "$1$5 $2$4 $3$6"),
 	newDatePattern(contextText, `(\d\d?) / (\d\d?) / (\d{4})`, "$1/$2/$3"),
-	newDatePattern(contextText, `(\d\d?)[-/. ]+NAME[-/. ]+(\d{4})`, "$1 dec $3"),
+	newDatePattern(contextText, `(\d\d?)[-/. ]+\pL{3,}[-/. ]+(\d{4})`, "$1 dec $2"),
 
 	newDatePattern(contextCellStart, `(\d\d?[-/.]\d\d?[-/.]\d\d)`, "$1"),
 	newDatePattern(contextCellStart, `(\d\d?)_MONTH_(\d\d)|MONTH_(\d\d?)[-/. ]+(\d\d)`, "$1$5 $2$4 $3$6"),
@@ -54,19 +53,35 @@ var datePatterns = []datePattern{
 	newDatePattern(contextWholeCell, `(\d\d?)[-/](\d{4})|(\d{4})[-/](\d\d)`, "$2$3/$1$4/1"),
 	newDatePattern(contextWholeCell, `(\d{8})(?:[t ]?\d{6}z?)?`, "$1"),
 	newDatePattern(contextWholeCell, `(\d\d)(\d\d)(\d{4})`, "$1/$2/$3"),
-	newDatePattern(contextWholeCell, `(\d\d?)_\pL+_(\d{4})`, "$1 dec $2"),
-	newDatePattern(contextWholeCell, `(\d{4})_NAME_(\d\d?)`, "$3 dec $1"),
-	newDatePattern(contextWholeCell, `(\d\d?)[-/. ]+NAME[-/. ]+(\d\d)`, "$1 dec $3"),
+	newDatePattern(contextWholeCell, `(\d\d?)_\pL+_(\d{4})|(\d{4})_\pL{3,}_(\d\d?)`, "$1$4 dec $2$3"),
+	newDatePattern(contextWholeCell, `(\d\d?)[-/. ]+\pL{3,}[-/. ]+(\d\d)`, "$1 dec $2"),
 	newDatePattern(contextWholeCell, `(\d\d?)/(\d\d?)`, "$1/$2/NEXT"),
 	// These Portuguese and Italian abbreviations are also English words, so they need a year.
 	newDatePattern(contextWholeCell, `(\d\d?)_(?:set|out)_(\d\d)`, "$1 oct $2"),
 
-	newDatePattern(contextDue, `(\d\d?)[-/. ]+\pL{3,}[-/. ]+(\d\d)|(\d{4})_\pL{3,}_(\d\d?)`, "$1$4 dec $2$3"),
 	newDatePattern(contextDue, `(\d\d?)\pL{3,}(\d\d)|\pL{3,}\.? (\d\d?) (\d{4})`, "$1$3 dec $2$4"),
 	newDatePattern(contextDue, `(\d\d)(\d\d)(\d\d)`, "$1/$2/$3"),
 }
 
-var unpaddedFraction = regexp.MustCompile(`^([1-9]\d?)/([1-9]\d?)$`)
+var (
+	unpaddedFraction = regexp.MustCompile(`^([1-9]\d?)/([1-9]\d?)$`)
+	netPaymentTerms  = regexp.MustCompile(`^\d\d? net \d\d$`)
+	// multiwordDate matches a day, one to four words and a year in a result of normalizeWords.
+	multiwordDate = regexp.MustCompile(`(?:^| )(\d\d?)[-/. ]*((?:[\pL\pM]+[-/. ]+){1,4})(20\d\d)\b`)
+	lastMonthWord = regexp.MustCompile(`^(?:.*[-/. ])?` + monthPattern + `[-/. ]`)
+)
+
+// parseMultiwordDates returns the readings of all matches of multiwordDate in text. An unknown month is December.
+func parseMultiwordDates(text string, today time.Time) (readings []dateReading) {
+	for _, match := range multiwordDate.FindAllStringSubmatch(text, -1) {
+		month := "dec"
+		if monthMatch := lastMonthWord.FindStringSubmatch(match[2]); monthMatch != nil {
+			month = monthMatch[1]
+		}
+		readings = append(readings, parseDate(match[1]+" "+month+" "+match[3], today).readings...)
+	}
+	return readings
+}
 
 // isInstalment reports whether text is N/M with N <= M and no leading zero.
 func isInstalment(text string) bool {
@@ -83,7 +98,8 @@ func isInstalment(text string) bool {
 // They are a reason to refuse a file, and never a value date.
 func parsePossibleDate(text string, hasDateHeader bool, today time.Time) (cell dateCell) {
 	context, tail := contextWholeCell, normalizeWords(removeDateExtras(text))
-	if isInstalment(tail) {
+	cell.readings = parseMultiwordDates(tail, today)
+	if isInstalment(tail) || netPaymentTerms.MatchString(tail) {
 		context = contextText
 	}
 	for tail != "" {
@@ -110,10 +126,6 @@ func parseLeadingDate(text string, context dateContext, today time.Time) (readin
 		}
 		match := pattern.expression.FindStringSubmatchIndex(text)
 		if match == nil {
-			continue
-		}
-		if group := pattern.expression.SubexpIndex("name"); group >= 0 &&
-			!monthNames[foldWord(text[match[2*group]:match[2*group+1]])] {
 			continue
 		}
 		tail = text[match[len(match)-2]:]

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/cervane/cervane/internal/base/money"
 )
 
@@ -42,7 +44,7 @@ func (t *table) surveyRows() *survey {
 	}
 	unusedIndexes := t.listUnusedIndexes()
 	for _, index := range unusedIndexes {
-		result.columns[index].hasDateHeader = dateHeader.MatchString(t.header[index])
+		result.columns[index].hasDateHeader = dateHeader.MatchString(norm.NFC.String(t.header[index]))
 	}
 	for records := t.newRecordReader(); ; {
 		cells, _, err := records.readRecord()

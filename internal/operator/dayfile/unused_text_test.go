@@ -70,7 +70,8 @@ func TestCompleteDateWithAnyAdjacentCharacterIsRefused(t *testing.T) {
 // See journal/bug-import-misses-short-dates.md.
 func TestKnownIssueDueDateInTheFormOfOtherDataIsRefused(t *testing.T) {
 	for _, cell := range []string{
-		"9/15", "270915", "Mer 15/09/27", "15 Eyl 27 Çar", "15EYL27", "Eyl 15, 2027", "2027. szept. 15., szerda", "15 Spt 27",
+		"9/15", "270915", "Mer 15/09/27", "15 Eyl 27 Çar", "15EYL27", "Eyl 15, 2027", "2027. szept. 15., szerda",
+		"15 tháng 11, 2027",
 	} {
 		t.Run(cell, func(t *testing.T) {
 			options := ReadOptions{Now: testNow, HasAttributes: true}
@@ -85,15 +86,25 @@ func TestKnownIssueDueDateInTheFormOfOtherDataIsRefused(t *testing.T) {
 	}
 }
 
-func TestOrdinaryWordBetweenNumbersIsNoMonth(t *testing.T) {
-	var testCases []fileCase
+func TestNetPaymentTermsAreNoDate(t *testing.T) {
+	runFileCases(t, []fileCase{
+		buildHeaderCase("Other", "", "10 Net 30"), buildHeaderCase("Payment terms", "", "10 Net 30"),
+	})
+}
+
+// See journal/bug-import-takes-words-for-months.md.
+func TestKnownIssueOrdinaryWordBetweenNumbersIsNoMonth(t *testing.T) {
 	for _, cell := range []string{
-		"Flat 12 rent 2027", "Week 2 wages 2027", "10 Net 30", "Rent 12 months 2027", "10 boxes 28", "Unit 4 gas 2027",
+		"Flat 12 rent 2027", "Week 2 wages 2027", "Rent 12 months 2027", "10 boxes 28", "Unit 4 gas 2027",
 		"10-ABC-28", "2027-INV-15", "2027 week 12", "Wohnung 3 Miete 2027", "Stall 5 market 2027", "12 months 2027 rent",
+		"2 tickets for Expo 2027",
 	} {
-		testCases = append(testCases, buildHeaderCase("Other", "", cell), buildHeaderCase("Payment terms", "", cell))
+		t.Run(cell, func(t *testing.T) {
+			reader := mixedFormat.NewReader(ReadOptions{Now: testNow, HasAttributes: true})
+			_, err := reader.LoadObligations(writeFile(t, buildUnusedColumnFile(cell)))
+			knownissue.ExpectFailure(t, "has the future date", err)
+		})
 	}
-	runFileCases(t, testCases)
 }
 
 func TestDueDateWithAForeignOrMisspeltMonthIsRefused(t *testing.T) {
@@ -102,6 +113,8 @@ func TestDueDateWithAForeignOrMisspeltMonthIsRefused(t *testing.T) {
 	for _, month := range []string{
 		"Eyl", "KASIM", "Kasım", "EKİM", "Ağu", "wrz", "wrzesnia", "září", "szept.", "syyskuuta", "rugsėjo", "сентября",
 		"МАЙ", "вересня", "Σεπτεμβρίου", "ΜΑΪΟΣ", "Μάιος", "سبتمبر", "בספטמבר", "Agustus", "Des", "set", "out", "VIII",
+		"studenog", "Agt", "Nop", "Σεπτ", "בספט׳", "Pebruari", "Feber", "Septbr", "paźdz", "сентяб", "Spt",
+		"Eylu\u0308l", "กันยายน", "सितंबर",
 	} {
 		for _, layout := range []string{"15 %s 27", "Order 7, 15 %s 2027 EOD", "2027 %s 15"} {
 			testCases = append(testCases, buildHeaderCase("Other", future, fmt.Sprintf(layout, month)))
@@ -113,10 +126,19 @@ func TestDueDateWithAForeignOrMisspeltMonthIsRefused(t *testing.T) {
 	runFileCases(t, append(testCases, buildHeaderCase("Other", future, "15 Setpember 2027")))
 }
 
-func TestMonthNamesAreFolded(t *testing.T) {
-	for name := range monthNames {
-		if folded := foldWord(name); folded != name {
-			t.Errorf("month_names.txt has name=%q, expected %q", name, folded)
+func TestDueDateWithSeveralWordsOrCombiningMarksIsRefused(t *testing.T) {
+	var testCases []fileCase
+	for _, dayAndMonth := range []string{
+		"15 de septiembre del", "1º de setembro de", "1.º de septiembre de", "den 15:e september", "15 d’octubre de",
+		"15 Ma\u0308rz", "15 de\u0301c.", "15 تشرين الأول", "15 ก.ย.", "15th day of September,", "15-го сентября",
+		"15 días del mes de septiembre de", "15 मई",
+	} {
+		for _, layout := range []string{"%s %d", "Order 7, %s %d EOD"} {
+			testCases = append(testCases,
+				buildHeaderCase("Other", "has the future date", fmt.Sprintf(layout, dayAndMonth, 2027)),
+				buildHeaderCase("Other", "", fmt.Sprintf(layout, dayAndMonth, 2020)))
 		}
 	}
+	runFileCases(t, append(testCases, buildHeaderCase("Other", "", "3 units for order 4521"),
+		buildHeaderCase("Fa\u0308llig", "has the future date", "270915")))
 }
