@@ -29,6 +29,6 @@ Such a submission can then be `IN_DOUBT` until a ledger returns.
 - The repetition's outcome has the new cycle ID (`TestKnownIssueRepetitionAfterAShardsLossHasTheFirstCycleID`). A fix needs a shard
   to log another cycle's terms as its own.
 - A reuse of the ID with other content that precedes the repetition takes the ID (`TestKnownIssueReuseAfterAShardsLossDoesNotTakeTheID`).
-  On the same ledgers it gets `ID_CONFLICT`, but so does the repetition. Reserving the ID for the first digest would be worse, because the
-  shard answers that content with `REFUSED`. With a leg on another ledger, the reuse gets a marker there and is `REFUSED`. One wholly
+  If they share a ledger, it gets `ID_CONFLICT`, but so does the repetition. Reserving the ID for the first digest would be worse, because the
+  shard answers that content with `REFUSED`. One wholly
   on other ledgers meets no trace of the first cycle.

@@ -1,11 +1,13 @@
 package coordinator
 
 import (
+	"slices"
+
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// A shard that has lost its data admits a used submission ID again. The ledgers that have a locked or claimed leg of the
+// A shard that has lost its data admits a used submission ID again. The ledgers that have an attempt of the
 // earlier cycle reject the new one, and write no marker. So it is aborted, and its outcome is derived from the earlier one.
 
 // isEarlierCycle reports whether derived, which may be nil, has legs of another cycle than c.
@@ -37,4 +39,27 @@ func (d *Driver) withdrawReuse(c *cycle, derived *pb.Cycle) (isWithdrawn bool) {
 		})
 	}
 	return isWithdrawn
+}
+
+// resolveLostLegs is endLostCycle for derived, an earlier cycle on the ledgers of c. It makes the
+// status final if every leg is claimed, except those that a ledger has lost.
+func (c *cycle) resolveLostLegs(derived *pb.Cycle) {
+	isOpen := func(status *pb.LegStatus) bool { return swap.IsOpen(status.State) }
+	if derived.Status != pb.CycleStatus_CYCLE_STATUS_IN_DOUBT || slices.ContainsFunc(derived.LegStatuses, isOpen) {
+		return
+	}
+	hasClaim, isSettled := false, false
+	for _, leg := range derived.Legs {
+		view, hasAnswered := c.views[leg.Ledger]
+		if !hasAnswered || view.LossAcceptedBeforeMS == swap.UnknownLossTimeMS {
+			return
+		}
+		hasClaim = hasClaim || swap.HasLegInState(view.Record, pb.LegClaimed)
+		isSettled = isSettled || view.Record.GetIsSettled()
+	}
+	if isSettled {
+		derived.Status = pb.CycleStatus_CYCLE_STATUS_SETTLED
+	} else if hasClaim {
+		derived.Status = pb.CycleStatus_CYCLE_STATUS_PARTIAL
+	}
 }

@@ -289,3 +289,16 @@ func TestShardWithALossRefusesNoRepetitionWithoutItsLedgers(t *testing.T) {
 		})
 	}
 }
+
+func TestRepetitionEndsAfterTheShardAndALedgerLostTheCycle(t *testing.T) {
+	c := newLossCluster(t)
+	c.revealCycle(2)
+	c.resetLedger(2, c.nowMS)
+	c.resetShard(c.nowMS)
+	c.restoreCalls()
+	c.submitCycle(lossSubmission)
+	c.runFor(5 * time.Second)
+	if cycle := c.getLoggedCycle(); cycle.Status != pb.CycleStatus_CYCLE_STATUS_PARTIAL {
+		t.Errorf("cycle={%v}, expected status=PARTIAL", cycle)
+	}
+}

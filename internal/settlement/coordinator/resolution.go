@@ -98,9 +98,10 @@ func (d *Driver) advanceAborted(c *cycle) {
 	case d.endUnreachableRefusal(c):
 	case c.refusalMarker == swap.ReasonAbandoned && !isFinderID(c.record.terms.SubmissionID):
 		d.endAbandonedCycle(c)
-	case c.refusalMarker != reasonNone && !d.mayMissAbandonment(c):
+	case c.refusalMarker != reasonNone && !c.losses.hasEarlierCycle && !d.mayMissAbandonment(c):
 		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUSED, c.refusalMarker)
-	case c.refusalMarker == reasonNone && c.answered[taskCancel]|d.selectUnavailableLegs(c) == allLegs:
+	case (c.refusalMarker == reasonNone || c.losses.hasEarlierCycle) &&
+		c.answered[taskCancel]|d.selectUnavailableLegs(c) == allLegs:
 		d.deriveOutcome(c)
 	default:
 		d.flagIfOverdue(c, allLegs&^c.answered[taskCancel])
@@ -134,15 +135,17 @@ func (d *Driver) deriveOutcome(c *cycle) {
 		maps.DeleteFunc(c.views, func(ledger uint32, _ swap.LedgerView) bool {
 			return d.links[ledger].health.isUnavailable
 		})
-		derived := swap.DeriveCycle(c.record.terms.SubmissionID, c.views)
+		derived := swap.DeriveCycle(c.record.terms.SubmissionID, wire.OmitLaterRefusals(c.views))
 		if d.withdrawReuse(c, derived) {
 			return
 		}
-		if c.record.hasDistantClocks && !c.isEarlierCycle(derived) {
+		if c.isEarlierCycle(derived) {
+			c.resolveLostLegs(derived)
+		} else if c.record.hasDistantClocks {
 			reason := cmp.Or(derived.GetReason(), c.record.reason)
 			derived = &pb.Cycle{Status: pb.CycleStatus_CYCLE_STATUS_REFUSED, Reason: reason}
 		}
-		if derived.GetStatus().IsFinal() && !d.copyLateRefusal(c, derived) {
+		if derived.GetStatus().IsFinal() && (c.isEarlierCycle(derived) || !d.copyLateRefusal(c, derived)) {
 			d.proposeDerivedOutcome(c, derived.Status, derived.Reason)
 			return
 		}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -137,6 +138,9 @@ func (d *Driver) getSubmission(record *Record) *wire.Submission {
 func (t task) applyResult(result wire.Result, legs []wire.LegStatus) {
 	c := t.cycle
 	c.refusalMarker = swap.MergeRefusals(c.refusalMarker, result.Refusal)
+	if result.ErrorCode == pb.ErrorCode_ERROR_CODE_ID_CONFLICT && !isFinderID(c.record.terms.SubmissionID) {
+		c.losses.hasEarlierCycle = true
+	}
 	if t.kind == taskCancelSuperseded {
 		return
 	}
@@ -155,7 +159,7 @@ func (t task) applyResult(result wire.Result, legs []wire.LegStatus) {
 		c.observeLeg(&wire.LegStatus{
 			LegIndex: uint8(t.legs.getFirst()),
 			State:    pb.LegRefused,
-			Reason:   pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE,
+			Reason:   cmp.Or(result.Refusal, pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE),
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -53,22 +54,32 @@ func (l *Ledger) isFenced(state *swapState) bool {
 // earlierCycleVersion is the first version that rejects a swap for hasEarlierCycle.
 const earlierCycleVersion = 5
 
-// hasEarlierCycle reports whether first, the record of a client's submission, has another cycle than that of terms,
-// which has settled or still may. Only a shard that has lost its data starts a second one. That could pay twice, and
-// its marker would contradict the claims.
+// hasEarlierCycle reports whether first, the record of a client's submission, has another cycle than that of terms.
+// Only a shard that has lost its data starts a second one, whose claims or marker would contradict the first outcome.
 func (l *Ledger) hasEarlierCycle(first *swapState, terms *wire.Terms) bool {
 	if l.version < earlierCycleVersion || isFinderID(terms.SubmissionID) {
 		return false
 	}
 	if !first.hasAttempt() {
-		used, _ := l.history.GetID(getSubmissionIDKey(terms.SubmissionID))
-		return used.Cursor != 0
+		// A marker without an attempt refuses the legs itself.
+		return first.owner.refusal == noRefusal && l.hasJoinedSubmission(terms.SubmissionID)
 	}
 	for state := range l.swaps.listSwaps(first) {
-		if state.firstTimeoutMS != terms.FirstTimeoutMS &&
-			state.legsByState[pb.LegLocked]|state.legsByState[pb.LegClaimed] != 0 {
+		if state.firstTimeoutMS != terms.FirstTimeoutMS {
 			return true
 		}
 	}
 	return false
+}
+
+// errEarlierCycle answers a shard's command for a swap of hasEarlierCycle. It is never modified.
+var errEarlierCycle = pb.NewError(pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "submission_id is that of an earlier cycle")
+
+// rejectUnopenedSwap returns the result for err, which openSwap may have returned, with the marker of an earlier cycle.
+func (l *Ledger) rejectUnopenedSwap(submissionID string, err *pb.Error) swapResult {
+	result := swapResult{err: err}
+	if err == errEarlierCycle {
+		result.refusal = l.swaps.findSubmission(submissionID, compact.HashString(submissionID)).owner.refusal
+	}
+	return result
 }

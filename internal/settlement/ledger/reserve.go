@@ -27,7 +27,7 @@ func (l *Ledger) reserveLeg(prepared *preparedCommand, previousLeg *leg) swapRes
 		state, err = l.openSwap(&command.Terms, prepared.idHash, mayHaveEnded)
 	}
 	if err != nil {
-		return swapResult{err: err}
+		return l.rejectUnopenedSwap(command.Terms.SubmissionID, err)
 	}
 	if existing := l.swaps.findLeg(state, command.LegIndex); existing != nil {
 		if !l.isRepetition(existing, command) {
@@ -257,7 +257,7 @@ func (l *Ledger) cancelSwap(command *wire.Command) swapResult {
 	_, mayHaveEnded := l.tombstones.findSwap(&command.Terms)
 	state, err := l.openSwap(&command.Terms, compact.HashString(command.Terms.SubmissionID), mayHaveEnded)
 	if err != nil {
-		return swapResult{err: err}
+		return l.rejectUnopenedSwap(command.Terms.SubmissionID, err)
 	}
 	if state.legsByState[pb.LegClaimed] != 0 {
 		err := pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_LEG_STATE, "cycle_id=%x has a claimed leg", state.hashlock)

@@ -84,8 +84,7 @@ func (l *Ledger) openSwap(terms *wire.Terms, idHash uint64, mayHaveEnded bool) (
 	}
 	existing := l.swaps.findSwap(&terms.Hashlock)
 	if existing == nil && l.hasEarlierCycle(first, terms) {
-		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
-			"submission_id=%q has a locked or claimed leg of an earlier cycle", terms.SubmissionID)
+		return nil, errEarlierCycle
 	}
 	if existing == nil {
 		first.owner.isChanged = true

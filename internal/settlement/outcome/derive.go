@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -95,6 +96,7 @@ func (r *Resolver) deriveCycles(ctx context.Context, ledgers *ledgerRound, pendi
 }
 
 func (d *derivation) observeViews(views ledgerViews) {
+	views = wire.OmitLaterRefusals(views)
 	cycle := swap.DeriveCycle(d.submissionID, views)
 	d.applyRecordedSettlement(cycle, views)
 	isAccepted := d.isAccepted && !d.hasRivalMarker(views)

@@ -107,25 +107,80 @@ func TestKnownIssueRepetitionAfterAShardsLossHasTheFirstCycleID(t *testing.T) {
 }
 
 func TestKnownIssueReuseAfterAShardsLossDoesNotTakeTheID(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		lastLedger      uint32
-		expectedMessage string
-	}{
-		"same ledgers": {3, "the repetition has answer=" + answerConflict},
-		"other ledger": {4, "the reuse has answer=CYCLE_STATUS_REFUSED"},
-	} {
+	for name, lastLedger := range map[string]uint32{"same ledgers": 3, "other ledger": 4} {
 		t.Run(name, func(t *testing.T) {
 			cluster, submission := loseClaimedCycle(t, 3, 40*time.Second)
 			reuse, g := proto.CloneOf(submission), newGateway(t, cluster)
 			setAmount(reuse, 20)
-			reuse.Legs[2].Ledger = testCase.lastLedger
+			reuse.Legs[2].Ledger = lastLedger
 			var err error
 			if answer := g.submitCycle(reuse); answer != answerConflict {
 				err = fmt.Errorf("the reuse has answer=%s, expected %s", answer, answerConflict)
 			} else if answer = g.submitCycle(submission); answer != answerSettled {
 				err = fmt.Errorf("the repetition has answer=%s, expected %s", answer, answerSettled)
 			}
-			knownissue.ExpectFailure(t, testCase.expectedMessage, err)
+			knownissue.ExpectFailure(t, "the repetition has answer="+answerConflict, err)
 		})
+	}
+}
+
+// loseUnsettledCycle runs a cycle without its claims, and without downLedger unless that is 0. After shardUptime,
+// it replaces the shard with one that has no record of the cycle. It returns the outcome that the ledgers then give.
+func loseUnsettledCycle(
+	cluster *sim.Cluster, submission *pb.CycleSubmission, downLedger uint32, shardUptime time.Duration,
+) string {
+	setFaults := func(isActive bool) {
+		cluster.Intercept = func(message *sim.Message) {
+			message.IsLost = isActive &&
+				(message.HasCommand(wire.CommandClaim) || message.Ledger == downLedger && message.HasCommand(wire.CommandReserve))
+		}
+		if downLedger != 0 {
+			cluster.GetLedger(downLedger).IsDown = isActive
+		}
+	}
+	rollBack := cluster.Shard.SaveState()
+	setFaults(true)
+	cluster.Submit(submission)
+	cluster.RunFor(shardUptime)
+	rollBack()
+	setFaults(false)
+	cluster.RunFor(70 * time.Second)
+	cluster.Shard.Restart()
+	cluster.RunFor(3 * time.Second)
+	return describeResult(&pb.SubmitResult{Cycle: cluster.DeriveCycle(submission.SubmissionId)})
+}
+
+func TestRepetitionAfterAShardsLossKeepsAnUnsettledOutcome(t *testing.T) {
+	const answerLedgerUnavailable = "CYCLE_STATUS_REFUSED REFUSAL_REASON_LEDGER_UNAVAILABLE"
+	for name, testCase := range map[string]struct {
+		downLedger  uint32
+		shardUptime time.Duration
+		expected    string
+	}{
+		"refunded":           {0, time.Second, "CYCLE_STATUS_REFUNDED REFUSAL_REASON_UNSPECIFIED"},
+		"lock on ledger 1":   {2, 500 * time.Millisecond, answerAbandoned},
+		"marker on ledger 1": {2, 10 * time.Second, answerLedgerUnavailable},
+		"marker on ledger 2": {1, 10 * time.Second, answerLedgerUnavailable},
+	} {
+		for _, variant := range []string{"admitted", "past its deadline", "expired"} {
+			t.Run(name+"/"+variant, func(t *testing.T) {
+				cluster := sim.NewCluster(t)
+				submission, expected := preparePair(cluster, "cycle", 1, 2), testCase.expected
+				if variant == "past its deadline" {
+					submission.DeadlineMs = cluster.GetNowMS() + 50_000
+				}
+				if first := loseUnsettledCycle(cluster, submission, testCase.downLedger, testCase.shardUptime); first != expected {
+					t.Fatalf("the first cycle has outcome=%s, expected %s", first, expected)
+				}
+				if variant == "expired" {
+					cluster.GetLedger(1).ExpireHistory()
+					cluster.GetLedger(2).ExpireHistory()
+					newGateway(t, cluster).requireAnswer(submission, answerConflict)
+					return
+				}
+				newGateway(t, cluster).requireAnswer(submission, expected)
+				newIsolatedGateway(t, cluster).requireAnswer(submission, expected)
+			})
+		}
 	}
 }
