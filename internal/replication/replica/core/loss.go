@@ -292,15 +292,34 @@ func (c *Core) getDataLoss() string {
 func (c *Core) AcceptDataLoss(now Instant) bool {
 	c.now = now
 	if c.getDataLoss() == "" || c.selectAwaited() != 0 {
+		c.startLossEpochForOlderPeers()
 		return false
 	}
 	c.config.Logger.Warn("the operator has accepted the loss of data", "evidence", c.loss.description)
 	c.loss.isAccepted, c.loss.description = true, ""
 	c.evaluateSurvey()
 	// This is the group's clock, because one fast clock would put the epoch above that of the next acceptance.
-	knownTerm := max(c.getSurveyedTerm(), c.loss.committed.Term, c.loss.saved.GetTerm())
-	c.requireTermAbove(getAcceptanceTerm(knownTerm, c.getMedianWallTime()))
+	c.requireTermAbove(getAcceptanceTerm(c.getHighestKnownTerm(), c.getMedianWallTime()))
 	return true
+}
+
+func (c *Core) getHighestKnownTerm() uint64 {
+	return max(c.getSurveyedTerm(), c.loss.committed.Term, c.loss.saved.GetTerm())
+}
+
+// lossEpochVersion is the first version whose builds start a loss epoch.
+const lossEpochVersion = 5
+
+// startLossEpochForOlderPeers records an acceptance that perhaps only peers before lossEpochVersion apply. Within an
+// epoch, theirs raises the term like an election. This member accepts no loss by it, and ignores it while it serves.
+func (c *Core) startLossEpochForOlderPeers() {
+	isOlder := func(other *peer) bool { return other.maxVersion != 0 && other.maxVersion < lossEpochVersion }
+	knownTerm := c.getHighestKnownTerm()
+	// An epoch without an election is that of this acceptance.
+	hasEarlierEpoch := getLossEpoch(knownTerm) >= minLossEpoch && knownTerm%termsPerLossEpoch != 0
+	if hasEarlierEpoch && c.selectPeers(isOlder) != 0 && (c.IsFenced() || c.state.Lead == raft.None) {
+		c.raiseTerm(getAcceptanceTerm(knownTerm, c.getMedianWallTime()))
+	}
 }
 
 // GetAcceptanceBound returns the Config.Committed that replaces the stored evidence after AcceptDataLoss. Until a log
