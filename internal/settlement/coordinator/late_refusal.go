@@ -25,15 +25,11 @@ func (d *Driver) copyLateRefusal(c *cycle, derived *pb.Cycle) (isWaiting bool) {
 		c.record.reason != pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE || c.markers.getRivalDigest() != 0 {
 		return false
 	}
-	abandon := &pb.AbandonCommand{
-		SubmissionId: c.record.terms.SubmissionID, Reason: c.record.reason, FirstTimeoutMs: c.record.terms.FirstTimeoutMS,
-		Digest: c.record.computeMarkerDigest(),
-	}
+	command := c.buildRefusalCopy()
 	for _, ledger := range slices.Sorted(maps.Keys(c.views)) {
 		if c.views[ledger].Record.GetRefusal() == reasonNone {
 			target := &d.links[ledger]
-			target.refusalCopies = append(target.refusalCopies,
-				&pb.LedgerCommand{Kind: &pb.LedgerCommand_Abandon{Abandon: abandon}})
+			target.refusalCopies = append(target.refusalCopies, command)
 			isWaiting = true
 		}
 	}
@@ -41,8 +37,19 @@ func (d *Driver) copyLateRefusal(c *cycle, derived *pb.Cycle) (isWaiting bool) {
 	return isWaiting
 }
 
-// appendRefusalCopies sends the link's copies once. Their responses are ignored.
+func (c *cycle) buildRefusalCopy() *pb.LedgerCommand {
+	abandon := &pb.AbandonCommand{
+		SubmissionId: c.record.terms.SubmissionID, Reason: c.record.reason, FirstTimeoutMs: c.record.terms.FirstTimeoutMS,
+		Digest: c.record.computeMarkerDigest(),
+	}
+	return &pb.LedgerCommand{Kind: &pb.LedgerCommand_Abandon{Abandon: abandon}}
+}
+
+// appendRefusalCopies sends the link's copies once, when its ledger is available. Their responses are ignored.
 func (l *link) appendRefusalCopies(calls []*Call) []*Call {
+	if l.health.isUnavailable {
+		return calls
+	}
 	for commands := range slices.Chunk(l.refusalCopies, maxCopiesPerCall) {
 		payload := pb.Encode(&pb.LedgerRequest{Commands: commands})
 		calls = append(calls, &Call{Ledger: l.ledger, Kind: CallHighPriority, Payload: payload, isFinished: true})

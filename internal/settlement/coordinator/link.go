@@ -50,7 +50,7 @@ type link struct {
 	queues        [callKindCount]taskQueue
 	// calls holds the calls with tasks, oldest first, until they are finished.
 	calls []*Call
-	// refusalCopies holds the commands of copyLateRefusal that have yet to be sent.
+	// refusalCopies holds the commands of copyLateRefusal and deferMarkers that have yet to be sent.
 	refusalCopies []*pb.LedgerCommand
 	// digests holds those of addDigest that have yet to be sent.
 	digests []*pb.RecordDigestsCommand

@@ -19,6 +19,8 @@ const (
 	maxUnadmittedCycles = 1_000
 	// unreachableWaitMS lets a shard that was itself cut off hear of a gateway's refusal, from a ledger or a gateway.
 	unreachableWaitMS = 2_000
+	// maxDeferredMarkers bounds the memory that an unavailable ledger costs (S10).
+	maxDeferredMarkers = 50_000
 )
 
 // errOverloaded is never modified.
@@ -66,6 +68,17 @@ func (d *Driver) endUnreachableRefusal(c *cycle) (isHandled bool) {
 		d.flagIfOverdue(c, c.allLegs)
 	} else if c.unreachableDeadline.hasPassed(d.nowMS, unreachableWaitMS) {
 		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUSED, c.record.reason)
+		d.deferMarkers(c)
 	}
 	return true
+}
+
+// deferMarkers has each ledger of c get its marker once it is available. Only this leader keeps them.
+func (d *Driver) deferMarkers(c *cycle) {
+	command := c.buildRefusalCopy()
+	for _, ledger := range c.record.getLedgerSet().ListLedgers() {
+		if target := &d.links[ledger]; len(target.refusalCopies) < maxDeferredMarkers {
+			target.refusalCopies = append(target.refusalCopies, command)
+		}
+	}
 }

@@ -151,7 +151,6 @@ func loseUnsettledCycle(
 }
 
 func TestRepetitionAfterAShardsLossKeepsAnUnsettledOutcome(t *testing.T) {
-	const answerLedgerUnavailable = "CYCLE_STATUS_REFUSED REFUSAL_REASON_LEDGER_UNAVAILABLE"
 	for name, testCase := range map[string]struct {
 		downLedger  uint32
 		shardUptime time.Duration

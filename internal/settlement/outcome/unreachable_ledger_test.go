@@ -1,0 +1,64 @@
+package outcome_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/internal/lab/sim"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
+)
+
+const answerLedgerUnavailable = "CYCLE_STATUS_REFUSED REFUSAL_REASON_LEDGER_UNAVAILABLE"
+
+func postCycleOnLedger2(cluster *sim.Cluster) *pb.CycleSubmission {
+	return cluster.PostCycle("cycle", 100, sim.Hop{Payer: "alice", Ledger: 2}, sim.Hop{Payer: "bob", Ledger: 2})
+}
+
+// repeatRefusalAfterReuse has the shard refuse a submission while its only ledger is down. After that ledger's
+// return, a gateway without the shard gets a reuse of the ID, and then the repetition whose answer is the result.
+func repeatRefusalAfterReuse(t *testing.T, restartsShard bool) string {
+	cluster := sim.NewCluster(t)
+	submission, g := postCycleOnLedger2(cluster), newGateway(t, cluster)
+	cluster.GetLedger(2).IsDown, g.unreachableLedgers = true, []uint32{2}
+	cluster.RunFor(5 * time.Second)
+	g.requireAnswer(submission, answerLedgerUnavailable)
+	if restartsShard {
+		cluster.Shard.Restart()
+	}
+	cluster.GetLedger(2).IsDown = false
+	cluster.RunFor(10 * time.Second)
+	newIsolatedGateway(t, cluster).submitCycle(halveAmount(submission))
+	return newIsolatedGateway(t, cluster).submitCycle(submission)
+}
+
+func TestRefusalWithoutALedgerGetsItsMarkerAfterTheOutage(t *testing.T) {
+	if err := compareAnswers(answerLedgerUnavailable, repeatRefusalAfterReuse(t, false)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownIssueDeferredMarkerSurvivesALeaderChange(t *testing.T) {
+	err := compareAnswers(answerLedgerUnavailable, repeatRefusalAfterReuse(t, true))
+	knownissue.ExpectFailure(t, "has answer="+answerConflict, err)
+}
+
+func TestKnownIssueUnloggedRefundIsReadWithoutItsLedgers(t *testing.T) {
+	const refunded = pb.CycleStatus_CYCLE_STATUS_REFUNDED
+	cluster := sim.NewCluster(t)
+	cluster.Intercept = func(message *sim.Message) { message.IsLost = message.HasCommand(wire.CommandClaim) }
+	cluster.Submit(postCycleOnLedger2(cluster))
+	cluster.RunUntilLegs("cycle", 2, pb.LegLocked, time.Second)
+	cluster.Shard.Kill()
+	cluster.RunFor(70 * time.Second)
+	g := newGateway(t, cluster)
+	if cycle := g.lookUpCycle("cycle"); cycle.GetStatus() != refunded {
+		t.Fatalf("cycle={%v}, expected %s", cycle, refunded)
+	}
+	cluster.GetLedger(2).IsDown, g.unreachableLedgers = true, []uint32{2}
+	cluster.Shard.Restart()
+	g.runFor(10 * time.Second)
+	err := compareAnswers(refunded.String(), g.lookUpCycle("cycle").GetStatus().String())
+	knownissue.ExpectFailure(t, "has answer=CYCLE_STATUS_IN_DOUBT", err)
+}
