@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/cervane/cervane/internal/base/wait"
@@ -18,7 +22,15 @@ const (
 	// acceptanceTimeout bounds the wait for the members to catch up after an accepted loss.
 	acceptanceTimeout      = time.Minute
 	acceptancePollInterval = 50 * time.Millisecond
+	// lossReportTimeout bounds the wait for every fenced member to report a loss. One that has completed its survey, or
+	// has taken an earlier acceptance, never does.
+	lossReportTimeout = 10 * time.Second
+	// lossEpochHeader is in the response to an acceptance that has started a loss epoch. Format 4 starts none.
+	lossEpochHeader = "cervane-loss-epoch-started"
 )
+
+var errLossNotRecorded = errors.New("no member has confirmed a new loss epoch, which a build of state-machine " +
+	"version 4 cannot start. The loss report of an earlier backup may miss this loss: take a new backup")
 
 // queryWitnesses answers core.Output.NeedsWitnessReport.
 func (n *Node) queryWitnesses() {
@@ -54,24 +66,28 @@ func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.GroupEmpty) (*pb.Gro
 				marker = n.core.GetAcceptanceBound().BuildReport()
 			}
 		})
-		if marker != nil {
-			n.replaceMarker(marker)
+		if marker == nil {
+			return nil
 		}
-		return nil
+		n.replaceMarker(marker)
+		return grpc.SetHeader(ctx, metadata.Pairs(lossEpochHeader, "true"))
 	})
 }
 
 // AcceptDataLoss lets a group that is fenced because it has lost data continue from the most complete log that is
 // left, and returns the evidence of the loss. It needs machine.RoleAdmin, and an answer from every member. The members
-// detect a loss at different times, so it repeats the acceptance until all are unfenced in one term.
+// detect a loss at different times, so it repeats the acceptance until all are unfenced in one term. It fails if the
+// group then serves in a term that may not record the loss.
 func (c *Client) AcceptDataLoss(ctx context.Context) (evidence string, err error) {
-	if evidence, err = c.findLossEvidence(c.GetStatus(ctx)); err != nil {
+	startedAtMS := time.Now().UnixMilli()
+	if evidence, err = c.waitForLossReports(ctx); err != nil {
 		return "", err
 	}
 	if evidence == "" {
 		return "", fmt.Errorf("no member of %s reports a loss of data", c.config.Group)
 	}
-	if err = c.sendAcceptance(ctx); err != nil && status.Code(err) != codes.Unavailable {
+	hasStartedEpoch, err := c.sendAcceptance(ctx)
+	if err != nil && status.Code(err) != codes.Unavailable {
 		return evidence, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, acceptanceTimeout)
@@ -84,15 +100,40 @@ func (c *Client) AcceptDataLoss(ctx context.Context) (evidence string, err error
 		case memberErr != nil:
 			err = memberErr
 		case remaining != "":
-			err = c.sendAcceptance(ctx)
+			var isConfirmed bool
+			isConfirmed, err = c.sendAcceptance(ctx)
+			hasStartedEpoch = hasStartedEpoch || isConfirmed
 		default:
-			if err = checkUnfencedInOneTerm(statuses); err == nil {
-				return evidence, nil
+			if err = checkUnfencedInOneTerm(statuses); err != nil {
+				continue
 			}
+			if !hasStartedEpoch && !core.HasFormat4AcceptanceAfter(statuses[0].Term, startedAtMS) {
+				return evidence, fmt.Errorf("%s continues, although %s, but %w", c.config.Group, evidence, errLossNotRecorded)
+			}
+			return evidence, nil
 		}
 	}
 	return evidence, fmt.Errorf("%s has not caught up after the acceptance; repeat it if a member still reports a loss: %w",
 		c.config.Group, errors.Join(err, ctx.Err()))
+}
+
+// waitForLossReports returns the result of findLossEvidence once every fenced member reports the loss, or after
+// lossReportTimeout. A quorum of format 4 would otherwise continue without the member that can start a loss epoch.
+func (c *Client) waitForLossReports(ctx context.Context) (evidence string, err error) {
+	isUndecided := func(member *pb.MemberStatus) bool { return member.Fenced && member.DataLoss == "" }
+	deadline := time.Now().Add(lossReportTimeout)
+	for isFirstPoll := true; ; isFirstPoll = false {
+		statuses := c.GetStatus(ctx)
+		evidence, err = c.findLossEvidence(statuses)
+		// A member restarts when it learns of a lost commit from a peer.
+		isPending := err != nil && !isFirstPoll || evidence != "" && slices.ContainsFunc(statuses, isUndecided)
+		if !isPending || time.Now().After(deadline) {
+			return evidence, err
+		}
+		if !wait.SleepUnlessDone(ctx, acceptancePollInterval) {
+			return "", fmt.Errorf("wait for every member of %s to report the loss: %w", c.config.Group, ctx.Err())
+		}
+	}
 }
 
 // findLossEvidence returns an empty string if no member reports a loss, and fails if one is unreachable.
@@ -107,16 +148,22 @@ func (c *Client) findLossEvidence(statuses []*pb.MemberStatus) (evidence string,
 	return evidence, nil
 }
 
-func (c *Client) sendAcceptance(ctx context.Context) (err error) {
+// sendAcceptance calls the members concurrently, because a member ignores the call once a quorum has continued.
+func (c *Client) sendAcceptance(ctx context.Context) (hasStartedEpoch bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.SubmitTimeout)
 	defer cancel()
+	headers, callErrors := make([]metadata.MD, len(c.members)), make([]error, len(c.members))
+	var calls sync.WaitGroup
 	for index, member := range c.members {
-		if _, callErr := member.AcceptDataLoss(ctx, &pb.GroupEmpty{}); callErr != nil {
-			err = errors.Join(err,
-				fmt.Errorf("accept the loss on member %d of %s: %w", index+1, c.config.Group, callErr))
-		}
+		calls.Go(func() {
+			if _, err := member.AcceptDataLoss(ctx, &pb.GroupEmpty{}, grpc.Header(&headers[index])); err != nil {
+				callErrors[index] = fmt.Errorf("accept the loss on member %d of %s: %w", index+1, c.config.Group, err)
+			}
+		})
 	}
-	return err
+	calls.Wait()
+	return slices.ContainsFunc(headers, func(header metadata.MD) bool { return len(header.Get(lossEpochHeader)) > 0 }),
+		errors.Join(callErrors...)
 }
 
 func checkUnfencedInOneTerm(statuses []*pb.MemberStatus) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -118,5 +119,75 @@ func TestSecondLossIsDetectedAfterTenElections(t *testing.T) {
 		if err := checkSecondLossIsDetected(t, electionCount); err != nil {
 			t.Errorf("election_count=%d: %v", electionCount, err)
 		}
+	}
+}
+
+// A peer of format 4, or one without a log, cannot tell that the marker is superseded.
+func TestSupersededMarkerIsNotReportedBeforeTheFirstAnswer(t *testing.T) {
+	g, _, oldMarker := startGroupAfterAcceptedLostCommit(t)
+	g.members[2].record = VotingRecord{}
+	g.restartWithMarker(3, oldMarker)
+	restarted := g.members[2].core
+	if hasLaterLossEpoch(restarted.applied.Term, oldMarker.Term) {
+		t.Fatalf("applied_term=%d, expected the loss epoch only in the log", restarted.applied.Term)
+	}
+	if bound := restarted.getCommitBound(); bound.TimeMS == LostCommitBound.TimeMS {
+		t.Errorf("the member answers with %+v, expected last_term=%d to supersede it", bound, restarted.last.term)
+	}
+}
+
+// The restarted peer may have got its disk back.
+func TestAcceptanceIsRefusedWhileARestartedSurveyAwaitsAnswers(t *testing.T) {
+	g, _ := startRolledBackGroup(t)
+	g.restartAfterLostCommit(1, 2, 3)
+	g.members[0].core.RestartSurvey(g.getInstant())
+	if g.members[0].core.AcceptDataLoss(g.getInstant()) {
+		t.Fatal("AcceptDataLoss = true, expected false without the terms of the peers")
+	}
+	g.runFor(time.Second)
+	g.acceptLossOn(g.members...)
+	g.expectNoFailure(g.members...)
+}
+
+func TestAcceptanceExceedsAWitnessedEpochThatIsAheadOfTheClock(t *testing.T) {
+	lostTerm := getAcceptanceTerm(0, testEpoch+time.Hour) + 1
+	for name, report := range map[string]*pb.WitnessReport{
+		"committed_term": {CommittedTerm: lostTerm},
+		"saved_commit":   {SavedCommit: &pb.SavedCommit{Term: lostTerm}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := startRecordingGroup(t)
+			g.config.Committed, g.config.SavedCommit = GetCommitBound(report), report.SavedCommit
+			g.rebootOnDisks(g.listDisks())
+			g.acceptLossOn(g.members...)
+			if term := g.getAppliedCommit().Term; !hasLaterLossEpoch(term, lostTerm) {
+				t.Errorf("term=%d, expected a later loss epoch than that of term=%d", term, lostTerm)
+			}
+		})
+	}
+}
+
+func TestMajorityThatReportsALostCommitDoesNotQuarantineItsHolder(t *testing.T) {
+	g := startRecordingGroup(t)
+	disks := g.copyDisks()
+	g.commitCommand()
+	// Both logs pass the same checkpoint after they diverge.
+	g.runFor(checkpointInterval * idleInterval)
+	holderDisk := g.copyDisk(g.members[2])
+	g.allowsFailures = true
+	g.rebootOnDisks(disks)
+	g.runFor(checkpointInterval * idleInterval)
+	g.restartAfterLostCommit(1, 2, 3)
+	holder := g.startMember(3, holderDisk)
+	g.runFor(2 * time.Second)
+	if holder.err != nil || holder.core.digests.mismatchCount == 0 {
+		t.Fatalf("the holder has error=%v and mismatch_count=%d, expected only mismatches",
+			holder.err, holder.core.digests.mismatchCount)
+	}
+	g.expectDataLoss(ErrLostCommit.Error(), g.members...)
+	g.acceptLossOn(g.members...)
+	g.expectNoFailure(g.members[:2]...)
+	if !errors.Is(holder.err, storage.ErrCorrupt) {
+		t.Errorf("the holder has error=%v after the acceptance, expected ErrCorrupt", holder.err)
 	}
 }

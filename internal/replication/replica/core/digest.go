@@ -139,6 +139,10 @@ func (c *Core) compareDigests(sender *peer, answer *pb.MemberReport) {
 		state.pending = Checkpoint{Index: answer.GetCheckpointIndex(), Digest: answer.GetCheckpointDigest()}
 		c.compareCheckpoint(sender, state.pending)
 	}
+	// This member may hold the only copy of the commit that the majority has lost.
+	if answer.GetCommittedTimeMs() == LostCommitBound.TimeMS {
+		return
+	}
 	if c.digests.hasRestarted && state.mismatchedIndex != 0 && answer.GetConfirmedIndex() >= state.mismatchedIndex {
 		c.err = fmt.Errorf("the state differs from that of a majority at index=%d: %w",
 			state.mismatchedIndex, storage.ErrCorrupt)

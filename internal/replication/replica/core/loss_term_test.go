@@ -76,3 +76,14 @@ func TestKnownIssueElectionsAfterALossThatFormat4AcceptedAreNoFurtherLoss(t *tes
 	}
 	knownissue.ExpectFailure(t, "recognised as a loss", err)
 }
+
+// A build of format 4 takes the next term if the known one exceeds the seconds since 1970.
+func TestKnownIssueLossThatFormat4AcceptedWithinALossEpochIsRecognised(t *testing.T) {
+	backupTerm := getAcceptanceTerm(0, backupTime-time.Hour) + 1
+	term := max(backupTerm+1, getFormat4TermAfterLoss(backupTime+time.Hour))
+	var err error
+	if !HasAcceptedLossSince(term, backupTerm, backupTime.Milliseconds()) {
+		err = errors.New("the acceptance is recognised as an election, expected a loss")
+	}
+	knownissue.ExpectFailure(t, "recognised as an election", err)
+}
