@@ -11,15 +11,19 @@ then found a sufficient log, and never accepted anything.
 **Fix.** The command waits until every fenced member reports the loss, and calls all concurrently. A member that starts an epoch says so
 in a response header. Without that header, the command succeeds only if the term is one of format 4 that dates the acceptance after the command's start.
 
+An unfenced survivor never reports the loss, and a command of format 4 does not wait. A member with a peer of format 4 therefore also
+starts an epoch without a report, if it gets an acceptance while it is fenced or has no leader. Its own checks of the log stay.
+
 **Rejected.** The members' terms before and after the command prove nothing. Empty members have term 0, and take the lost epoch from a witness.
 
-**Cost.** The command waits 10 s for a fenced member that never reports the loss. It can fail although the loss is recorded: if every
+**Cost.** One more election in such a group. The command waits 10 s for a fenced member that never reports the loss. It can fail although the loss is recorded: if every
 confirmation is lost, or if all members are of format 4 and the operator's clock is ahead of theirs.
 
-**Tests.** `TestAcceptanceWaitsForTheMemberThatStartsALossEpoch`, `TestAcceptanceByFormat4FailsUnlessTheTermRecordsIt`.
+**Tests.** `TestAcceptanceWaitsForTheMemberThatStartsALossEpoch`, `TestAcceptanceByFormat4FailsUnlessTheTermRecordsIt`,
+`TestAcceptanceOnFormat4MembersAloneStartsALossEpoch`.
 
 ## Still open
 
-Members of format 4 still continue alone if no current member reports the loss within those 10 s, or if the command is of format 4.
+Members of format 4 still continue alone if every current member is unfenced and has a leader again when its call arrives.
 Their term is then that of an election, so no rule can recognise it. The current command fails in that case. The expected failure is
 `TestKnownIssueLossThatFormat4AcceptedWithinALossEpochIsRecognised`.
