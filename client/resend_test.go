@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -69,16 +70,21 @@ func TestResetOfASentRequestKeepsUncertainty(t *testing.T) {
 type unroutedProxy struct {
 	cervanev1connect.UnimplementedClearingServiceHandler
 	hasForwarded atomic.Bool
+	status       connect.Code
 }
 
 func (p *unroutedProxy) buildError() error {
 	if !p.hasForwarded.Swap(true) {
 		return connect.NewError(connect.CodeUnavailable, nil)
 	}
-	return connect.NewError(connect.CodeUnimplemented, nil)
+	return connect.NewError(p.status, nil)
 }
 
 func (p *unroutedProxy) PostObligation(context.Context, *pb.PostObligationRequest) (*pb.WriteResult, error) {
+	return nil, p.buildError()
+}
+
+func (p *unroutedProxy) WriteBatch(context.Context, *pb.WriteBatchRequest) (*pb.WriteBatchResponse, error) {
 	return nil, p.buildError()
 }
 
@@ -90,10 +96,41 @@ func (p *unroutedProxy) WriteStream(
 
 func TestUnimplementedStatusIsNoVerdict(t *testing.T) {
 	for methodName, post := range postMethods {
-		_, config := startServer(t, &unroutedProxy{})
+		_, config := startServer(t, &unroutedProxy{status: connect.CodeUnimplemented})
 		err := post(t.Context(), newClient(t, config), &pb.PostObligationRequest{Id: "debt"})
 		if client.GetError(err).GetCode() != codeUnavailable {
 			t.Errorf("method=%s has error=%v, expected code=%s", methodName, err, codeUnavailable)
+		}
+	}
+}
+
+func TestStatusWithoutDetailIsNoVerdict(t *testing.T) {
+	for status := connect.CodeCanceled; status <= connect.CodeUnauthenticated; status++ {
+		proxy := &unroutedProxy{status: status}
+		proxy.hasForwarded.Store(true)
+		_, config := startServer(t, proxy)
+		config.RetryTimeout = -1
+		for methodName, post := range postMethods {
+			err := post(t.Context(), newClient(t, config), &pb.PostObligationRequest{Id: "debt"})
+			if client.IsVerdict(client.GetError(err)) {
+				t.Errorf("method=%s with status=%s has error=%v, expected no verdict", methodName, status, err)
+			}
+		}
+	}
+}
+
+func TestUndecodedBatchIsTooLarge(t *testing.T) {
+	proxy := &unroutedProxy{status: connect.CodeInvalidArgument}
+	proxy.hasForwarded.Store(true)
+	_, config := startServer(t, proxy)
+	for itemCount, expectedCode := range map[int]pb.ErrorCode{
+		client.MaxBatchItems:        pb.ErrorCode_ERROR_CODE_INTERNAL,
+		10*client.MaxBatchItems + 1: pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE,
+	} {
+		request := &pb.WriteBatchRequest{Writes: slices.Repeat([]*pb.Write{{}}, itemCount)}
+		_, err := newClient(t, config).WriteBatch(t.Context(), request)
+		if client.GetError(err).GetCode() != expectedCode {
+			t.Errorf("item_count=%d has error=%v, expected code=%s", itemCount, err, expectedCode)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -32,16 +33,29 @@ func (b *backoff) waitForRetry(ctx context.Context) error {
 }
 
 // classifyError is GetError, except that an untrusted certificate, which no
-// retry can cure, is not retryable, and that a missing method is INTERNAL.
+// retry can cure, is not retryable.
 func classifyError(err error) *pb.Error {
 	if _, found := errors.AsType[*tls.CertificateVerificationError](err); found {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "verify the gateway against CAFile: %v", err)
 	}
-	// A proxy without a route sends this status, so it is no verdict of a write that an earlier attempt has applied.
-	if connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeUnimplemented {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_INTERNAL, "%v, expected a gateway that serves the method", err)
-	}
 	return GetError(err)
+}
+
+// classifyUnaryError is classifyError, except for a batch that is too large for a gateway to decode.
+// That rejection has only an RPC status, but request shows that it cannot have applied.
+func classifyUnaryError(request connect.AnyRequest, err error) *pb.Error {
+	apiError := classifyError(err)
+	message, isMessage := request.Any().(proto.Message)
+	if !isMessage || !isUncertain(apiError) || connect.CodeOf(err) != connect.CodeInvalidArgument {
+		return apiError
+	}
+	for field, value := range message.ProtoReflect().Range {
+		if field.IsList() && !field.IsPacked() && value.List().Len() > MaxBatchItems {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE,
+				"%s has %d items, expected at most %d", field.Name(), value.List().Len(), MaxBatchItems)
+		}
+	}
+	return apiError
 }
 
 // newRetryInterceptor repeats the unary calls that the schema marks as idempotent.
@@ -67,7 +81,7 @@ func newRetryInterceptor(httpClient *authorizingClient, retryTimeout time.Durati
 				if deadline.IsZero() {
 					deadline = time.Now().Add(retryTimeout)
 				}
-				apiError := classifyError(err)
+				apiError := classifyUnaryError(request, err)
 				httpClient.transport.leaveIfUnavailable(gatewayIndex, apiError)
 				isRetryable := apiError.Retryable || httpClient.isRenewed(apiError, usedToken)
 				if mayHaveApplied {

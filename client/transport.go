@@ -16,11 +16,12 @@ import (
 // failoverTransport sends each request to the current gateway, and selects the
 // next one when a request gets no response or loses it, or the gateway cannot reach the cluster.
 type failoverTransport struct {
-	// bulk opens a connection for each ledger's stream. Outcomes and results then do not queue
+	base *http.Transport
+	// newBulkTransport opens a connection for each ledger's stream. Outcomes and results then do not queue
 	// behind events, and the limit of one TCP connection applies to each ledger alone. It does so for each
 	// pipeline too, whose unread messages would use up the flow-control window that locks and claims need.
-	base, bulk      *http.Transport
-	compressStreams bool
+	newBulkTransport func() *http.Transport
+	compressStreams  bool
 	// silenceTimeout is livenessPolicy.silenceTimeout.
 	silenceTimeout time.Duration
 	addresses      []string
@@ -51,7 +52,8 @@ func newFailoverTransport(addresses []string, trust *trustStore) *failoverTransp
 			},
 		}
 	}
-	t.base, t.bulk = newTransport(false), newTransport(true)
+	t.base = newTransport(false)
+	t.newBulkTransport = func() *http.Transport { return newTransport(true) }
 	return t
 }
 
@@ -96,14 +98,14 @@ func (t *failoverTransport) sendRequest(request *http.Request) (*http.Response, 
 	target.Host = t.addresses[index]
 	routed := *request
 	routed.URL, routed.Host = &target, target.Host
-	// With GetBody, net/http resends a request after a reset with PROTOCOL_ERROR, although it may have applied.
-	routed.GetBody = nil
+	restrictResend(&routed)
 	transport := t.base
 	switch target.Path {
 	case cervanev1connect.ClearingServiceStreamLedgerEventsProcedure,
 		cervanev1connect.ClearingServiceWriteStreamProcedure,
 		cervanev1connect.ClearingServiceSubmitCycleStreamProcedure:
-		transport = t.bulk
+		// In a shared pool, two calls can select one single-use connection, and net/http closes the body of the second.
+		transport = t.newBulkTransport()
 	}
 	response, err := transport.RoundTrip(&routed)
 	if err = t.recordTrust(index, err); err != nil {
@@ -113,6 +115,38 @@ func (t *failoverTransport) sendRequest(request *http.Request) (*http.Response, 
 	onRead, _ := request.Context().Value(bodyReadCallbackKey{}).(func())
 	response.Body = &monitoredBody{ReadCloser: response.Body, reportFailure: reportFailure, onRead: onRead}
 	return response, nil
+}
+
+// restrictResend lets net/http move request to another connection only while its body is unread.
+// Otherwise net/http resends it also after a reset with PROTOCOL_ERROR, although it may have applied.
+func restrictResend(request *http.Request) {
+	getBody := request.GetBody
+	if getBody == nil {
+		return
+	}
+	wasRead := new(atomic.Bool)
+	request.Body = &trackedBody{ReadCloser: request.Body, wasRead: wasRead}
+	request.GetBody = func() (io.ReadCloser, error) {
+		if wasRead.Load() {
+			return nil, errors.New("the peer closed the stream or the connection after the request was sent")
+		}
+		body, err := getBody()
+		if err != nil {
+			return nil, err
+		}
+		return &trackedBody{ReadCloser: body, wasRead: wasRead}, nil
+	}
+}
+
+// trackedBody sets wasRead before it returns any byte of a request.
+type trackedBody struct {
+	io.ReadCloser
+	wasRead *atomic.Bool
+}
+
+func (b *trackedBody) Read(buffer []byte) (int, error) {
+	b.wasRead.Store(true)
+	return b.ReadCloser.Read(buffer)
 }
 
 // bodyReadCallbackKey is the context key of a func() that the reader of a response calls whenever it has received bytes.

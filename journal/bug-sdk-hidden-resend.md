@@ -9,7 +9,7 @@ then did not print its random request ID.
 `unimplemented` status was decoded as `INVALID_ARGUMENT`, which is a verdict. A command named its ID only for uncertain
 errors.
 
-**Fix.** The SDK clears `GetBody`, so its interceptor makes every retry, and reports `unimplemented` as `INTERNAL`. A command
+**Fix.** `GetBody` fails [once the body was read](bug-sdk-unsent-request.md), so the SDK's interceptor makes every resend, and reports `unimplemented` as `INTERNAL`. A command
 names its ID with every error that is no verdict. The SDK cannot see a proxy's retry, so its caller must then apply
 `client.IsVerdict`.
 

@@ -61,6 +61,7 @@ func EncodeError(apiError *pb.Error) *connect.Error {
 
 // DecodeError returns the Error that err is or carries. An error without one
 // comes from the RPC layer: either it refused the message, or no answer arrived.
+// A proxy can send any status for a write that has applied, so such an error never gets the code of a verdict.
 func DecodeError(err error) *pb.Error {
 	if apiError, found := errors.AsType[*pb.Error](err); found {
 		return apiError
@@ -77,7 +78,8 @@ func DecodeError(err error) *pb.Error {
 		case connect.CodeResourceExhausted:
 			code = pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE
 		case connect.CodeInvalidArgument, connect.CodeUnimplemented:
-			code = pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_INTERNAL,
+				"%v (an RPC status without a gateway's error code)", err)
 		}
 	}
 	return pb.NewError(code, "%v", err)

@@ -219,6 +219,10 @@ func (c *consoleTest) checkFaultFocusAfterBack(t *testing.T) {
 	if count := evaluateScript[int](t, c.browser, `callCount`); count != 1 {
 		t.Errorf("Enter after Back made %d requested faults, expected 1", count)
 	}
+	// InjectFault follows an awaited GetClusterStatus, but the fault is stored synchronously.
+	if evaluateScript[bool](t, c.browser, `'coordinator/leader' in JSON.parse(localStorage['cervane.faults'])`) {
+		t.Error("Enter after Back stored a fault with target=coordinator/leader, expected none")
+	}
 }
 
 func (c *consoleTest) checkStatementLedger(t *testing.T) {
