@@ -104,6 +104,10 @@ func startServer(t *testing.T, gateway cervanev1connect.ClearingServiceHandler) 
 	mux := http.NewServeMux()
 	mux.Handle(cervanev1connect.NewClearingServiceHandler(gateway))
 	server := httptest.NewUnstartedServer(mux)
+	return server, startTLSServer(t, server)
+}
+
+func startTLSServer(t *testing.T, server *httptest.Server) client.Config {
 	server.EnableHTTP2, server.Config.ErrorLog = true, log.New(io.Discard, "", 0)
 	server.StartTLS()
 	t.Cleanup(server.Close)
@@ -113,7 +117,7 @@ func startServer(t *testing.T, gateway cervanev1connect.ClearingServiceHandler) 
 	if err != nil {
 		t.Fatal(err)
 	}
-	return server, client.Config{
+	return client.Config{
 		Addresses: []string{server.Listener.Addr().String()}, CAFile: caFile, RetryTimeout: time.Minute,
 	}
 }

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -20,7 +22,7 @@ type failoverTransport struct {
 	// newBulkTransport opens a connection for each ledger's stream. Outcomes and results then do not queue
 	// behind events, and the limit of one TCP connection applies to each ledger alone. It does so for each
 	// pipeline too, whose unread messages would use up the flow-control window that locks and claims need.
-	newBulkTransport func() *http.Transport
+	newBulkTransport func() (transport *http.Transport, closeConnection func())
 	compressStreams  bool
 	// silenceTimeout is livenessPolicy.silenceTimeout.
 	silenceTimeout time.Duration
@@ -53,8 +55,26 @@ func newFailoverTransport(addresses []string, trust *trustStore) *failoverTransp
 		}
 	}
 	t.base = newTransport(false)
-	t.newBulkTransport = func() *http.Transport { return newTransport(true) }
+	t.newBulkTransport = func() (*http.Transport, func()) {
+		transport := newTransport(true)
+		return transport, trackConnections(transport)
+	}
 	return t
+}
+
+// trackConnections returns a function that closes the present and later connections of transport.
+// net/http completes the dial of a cancelled request, and keeps that connection for another one.
+func trackConnections(transport *http.Transport) (closeConnections func()) {
+	lifetime, cancel := context.WithCancel(context.Background())
+	dial := transport.DialTLSContext
+	transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := dial(ctx, network, address)
+		if err == nil {
+			context.AfterFunc(lifetime, func() { _ = connection.Close() })
+		}
+		return connection, err
+	}
+	return cancel
 }
 
 // leaveGateway selects the gateway after the one at index. Concurrent failures on one gateway advance the index once.
@@ -99,16 +119,17 @@ func (t *failoverTransport) sendRequest(request *http.Request) (*http.Response, 
 	routed := *request
 	routed.URL, routed.Host = &target, target.Host
 	restrictResend(&routed)
-	transport := t.base
+	transport, closeConnection := t.base, func() {}
 	switch target.Path {
 	case cervanev1connect.ClearingServiceStreamLedgerEventsProcedure,
 		cervanev1connect.ClearingServiceWriteStreamProcedure,
 		cervanev1connect.ClearingServiceSubmitCycleStreamProcedure:
 		// In a shared pool, two calls can select one single-use connection, and net/http closes the body of the second.
-		transport = t.newBulkTransport()
+		transport, closeConnection = t.newBulkTransport()
 	}
 	response, err := transport.RoundTrip(&routed)
 	if err = t.recordTrust(index, err); err != nil {
+		closeConnection()
 		reportFailure()
 		return nil, err
 	}
