@@ -14,6 +14,10 @@ That alone is not enough. A ledger that the first cycle never reached takes the 
 a rejection the shard reads the ledgers, and both it and the gateways leave out such records. If a ledger has also lost its legs of a
 claimed first cycle, the shard logs `PARTIAL`, as it would have without its own loss.
 
+**Failed attempt.** Rejecting every swap of an expired ID also took a cycle's own late reservation for a second cycle
+(`TestReservationThatArrivesAfterItsAbortIsRefused`). Without a claim, the used ID therefore counts only during the swap's lease. A second cycle
+whose commands arrive later locks nothing, but can be `REFUSED` instead of getting `ID_CONFLICT`.
+
 **Cost.** The repetition of an expired refusal or refund gets `ID_CONFLICT`, like that of an expired settlement.
 
 **Limit.** If the shard reaches only ledgers without a trace of the first cycle, its refusal can have

@@ -61,8 +61,10 @@ func (l *Ledger) hasEarlierCycle(first *swapState, terms *wire.Terms) bool {
 		return false
 	}
 	if !first.hasAttempt() {
-		// A marker without an attempt refuses the legs itself.
-		return first.owner.refusal == noRefusal && l.hasJoinedSubmission(terms.SubmissionID)
+		// A marker without an attempt refuses the legs itself. So does the end of the lease, after
+		// which an expired attempt without a claim may be one of this cycle.
+		used, isUsed := l.history.GetID(getSubmissionIDKey(terms.SubmissionID))
+		return isUsed && first.owner.refusal == noRefusal && (used.Cursor != 0 || l.timeMS < terms.LeaseUntilMS)
 	}
 	for state := range l.swaps.listSwaps(first) {
 		if state.firstTimeoutMS != terms.FirstTimeoutMS {
