@@ -29,7 +29,8 @@ and continuous deposits on a busy machine, a close took 4.5, 4.7 and 4.0 s inste
 
 ## Still open
 
-- Funds that circulate among far larger debts stop after about 320 rounds. Without the limit, 1 in funds cleared 9 debts of 10,000, but in 90,000
+- Funds that circulate among far larger debts stop at the limit of payments. The number of rounds depends on the graph.
+  Without the limit, 1 in funds cleared 9 debts of 10,000, but in 90,000
   payments. Their number grows with the amounts, so such a close need not end in practice. It would take a set-off as a new ledger command.
   For the same reason the final list passes only once through a cycle, also if every plan was outdated.
 - Funds or debts that arrive after the last plan are missed. Any further plan leaves the same interval before the cut-off. The ledger would have to

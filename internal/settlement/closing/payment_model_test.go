@@ -129,3 +129,33 @@ func TestCloseMatchesUnlimitedPassesOnGeneratedCycles(t *testing.T) {
 		}
 	}
 }
+
+// generateParallelSuppliers returns small debts of firm 0 to supplierCount firms, which all owe the next firm.
+// From that, chainLength debts in reverse posting order lead to firm 0.
+func generateParallelSuppliers(random *rand.Rand, supplierCount, chainLength, roundCount int) (debts []modelDebt) {
+	receipts, total := make([]int, supplierCount), 0
+	for total < circulatingFunds*roundCount {
+		index, amount := len(debts)%supplierCount, 10+random.IntN(41)
+		debts = append(debts, modelDebt{0, index + 1, amount})
+		receipts[index] += amount
+		total += amount
+	}
+	for index, amount := range receipts {
+		debts = append(debts, modelDebt{index + 1, supplierCount + 1, amount})
+	}
+	for firm := supplierCount + chainLength; firm > supplierCount; firm-- {
+		debts = append(debts, modelDebt{firm, (firm + 1) % (1 + supplierCount + chainLength), total})
+	}
+	return debts
+}
+
+func TestCloseMatchesUnlimitedPassesOnParallelSuppliers(t *testing.T) {
+	const supplierCount, roundCount = 30, 60
+	for _, chainLength := range []int{3, 5, 10, 20} {
+		t.Run(fmt.Sprintf("chainLength=%d", chainLength), func(t *testing.T) {
+			random, balances := rand.New(rand.NewPCG(1, 0)), make([]int, 1+supplierCount+chainLength)
+			balances[0] = circulatingFunds
+			requireCloseMatchesModel(t, generateParallelSuppliers(random, supplierCount, chainLength, roundCount), balances)
+		})
+	}
+}

@@ -14,6 +14,8 @@ const (
 	// maxPaymentsPerDebt more for each debt that it pays in full.
 	maxPaymentsPerDebtor = 64
 	maxPaymentsPerDebt   = 16
+	// topologicalPassCount is the number of passes over all debtors after they have reached their limits.
+	topologicalPassCount = 16
 	// postingOrderPassCount is the number of passes over all debts at the end of a plan.
 	postingOrderPassCount = 16
 	// maxPaymentPlans bounds the plans for one ledger, which concurrent writes and cycles can make outdated.
@@ -153,7 +155,8 @@ func (p *paymentPlanner) planPayments() []plannedPayment {
 			heap.Push(&queue, fundedDebtor{creditor, p.getFreeFunds(creditor)})
 		}
 	}
-	for _, debtor := range p.sortParties() {
+	parties := p.sortParties()
+	for _, debtor := range parties {
 		spendFunds(debtor)
 	}
 	// The largest funds move first, so they merge with the other funds on their cycle.
@@ -162,8 +165,21 @@ func (p *paymentPlanner) planPayments() []plannedPayment {
 			spendFunds(next.debtor)
 		}
 	}
+	p.payInTopologicalOrder(parties)
 	p.payInPostingOrder()
 	return p.plan
+}
+
+// payInTopologicalOrder ignores the debtors' limits. It merges the funds on parallel paths of a cycle, which remain
+// queued while larger funds circulate. parties is the result of sortParties.
+func (p *paymentPlanner) payInTopologicalOrder(parties []uint32) {
+	for range topologicalPassCount {
+		for _, debtor := range parties {
+			for p.canPay(debtor) {
+				p.payOldestDebt(debtor)
+			}
+		}
+	}
 }
 
 // payInPostingOrder ignores the debtors' limits. An earlier payment never reduces what a pass has paid in total, so
