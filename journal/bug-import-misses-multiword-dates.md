@@ -10,7 +10,7 @@ column loaded, and its debt was due at once.
 **Fix.** Any one to four words between a day and a year from 2000 to 2099 may be a date, anywhere in a cell. The month is the last known name
 among them, or else December. This rule only adds readings, so it hides no other date. Cells and headers are compared in NFC, and a mark counts as a letter.
 
-**Cost.** `2 tickets for Expo 2027` [needs](bug-import-takes-words-for-months.md) `--column value_date=`.
+**Cost.** `2 tickets for Expo 2027` was refused, until the rule was [restricted](bug-import-refuses-descriptions.md).
 
 **Still open.** `15 tháng 11, 2027` has a third number, and loads like [`Eyl 15, 2027`](bug-import-misses-short-dates.md).
 

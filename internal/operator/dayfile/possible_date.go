@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // dateContext orders the evidence that a cell gives for a date in it.
@@ -69,6 +71,13 @@ var (
 	// multiwordDate matches a day, one to four words and a year in a result of normalizeWords.
 	multiwordDate = regexp.MustCompile(`(?:^| )(\d\d?)[-/. ]*((?:[\pL\pM]+[-/. ]+){1,4})(20\d\d)\b`)
 	lastMonthWord = regexp.MustCompile(`^(?:.*[-/. ])?` + monthPattern + `[-/. ]`)
+	// multiwordDateSyntax distinguishes a multiwordDate from a quantity with a description, in NFC text. It matches a
+	// known month with an ordinal suffix or a preposition, or a Russian, Thai, Arabic or Hindi month after its day.
+	multiwordDateSyntax = regexp.MustCompile(strings.ReplaceAll(
+		`(?i)\d(?:(?:\.?[ºª]|:[ae]|(?:st|nd|rd|th) day of| d['’]| d[ií]as del mes)(?: de)?\PL*(?:NAME)\PL|`+
+			`(?: de)? (?:NAME)\.? del \d|-го (?:\pL+[рлна]я|марта|августа) |`+
+			` ?\p{Thai}{1,3}\. ?[คพย]\.| (?:تشرين|كانون|मई) )`,
+		"NAME", strings.Join(strings.Fields(monthSpellings), "|")))
 )
 
 // parseMultiwordDates returns the readings of all matches of multiwordDate in text. An unknown month is December.
@@ -98,7 +107,10 @@ func isInstalment(text string) bool {
 // They are a reason to refuse a file, and never a value date.
 func parsePossibleDate(text string, hasDateHeader bool, today time.Time) (cell dateCell) {
 	context, tail := contextWholeCell, normalizeWords(removeDateExtras(text))
-	cell.readings = parseMultiwordDates(tail, today)
+	if readings := parseMultiwordDates(tail, today); len(readings) > 0 &&
+		(hasDateHeader || multiwordDateSyntax.MatchString(strings.Join(strings.Fields(norm.NFC.String(text)), " "))) {
+		cell.readings = readings
+	}
 	if isInstalment(tail) || netPaymentTerms.MatchString(tail) {
 		context = contextText
 	}

@@ -71,7 +71,7 @@ func TestCompleteDateWithAnyAdjacentCharacterIsRefused(t *testing.T) {
 func TestKnownIssueDueDateInTheFormOfOtherDataIsRefused(t *testing.T) {
 	for _, cell := range []string{
 		"9/15", "270915", "Mer 15/09/27", "15 Eyl 27 Çar", "15EYL27", "Eyl 15, 2027", "2027. szept. 15., szerda",
-		"15 tháng 11, 2027",
+		"15 tháng 11, 2027", "15 de setembre del 2027",
 	} {
 		t.Run(cell, func(t *testing.T) {
 			options := ReadOptions{Now: testNow, HasAttributes: true}
@@ -97,7 +97,6 @@ func TestKnownIssueOrdinaryWordBetweenNumbersIsNoMonth(t *testing.T) {
 	for _, cell := range []string{
 		"Flat 12 rent 2027", "Week 2 wages 2027", "Rent 12 months 2027", "10 boxes 28", "Unit 4 gas 2027",
 		"10-ABC-28", "2027-INV-15", "2027 week 12", "Wohnung 3 Miete 2027", "Stall 5 market 2027", "12 months 2027 rent",
-		"2 tickets for Expo 2027",
 	} {
 		t.Run(cell, func(t *testing.T) {
 			reader := mixedFormat.NewReader(ReadOptions{Now: testNow, HasAttributes: true})
@@ -141,4 +140,16 @@ func TestDueDateWithSeveralWordsOrCombiningMarksIsRefused(t *testing.T) {
 	}
 	runFileCases(t, append(testCases, buildHeaderCase("Other", "", "3 units for order 4521"),
 		buildHeaderCase("Fa\u0308llig", "has the future date", "270915")))
+}
+
+func TestSeveralOrdinaryWordsBetweenNumbersAreNoDate(t *testing.T) {
+	var testCases []fileCase
+	for _, cell := range []string{
+		"2 tickets for Expo 2027", "5 pallets order 2031", "3 x toner TN-2030", "1 year licence 2027",
+		"10 hours consulting September 2027", "Noorderlaan 12, B-2030 Antwerpen", "3 Anzac Pde Kensington 2033",
+		"Consulting 1 day September 2027", "Rent flat 5E September 2027", "1º trimestre de 2027", "1-го полугодия 2027",
+	} {
+		testCases = append(testCases, buildHeaderCase("Other", "", cell))
+	}
+	runFileCases(t, append(testCases, buildHeaderCase("Fällig", "has the future date", "15 de setembre del 2027")))
 }
