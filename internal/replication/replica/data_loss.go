@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	lossReportTimeout = 10 * time.Second
 	// lossEpochHeader is in the response to an acceptance that has started a loss epoch. Format 4 starts none.
 	lossEpochHeader = "cervane-loss-epoch-started"
+	// earlierEpochHeader is in the response of a member whose process has started a loss epoch in an earlier call.
+	earlierEpochHeader = "cervane-loss-epoch-started-earlier"
 )
 
 var errLossNotRecorded = errors.New("no member has confirmed a new loss epoch, which a build of state-machine " +
@@ -61,12 +64,20 @@ func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.GroupEmpty) (*pb.Gro
 		n.markerMutex.Lock()
 		defer n.markerMutex.Unlock()
 		var marker *pb.WitnessReport
+		var refusalErr error
+		var wasAccepted bool
 		n.driveCore(func(now core.Instant) {
-			if n.core.AcceptDataLoss(now) {
+			wasAccepted, refusalErr = n.core.HasAcceptedDataLoss(), n.core.CheckLogMatching()
+			if refusalErr == nil && n.core.AcceptDataLoss(now) {
 				marker = n.core.GetAcceptanceBound().BuildReport()
 			}
 		})
-		if marker == nil {
+		switch {
+		case refusalErr != nil:
+			return status.Error(codes.FailedPrecondition, refusalErr.Error())
+		case wasAccepted:
+			return grpc.SetHeader(ctx, metadata.Pairs(earlierEpochHeader, "true"))
+		case marker == nil:
 			return nil
 		}
 		n.replaceMarker(marker)
@@ -80,13 +91,14 @@ func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.GroupEmpty) (*pb.Gro
 // group then serves in a term that may not record the loss.
 func (c *Client) AcceptDataLoss(ctx context.Context) (evidence string, err error) {
 	startedAtMS := time.Now().UnixMilli()
-	if evidence, err = c.waitForLossReports(ctx); err != nil {
+	firstStatuses, evidence, err := c.waitForLossReports(ctx)
+	if err != nil {
 		return "", err
 	}
 	if evidence == "" {
 		return "", fmt.Errorf("no member of %s reports a loss of data", c.config.Group)
 	}
-	hasStartedEpoch, err := c.sendAcceptance(ctx)
+	hasStartedEpoch, err := c.sendAcceptance(ctx, firstStatuses)
 	if err != nil && status.Code(err) != codes.Unavailable {
 		return evidence, err
 	}
@@ -101,7 +113,9 @@ func (c *Client) AcceptDataLoss(ctx context.Context) (evidence string, err error
 			err = memberErr
 		case remaining != "":
 			var isConfirmed bool
-			isConfirmed, err = c.sendAcceptance(ctx)
+			if isConfirmed, err = c.sendAcceptance(ctx, statuses); errors.Is(err, core.ErrDivergedLogs) {
+				return evidence, err
+			}
 			hasStartedEpoch = hasStartedEpoch || isConfirmed
 		default:
 			if err = checkUnfencedInOneTerm(statuses); err != nil {
@@ -119,19 +133,19 @@ func (c *Client) AcceptDataLoss(ctx context.Context) (evidence string, err error
 
 // waitForLossReports returns the result of findLossEvidence once every fenced member reports the loss, or after
 // lossReportTimeout. A quorum of format 4 would otherwise continue without the member that can start a loss epoch.
-func (c *Client) waitForLossReports(ctx context.Context) (evidence string, err error) {
+func (c *Client) waitForLossReports(ctx context.Context) (statuses []*pb.MemberStatus, evidence string, err error) {
 	isUndecided := func(member *pb.MemberStatus) bool { return member.Fenced && member.DataLoss == "" }
 	deadline := time.Now().Add(lossReportTimeout)
 	for isFirstPoll := true; ; isFirstPoll = false {
-		statuses := c.GetStatus(ctx)
+		statuses = c.GetStatus(ctx)
 		evidence, err = c.findLossEvidence(statuses)
 		// A member restarts when it learns of a lost commit from a peer.
 		isPending := err != nil && !isFirstPoll || evidence != "" && slices.ContainsFunc(statuses, isUndecided)
 		if !isPending || time.Now().After(deadline) {
-			return evidence, err
+			return statuses, evidence, err
 		}
 		if !wait.SleepUnlessDone(ctx, acceptancePollInterval) {
-			return "", fmt.Errorf("wait for every member of %s to report the loss: %w", c.config.Group, ctx.Err())
+			return nil, "", fmt.Errorf("wait for every member of %s to report the loss: %w", c.config.Group, ctx.Err())
 		}
 	}
 }
@@ -149,7 +163,14 @@ func (c *Client) findLossEvidence(statuses []*pb.MemberStatus) (evidence string,
 }
 
 // sendAcceptance calls the members concurrently, because a member ignores the call once a quorum has continued.
-func (c *Client) sendAcceptance(ctx context.Context) (hasStartedEpoch bool, err error) {
+func (c *Client) sendAcceptance(ctx context.Context, statuses []*pb.MemberStatus) (hasStartedEpoch bool, err error) {
+	for _, member := range statuses {
+		if detail, hasDiverged := strings.CutPrefix(member.DataLoss, core.ErrDivergedLogs.Error()); hasDiverged {
+			return false, fmt.Errorf("%s cannot continue, because %w%s. Stop each member that has the history to discard, "+
+				"move its replica/ directory out of its data_directory, start it, and repeat the command",
+				c.config.Group, core.ErrDivergedLogs, detail)
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.SubmitTimeout)
 	defer cancel()
 	headers, callErrors := make([]metadata.MD, len(c.members)), make([]error, len(c.members))
@@ -162,8 +183,12 @@ func (c *Client) sendAcceptance(ctx context.Context) (hasStartedEpoch bool, err 
 		})
 	}
 	calls.Wait()
-	return slices.ContainsFunc(headers, func(header metadata.MD) bool { return len(header.Get(lossEpochHeader)) > 0 }),
-		errors.Join(callErrors...)
+	for index, header := range headers {
+		// An earlier call has accepted this loss only if it followed the member's report.
+		wasConcurrent := len(header.Get(earlierEpochHeader)) > 0 && statuses[index].DataLoss != ""
+		hasStartedEpoch = hasStartedEpoch || wasConcurrent || len(header.Get(lossEpochHeader)) > 0
+	}
+	return hasStartedEpoch, errors.Join(callErrors...)
 }
 
 func checkUnfencedInOneTerm(statuses []*pb.MemberStatus) error {

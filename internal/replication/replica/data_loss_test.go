@@ -178,3 +178,42 @@ func TestAcceptanceByFormat4FailsUnlessTheTermRecordsIt(t *testing.T) {
 		}
 	}
 }
+
+// concurrentLossMember precedes each acceptance with that of another command.
+type concurrentLossMember struct{ pb.GroupServiceClient }
+
+func (m concurrentLossMember) AcceptDataLoss(
+	ctx context.Context, request *pb.GroupEmpty, options ...grpc.CallOption,
+) (*pb.GroupEmpty, error) {
+	if _, err := m.GroupServiceClient.AcceptDataLoss(ctx, request); err != nil {
+		return nil, err
+	}
+	return m.GroupServiceClient.AcceptDataLoss(ctx, request, options...)
+}
+
+func TestAcceptanceSucceedsAfterAConcurrentOne(t *testing.T) {
+	admin := startGroupWithLostCommit(t).newClient(Caller{Role: machine.RoleAdmin})
+	for index, member := range admin.members {
+		admin.members[index] = concurrentLossMember{member}
+	}
+	_, err := admin.AcceptDataLoss(t.Context())
+	requireNoError(t, err)
+}
+
+type divergedLossMember struct{ pb.GroupServiceClient }
+
+func (divergedLossMember) GetStatus(context.Context, *pb.GroupEmpty, ...grpc.CallOption) (*pb.MemberStatus, error) {
+	return &pb.MemberStatus{Role: pb.MemberRole_MEMBER_ROLE_FOLLOWER, Fenced: true, DataLoss: core.ErrDivergedLogs.Error()}, nil
+}
+
+func TestNoMemberAcceptsALossWithDivergedLogs(t *testing.T) {
+	group := &scriptedLossGroup{}
+	admin := &Client{members: []pb.GroupServiceClient{
+		&scriptedLossMember{group: group}, &scriptedLossMember{group: group},
+		divergedLossMember{&scriptedLossMember{group: group}},
+	}}
+	_, err := admin.AcceptDataLoss(t.Context())
+	if count := group.acceptanceCount.Load(); !errors.Is(err, core.ErrDivergedLogs) || count != 0 {
+		t.Errorf("AcceptDataLoss = %v with acceptance_count=%d, expected ErrDivergedLogs and 0", err, count)
+	}
+}

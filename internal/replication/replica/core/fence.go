@@ -81,7 +81,7 @@ func (c *Core) fenceAllowsCampaign() bool {
 
 func (c *Core) liftFenceIfCaughtUp() {
 	// The state machine has no time to answer with until it has applied an entry.
-	if !c.fence.isLifted && c.AcceptsTerm(c.applied.Term) && isMigrated(c.applied.Version) {
+	if !c.fence.isLifted && c.AcceptsTerm(c.applied.Term) && isMigrated(c.applied.Version) && !c.awaitsTimedEntry() {
 		c.fence.isLifted = true
 		c.config.Logger.Info("caught up, fence lifted", "term", c.applied.Term, "applied_index", c.applied.Index)
 	}

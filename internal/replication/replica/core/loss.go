@@ -284,7 +284,20 @@ func (c *Core) getDataLoss() string {
 	if c.fence.isLifted {
 		return ""
 	}
+	if err := c.CheckLogMatching(); err != nil {
+		return err.Error()
+	}
 	return c.loss.description
+}
+
+// HasAcceptedDataLoss reports whether AcceptDataLoss has returned true. The member then reports no loss until it restarts.
+func (c *Core) HasAcceptedDataLoss() bool { return c.loss.isAccepted }
+
+// awaitsTimedEntry reports whether the member has accepted a loss, and has applied no later entry with a time. A witness
+// keeps the time of the lost commit, so a restart before that entry would report the loss again.
+func (c *Core) awaitsTimedEntry() bool {
+	gap := c.restartGap
+	return c.loss.isAccepted && !gap.isUnknown && c.applied.Index <= gap.index
 }
 
 // AcceptDataLoss lets a member that has detected a loss support the most complete log that is left, in a new loss epoch.
