@@ -19,3 +19,19 @@ the only copy of the lost commits.
 A build of state-machine version 4 compares nothing.
 
 **Tests.** `TestDivergedLogsWithEqualTermsAreDetected`, `TestNoMemberAcceptsALossWithDivergedLogs`.
+
+## Still open
+
+An independent test of the limits found two cases in the core's harness. Neither has been run on processes, and no fix has been tried.
+
+- **Different last terms.** Both histories use term 2, and one continues in term 3. The other has one more entry of term 2, uncommitted.
+  Neither log has the other's last position, so no member refuses. Raft replaces that entry, and the members lift their fences with
+  different states: `TestKnownIssueDivergenceBeforeTheLastTermIsRefused`. If its holders know that entry to be committed, they are quarantined
+  instead, unless [their records or digests prevail](bug-accepted-loss-elects-prefix.md): `TestCommitThatALaterTermReplacesQuarantinesItsHolders`.
+- **Compaction.** No member refuses if the longer log is compacted through the last index of the shorter. At exactly that index, Raft
+  joins the logs. Beyond it the leader needs a snapshot, which the harness does not transfer; it should replace the shorter history
+  without the operator's selection: `TestKnownIssueDivergenceInCompactedEntriesIsRefused`. The test compacts the log directly, after the restart.
+
+**Fix to try.** Let the first leader of a loss epoch send a snapshot to every follower, and let a follower accept no append before it.
+That needs no comparison, so it also covers two last entries with the same time, which is untested. For the refusal, compare the time
+at the last common position of two logs, and the digests of their checkpoints where that position is compacted.

@@ -1,0 +1,180 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cervane/cervane/internal/replication/storage"
+	"github.com/cervane/cervane/test/knownissue"
+)
+
+const lostPayload = "lost command"
+
+func (g *testGroup) commitPayload(payload string) {
+	leader, _ := g.getRoles()
+	g.requireNoError(g.submitCommand(leader, []byte(payload), false))
+	g.runFor(idleInterval / 2)
+}
+
+func (m *testMember) hasLostPayload() bool {
+	return slices.ContainsFunc(m.state.requests, func(request appliedRequest) bool { return request.payload == lostPayload })
+}
+
+// startDivergedGroup commits two commands at the same term and index. Member 3 has lostPayload and the entries of
+// extendLostLog. Members 1 and 2 have the other command and the entries of extendOtherLog. Every member reports a loss.
+func startDivergedGroup(t *testing.T, extendLostLog, extendOtherLog func(*testGroup)) *testGroup {
+	g := startRecordingGroup(t)
+	disks := g.copyDisks()
+	g.rebootOnDisks(g.listDisks())
+	g.commitPayload(lostPayload)
+	extendLostLog(g)
+	holderDisk := g.copyDisk(g.members[2])
+	g.rebootOnDisks(disks)
+	g.commitPayload("other command")
+	extendOtherLog(g)
+	g.members[2].disk, g.allowsFailures = holderDisk, true
+	g.restartAfterLostCommit(1, 2, 3)
+	return g
+}
+
+func keepLog(*testGroup) {}
+
+func startNextTerm(g *testGroup) { g.rebootOnDisks(g.listDisks()) }
+
+func appendUncommittedEntry(g *testGroup) {
+	g.observe = func(message Message) bool { return message.Raft.GetType() != raftpb.MsgAppResp }
+	g.runFor(idleInterval)
+	g.observe = func(Message) bool { return true }
+}
+
+// checkDivergenceIsRefused accepts the loss unless a member refuses, and then returns an error with the effect.
+func (g *testGroup) checkDivergenceIsRefused() error {
+	if errors.Is(g.checkLogMatching(), ErrDivergedLogs) {
+		return nil
+	}
+	for _, m := range g.members {
+		m.core.AcceptDataLoss(g.getInstant())
+	}
+	// The harness transfers no snapshot, so each member keeps the state of its own history.
+	for deadline := g.now + 2*time.Second; g.now < deadline; g.runFor(testStep) {
+		if !g.members[0].core.IsFenced() && !g.members[2].core.IsFenced() {
+			return errors.New("no member refuses the acceptance, and members 1 and 3 serve different histories")
+		}
+	}
+	return errors.New("no member refuses the acceptance")
+}
+
+func TestKnownIssueDivergenceBeforeTheLastTermIsRefused(t *testing.T) {
+	g := startDivergedGroup(t, startNextTerm, appendUncommittedEntry)
+	knownissue.ExpectFailure(t, "serve different histories", g.checkDivergenceIsRefused())
+}
+
+func TestKnownIssueDivergenceInCompactedEntriesIsRefused(t *testing.T) {
+	// The compaction index is the last index of members 1 and 2 plus extraEntryCount.
+	for extraEntryCount, expected := range []string{"serve different histories", "no member refuses"} {
+		t.Run(fmt.Sprint(extraEntryCount), func(t *testing.T) {
+			g := startDivergedGroup(t, func(g *testGroup) {
+				g.runFor(time.Second)
+				g.requireNoError(g.members[2].applier.BeginSnapshot()())
+			}, keepLog)
+			// A restart recovers the compacted entries of the only segment, so the compaction follows it.
+			g.requireNoError(g.members[2].store.Log.Compact(g.members[0].core.last.index + uint64(extraEntryCount)))
+			knownissue.ExpectFailure(t, expected, g.checkDivergenceIsRefused())
+		})
+	}
+}
+
+// acceptLossWithLaterTerm gives member 3 the most complete log, in a later term, and no voting record. Members 1 and 2
+// have extraEntryCount entries of the earlier term at indexes of the later one.
+func acceptLossWithLaterTerm(t *testing.T, extraEntryCount int) *testGroup {
+	g := startDivergedGroup(t, startNextTerm, func(g *testGroup) { g.runFor(time.Duration(extraEntryCount) * idleInterval) })
+	g.members[2].record = VotingRecord{}
+	g.restartAfterLostCommit(3)
+	g.acceptLossOn(g.members...)
+	return g
+}
+
+func TestKnownIssueMostCompleteLogSurvivesTheDigestsOfAnotherHistory(t *testing.T) {
+	// With 5 more entries, both histories have a checkpoint after their divergence.
+	g := acceptLossWithLaterTerm(t, 5)
+	knownissue.ExpectFailure(t, "the state differs from that of a majority", g.members[2].err)
+}
+
+func TestCommitThatALaterTermReplacesQuarantinesItsHolders(t *testing.T) {
+	g := acceptLossWithLaterTerm(t, 2)
+	for _, m := range g.members[:2] {
+		if !errors.Is(m.err, storage.ErrCorrupt) || !m.core.IsFenced() {
+			t.Errorf("member %d has error=%v and fenced=%t, expected ErrCorrupt and true", m.getID(), m.err, m.core.IsFenced())
+		}
+	}
+}
+
+// checkLongestLogIsElected returns holderDisk to a group whose logs are prefixes of its log, and accepts the loss.
+func (g *testGroup) checkLongestLogIsElected(holderIndex int, holderDisk vfs.FS) error {
+	g.members[holderIndex].disk, g.allowsFailures = holderDisk, true
+	g.restartAfterLostCommit(1, 2, 3)
+	g.requireNoError(g.checkLogMatching())
+	g.acceptLossOn(g.members...)
+	if leader, _ := g.getRoles(); !leader.hasLostPayload() {
+		return fmt.Errorf("member %d leads without the commit of member %d, which has error=%q",
+			leader.getID(), holderIndex+1, fmt.Sprint(g.members[holderIndex].err))
+	}
+	g.expectNoFailure(g.members...)
+	return nil
+}
+
+// rebootWithoutElection lets the members complete their surveys, but append nothing.
+func (g *testGroup) rebootWithoutElection(disks []vfs.FS) {
+	g.observe = func(message Message) bool { return message.Raft == nil }
+	g.rebootOnDisks(disks)
+	g.observe = func(Message) bool { return true }
+}
+
+func TestLongestLogIsElectedAfterAnAcceptance(t *testing.T) {
+	for name, rollBack := range map[string]func(g *testGroup, disks []vfs.FS, holderIndex int){
+		"records from before the rollback": func(g *testGroup, disks []vfs.FS, _ int) {
+			for index, m := range g.members {
+				m.disk = disks[index]
+			}
+		},
+		"loss in the first survey": func(g *testGroup, disks []vfs.FS, _ int) {
+			g.config.Committed = CommitBound{TimeMS: g.getAppliedCommit().TimeMs}
+			g.rebootOnDisks(disks)
+		},
+		"complete survey and rebooted holder": func(g *testGroup, disks []vfs.FS, holderIndex int) {
+			g.rebootWithoutElection(disks)
+			g.members[holderIndex].record = VotingRecord{}
+		},
+	} {
+		for holderIndex := range 3 {
+			t.Run(fmt.Sprint(name, "/", holderIndex), func(t *testing.T) {
+				g := startRecordingGroup(t)
+				disks := g.copyDisks()
+				g.commitPayload(lostPayload)
+				holderDisk := g.copyDisk(g.members[holderIndex])
+				rollBack(g, disks, holderIndex)
+				g.requireNoError(g.checkLongestLogIsElected(holderIndex, holderDisk))
+			})
+		}
+	}
+}
+
+func TestKnownIssueLongestLogIsElectedDespiteRecordsOfItsPrefix(t *testing.T) {
+	var err error
+	// The result depends on which member campaigns first.
+	for holderIndex := range 3 {
+		g := startRecordingGroup(t)
+		disks := g.copyDisks()
+		g.commitPayload(lostPayload)
+		holderDisk := g.copyDisk(g.members[holderIndex])
+		g.rebootWithoutElection(disks)
+		err = errors.Join(err, g.checkLongestLogIsElected(holderIndex, holderDisk))
+	}
+	knownissue.ExpectFailure(t, "leads without the commit", err)
+}
