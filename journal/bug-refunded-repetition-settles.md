@@ -18,9 +18,13 @@ claimed first cycle, the shard logs `PARTIAL`, as it would have without its own 
 (`TestReservationThatArrivesAfterItsAbortIsRefused`). Without a claim, the used ID therefore counts only during the swap's lease. A second cycle
 whose commands arrive later locks nothing, but can be `REFUSED` instead of getting `ID_CONFLICT`.
 
-**Cost.** The repetition of an expired refusal or refund gets `ID_CONFLICT`, like that of an expired settlement.
+**Cost.** The repetition of an expired refusal or refund gets `ID_CONFLICT`, like that of an expired settlement. So can
+[an ID just past `id_retention`](bug-late-marker-outlives-id.md).
 
 **Limit.** If the shard reaches only ledgers without a trace of the first cycle, its refusal can have
 [another reason](bug-one-id-two-verdicts.md). A refusal that reached no ledger is lost with the shard's data.
 
 **Tests.** `TestRepetitionAfterAShardsLossKeepsAnUnsettledOutcome`, `TestRepetitionEndsAfterTheShardAndALedgerLostTheCycle`.
+
+**Unreproduced lead** of an independent test, by reading. After a shard's accepted loss, `joinAttempts` may merge two cycles' locks into
+`REFUNDED` if the shard stops before it cancels the second.

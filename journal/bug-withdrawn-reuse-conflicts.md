@@ -12,3 +12,6 @@ repetition of the original got `ID_CONFLICT`.
 **Cost.** Its answer needs that ledger or the shard, and is otherwise `UNAVAILABLE`.
 
 **Test.** `TestWithdrawnReuseIsNoConflictWithoutItsMarkedLedger` in `internal/settlement/outcome`.
+
+**Unreproduced lead.** In a later independent test, an apparently withdrawn submission got `ID_CONFLICT`, and then `REFUSED` without the shard,
+with every ledger reachable.

@@ -68,16 +68,21 @@ func (d *Driver) endUnreachableRefusal(c *cycle) (isHandled bool) {
 		d.flagIfOverdue(c, c.allLegs)
 	} else if c.unreachableDeadline.hasPassed(d.nowMS, unreachableWaitMS) {
 		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUSED, c.record.reason)
-		d.deferMarkers(c)
+		d.deferMarkers(c, c.record.reason)
 	}
 	return true
 }
 
-// deferMarkers has each ledger of c get its marker once it is available. Only this leader keeps them.
-func (d *Driver) deferMarkers(c *cycle) {
+// deferMarkers has each unavailable ledger of c get a marker with reason when it returns. Only this leader keeps them.
+// An admitted cycle needs none, because it stays until its cancellations are answered.
+func (d *Driver) deferMarkers(c *cycle, reason pb.RefusalReason) {
+	if !c.record.isUnadmitted || d.selectUnavailableLegs(c) == 0 {
+		return
+	}
 	command := c.buildRefusalCopy()
+	command.GetAbandon().Reason = reason
 	for _, ledger := range c.record.getLedgerSet().ListLedgers() {
-		if target := &d.links[ledger]; len(target.refusalCopies) < maxDeferredMarkers {
+		if target := &d.links[ledger]; target.health.isUnavailable && len(target.refusalCopies) < maxDeferredMarkers {
 			target.refusalCopies = append(target.refusalCopies, command)
 		}
 	}

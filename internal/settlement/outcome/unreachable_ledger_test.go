@@ -44,6 +44,18 @@ func TestKnownIssueDeferredMarkerSurvivesALeaderChange(t *testing.T) {
 	knownissue.ExpectFailure(t, "has answer="+answerConflict, err)
 }
 
+func TestRefusalWithoutOneOfItsLedgersGetsThatMarkerAfterTheOutage(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	submission, g := preparePair(cluster, "cycle", 1, 2), newGateway(t, cluster)
+	cluster.GetLedger(2).IsDown, g.unreachableLedgers = true, []uint32{2}
+	cluster.RunFor(5 * time.Second)
+	g.requireAnswer(submission, answerLedgerUnavailable)
+	cluster.GetLedger(2).IsDown = false
+	cluster.RunFor(10 * time.Second)
+	newIsolatedGateway(t, cluster, 1).requireAnswer(halveAmount(submission), answerConflict)
+	newIsolatedGateway(t, cluster, 1).requireAnswer(submission, answerLedgerUnavailable)
+}
+
 func TestKnownIssueUnloggedRefundIsReadWithoutItsLedgers(t *testing.T) {
 	const refunded = pb.CycleStatus_CYCLE_STATUS_REFUNDED
 	cluster := sim.NewCluster(t)
