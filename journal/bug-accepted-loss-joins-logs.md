@@ -22,13 +22,18 @@ A build of state-machine version 4 compares nothing.
 
 ## Still open
 
-An independent test of the limits found two cases in the core's harness. Neither has been run on processes, and no fix has been tried.
+An independent test of the limits found two cases in the core's harness. No fix has been tried.
 
 - **Different last terms.** Both histories use term 2, and one continues in term 3. The other has one more entry of term 2, uncommitted.
   Neither log has the other's last position, so no member refuses. Raft replaces that entry, and the members lift their fences with
   different states: `TestKnownIssueDivergenceBeforeTheLastTermIsRefused`. If its holders know that entry to be committed, they are quarantined
   instead, unless [their records or digests prevail](bug-accepted-loss-elects-prefix.md): `TestCommitThatALaterTermReplacesQuarantinesItsHolders`.
-- **Compaction.** No member refuses if the longer log is compacted through the last index of the shorter. At exactly that index, Raft
+  Another independent test showed the missing refusal on real processes, with an election in either history. `accept-loss` exited with 0,
+  and the returned member was quarantined with index 600 against 79, which undid its 500 confirmed deposits. That happened in 4 of 6 runs
+  with unequal terms, and in 2 of 2 on 1329f650. With equal terms the command refused, and the deposits survived the operator's selection.
+  From reading: `hasDivergedFrom` compares only equal terms, so the election selects the history.
+- **Compaction.** This has not been run on processes.
+  No member refuses if the longer log is compacted through the last index of the shorter. At exactly that index, Raft
   joins the logs. Beyond it the leader needs a snapshot, which the harness does not transfer; it should replace the shorter history
   without the operator's selection: `TestKnownIssueDivergenceInCompactedEntriesIsRefused`. The test compacts the log directly, after the restart.
 
