@@ -18,7 +18,8 @@ the only copy of the lost commits.
 **Limit.** Only the last position of each log is compared, by its time in milliseconds, and only with entries that are not compacted.
 A build of state-machine version 4 compares nothing.
 
-**Tests.** `TestDivergedLogsWithEqualTermsAreDetected`, `TestNoMemberAcceptsALossWithDivergedLogs`.
+**Tests.** `TestDivergedLogsWithEqualTermsAreDetected`, `TestNoMemberAcceptsALossWithDivergedLogs`,
+`TestAcceptanceIsRefusedUntilADivergedHistoryIsDiscarded`.
 
 ## Still open
 

@@ -60,6 +60,12 @@ func TestSavedCommitIsKeptAcrossARestartWithoutWitnesses(t *testing.T) {
 func startGroupWithLostCommit(t *testing.T) *testGroup {
 	g := startGroup(t, nil)
 	g.addKey("key")
+	g.startAfterLostCommit()
+	return g
+}
+
+// startAfterLostCommit restarts every member with LostCommitBound in its marker.
+func (g *testGroup) startAfterLostCommit() {
 	for _, member := range g.members {
 		g.killMember(member)
 		node := &Node{config: Config{Directory: member.directory, FS: vfs.Default}}
@@ -69,7 +75,6 @@ func startGroupWithLostCommit(t *testing.T) *testGroup {
 		g.startMember(member)
 	}
 	g.expectLossReports(g.members...)
-	return g
 }
 
 // The marker is written before the term, so it is all that a reboot may leave of an acceptance.
