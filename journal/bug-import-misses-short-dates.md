@@ -17,3 +17,6 @@ such a header, `15EYL27` and `Eyl 15, 2027` count too, and `15 / 09 / 2027` coun
 (`2027 batch 15 paper`). Refusing these forms would refuse those ordinary cells too.
 
 **Tests.** `TestDueDateInAnUnknownSpellingIsNotMissed`, and the expected failure `TestKnownIssueDueDateInTheFormOfOtherDataIsRefused`.
+
+An independent test found that `1ro de septiembre de 2027` and `15e september 2027` also load, since the rule for several words was narrowed
+to let ordinary text through. The expected failure has both.

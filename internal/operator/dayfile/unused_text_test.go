@@ -70,6 +70,7 @@ func TestCompleteDateWithAnyAdjacentCharacterIsRefused(t *testing.T) {
 // See journal/bug-import-misses-short-dates.md.
 func TestKnownIssueDueDateInTheFormOfOtherDataIsRefused(t *testing.T) {
 	for _, cell := range []string{
+		"1ro de septiembre de 2027", "15e september 2027",
 		"9/15", "270915", "Mer 15/09/27", "15 Eyl 27 Çar", "15EYL27", "Eyl 15, 2027", "2027. szept. 15., szerda",
 		"15 tháng 11, 2027", "15 de setembre del 2027",
 	} {
