@@ -195,7 +195,16 @@ func TestExportedSnapshotRestoresEveryAcknowledgedCommand(t *testing.T) {
 
 func TestPayloadSizeLimit(t *testing.T) {
 	t.Parallel()
-	g := startGroup(t, nil)
+	checkPayloadSizeLimit(t, startGroup(t, nil))
+}
+
+// Under the race detector, copies of the largest payload stall the whole process for longer than
+// defaultElectionTimeout. This test is therefore not parallel, and its leader does not change.
+func TestPayloadSizeLimitWithAStableLeader(t *testing.T) {
+	checkPayloadSizeLimit(t, startGroup(t, func(config *Config) { config.ElectionTimeout = 20 * time.Second }))
+}
+
+func checkPayloadSizeLimit(t *testing.T, g *testGroup) {
 	if ordinal := g.addKey(strings.Repeat("x", MaxPayloadBytes)); ordinal != 1 {
 		t.Errorf("ordinal = %d, expected 1", ordinal)
 	}

@@ -1,0 +1,19 @@
+# The test of the largest payload failed under the race detector
+
+**Found by** CI.
+
+**Symptom.** `TestPayloadSizeLimit` failed once with `-race`, after seven further terms in 16 s: "the leader is
+overloaded, and an earlier copy of the command may have taken effect". That answer was true.
+
+**Cause.** The detector checks every byte of each copy of the 12 MiB payload: `MemoryAccessRangeT` took 17 of the test's
+24 CPU seconds. Heartbeats were then later than the election timeout of 600 ms. The client resends its command to each
+new leader, so the backlog grew until a leader refused a copy. Three of three passing runs with `-race` reached term 4
+to 8. Without it, 15 of 15 runs took under 1 s and had no second election, ten of them on two cores.
+
+**Fix.** The test is unchanged, and CI runs it only without the detector. `TestPayloadSizeLimitWithAStableLeader` makes
+the same assertions with an election timeout of 20 s, also under the detector. It is not parallel, so that it delays no
+other test's heartbeats.
+
+**Cost.** Elections during the largest payload are not checked for data races.
+
+**Test.** `TestPayloadSizeLimitWithAStableLeader` stayed in term 1 in 10 of 10 runs with `-race` on two cores.
