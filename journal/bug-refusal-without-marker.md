@@ -7,15 +7,18 @@ then `REFUSED`, and the unchanged submission got `ID_CONFLICT`, until the shard 
 
 **Cause.** The cycle had ended without a marker, so the reuse's marker looked like the first use.
 
-**Fix.** The shard's leader keeps such markers, and sends them when their ledger returns. The first fix did so only if all of a cycle's ledgers
-were down. An independent test of it showed the same symptom with one of two, so each unavailable ledger now gets the outcome's reason.
+**Fix.** From version 5 on, the record of such a cycle stays in the shard's replicated state until each of its ledgers has answered a marker
+with the logged reason. A marker is repeated after 5 s. The record counts against no admission limit, and is not listed as unconfirmed.
+A gateway's refusal had the same gap on the ledgers that the gateway missed, so it gets such a record when the shard logs it.
 
-**Cost.** Up to 50,000 markers in memory for each unavailable ledger. A late marker also [expires late](bug-late-marker-outlives-id.md).
+**Earlier fixes.** The first deferred a marker only if all of a cycle's ledgers were down. The second kept the markers in the leader's memory and
+sent them once, so a leader change or one lost call lost them.
 
-**Tests.** `TestRefusalWithoutALedgerGetsItsMarkerAfterTheOutage`, `TestRefusalWithoutOneOfItsLedgersGetsThatMarkerAfterTheOutage`.
+**Cost.** One more decision for each refusal at admission, and one command for each ledger of a gateway's refusal. A late marker also
+[expires late](bug-late-marker-outlives-id.md).
 
-## Still open
+**Limits.** The records count at most 128 MiB, at 1 KiB plus the submission each. Beyond about 100,000, a refusal gets no deferred marker, because
+an outage must not grow the state without a bound. Nor does a refusal whose ID a [withdrawn reuse](bug-reuse-overtakes-refusal.md) has had.
+A ledger that returns while the shard is down gets its markers only after the shard's return.
 
-A marker is lost with that leader, with its one call, or beyond the bound (`TestKnownIssueDeferredMarkerSurvivesALeaderChange`). Keeping
-the cycles in the replicated state would let an outage grow it without a bound. Nothing helps if the shard stops before the ledger returns.
-By reading, no marker is deferred if the shard derives the refusal from the ledgers: after a gateway's marker, or with distant clocks.
+**Tests.** `unreachable_ledger_test.go` in `internal/settlement/outcome`, and `TestDeferredMarkersAreBounded` in `internal/settlement/coordinator`.

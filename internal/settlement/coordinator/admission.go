@@ -52,6 +52,8 @@ type load struct {
 	unconfirmedCount int
 	// unadmittedCount is part of no other count.
 	unadmittedCount int
+	// deferredMarkerBytes is the size of the records with deferred markers, which are part of no count.
+	deferredMarkerBytes int
 	// pendingCounts is maintained only while conditions.isLagging.
 	pendingCounts byLedger[int]
 }
@@ -242,6 +244,8 @@ func (r *Record) getAwaitedLedgers(unavailable wire.LedgerSet) wire.LedgerSet {
 func (m *Machine) countRecord(record *Record, delta int) {
 	switch {
 	case record.phase == phaseRetired:
+	case record.hasDeferredMarkers():
+		m.load.deferredMarkerBytes += delta * (recordOverheadBytes + len(record.submission))
 	case record.isUnadmitted:
 		m.load.unadmittedCount += delta
 	case record.phase == phaseCancelling:

@@ -67,7 +67,10 @@ type attemptProgress struct {
 	markers     markerDigests
 	// refusalCopyCount counts the calls of copyLateRefusal.
 	refusalCopyCount uint8
-	losses           lossEvidence
+	// sentMarkerLegs are on ledgers whose deferred marker is not sent again before markerRetryMS.
+	sentMarkerLegs legSet
+	markerRetryMS  int64
+	losses         lossEvidence
 }
 
 // deadline is a time that is fixed by the first check.

@@ -125,6 +125,11 @@ func (m *Machine) applyAbort(record *Record, abort *pb.AbortDecision) {
 func (m *Machine) finishCycle(record *Record, status pb.CycleStatus, reason pb.RefusalReason) {
 	m.reportOutcome(record, status, reason)
 	m.records.releaseSubmissionID(record)
+	if status == pb.CycleStatus_CYCLE_STATUS_REFUSED && record.isUnadmitted && m.canDeferMarkers() {
+		record.reason = reason
+		m.endPhase(record, phaseCancelling)
+		return
+	}
 	if record.phase == phaseAborted && !record.isUnadmitted ||
 		status == pb.CycleStatus_CYCLE_STATUS_REFUNDED && m.entry.Version >= unconfirmedRefundVersion {
 		m.endPhase(record, phaseCancelling)

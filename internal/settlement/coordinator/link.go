@@ -40,6 +40,8 @@ type Call struct {
 	isFinished bool
 	// readsProgress marks a query of a takeover, which has no tasks either.
 	readsProgress bool
+	// markers replaces tasks in a call of appendMarkerCalls.
+	markers []task
 }
 
 // link is the Driver's connection to one ledger.
@@ -50,8 +52,10 @@ type link struct {
 	queues        [callKindCount]taskQueue
 	// calls holds the calls with tasks, oldest first, until they are finished.
 	calls []*Call
-	// refusalCopies holds the commands of copyLateRefusal and deferMarkers that have yet to be sent.
+	// refusalCopies holds the commands of copyLateRefusal that have yet to be sent.
 	refusalCopies []*pb.LedgerCommand
+	// markers holds the tasks of advanceDeferredMarkers that have yet to be sent.
+	markers []task
 	// digests holds those of addDigest that have yet to be sent.
 	digests []*pb.RecordDigestsCommand
 }
@@ -75,7 +79,7 @@ func (d *Driver) appendCalls(calls []*Call, target *link) []*Call {
 		calls, target.calls = append(calls, queue.closedCalls...), append(target.calls, queue.closedCalls...)
 		queue.closedCalls = slices.Delete(queue.closedCalls, 0, len(queue.closedCalls))
 	}
-	return target.appendRefusalCopies(calls)
+	return target.appendRefusalCopies(target.appendMarkerCalls(calls))
 }
 
 func (l *link) finishCall(call *Call) {
@@ -124,6 +128,9 @@ func (d *Driver) HandleResponse(call *Call, response []byte, nowMS int64) error 
 	case call.readsProgress:
 		call.isFinished = true
 		return d.handleProgress(source, response)
+	case len(call.markers) > 0:
+		call.isFinished = true
+		return d.confirmMarkers(call, response)
 	case len(call.tasks) == 0:
 		call.isFinished = true
 		return d.handleStatus(source, response)

@@ -107,6 +107,8 @@ func (d *Driver) advanceCycle(c *cycle) {
 		d.advanceUndecided(c)
 	case phase == phaseRevealed:
 		d.advanceRevealed(c)
+	case c.record.hasDeferredMarkers():
+		d.advanceDeferredMarkers(c)
 	case phase == phaseCancelling && c.record.reason == reasonNone:
 		d.advanceRefunded(c)
 	default:

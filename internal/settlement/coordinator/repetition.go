@@ -30,6 +30,11 @@ func getIDKey(submissionID string) machine.IDKey {
 	return machine.NewIDKey(idSubmission, "", submissionID)
 }
 
+func (m *Machine) hasUsedID(submissionID string) bool {
+	_, isUsed := m.history.GetID(getIDKey(submissionID))
+	return isUsed
+}
+
 // registerFinderBatch returns false for a resent batch. A finder repeats an ID only with its
 // whole batch, so one history key for the batch replaces a used ID for each cycle.
 func (m *Machine) registerFinderBatch(firstID string) bool {

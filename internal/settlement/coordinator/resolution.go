@@ -100,7 +100,6 @@ func (d *Driver) advanceAborted(c *cycle) {
 		d.endAbandonedCycle(c)
 	case c.refusalMarker != reasonNone && !c.losses.hasEarlierCycle && !d.mayMissAbandonment(c):
 		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUSED, c.refusalMarker)
-		d.deferMarkers(c, c.refusalMarker)
 	case (c.refusalMarker == reasonNone || c.losses.hasEarlierCycle) &&
 		c.answered[taskCancel]|d.selectUnavailableLegs(c) == allLegs:
 		d.deriveOutcome(c)

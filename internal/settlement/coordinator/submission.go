@@ -142,16 +142,26 @@ func (m *Machine) startCycle(submission *wire.Submission, refusal *pb.DerivedRef
 		return &pb.SubmissionResult{Error: errOverloaded}
 	}
 	if reason == reasonNone || record.isUnadmitted {
-		stored := m.records.addRecord(&record)
-		m.countRecord(stored, 1)
-		m.publishChange(stored)
+		m.storeRecord(&record)
 		return nil
 	}
+	// A reserved ID has had its one record (S7).
+	defersMarkers := isReported && m.canDeferMarkers() && !m.hasUsedID(submission.ID)
 	m.reportOutcome(&record, pb.CycleStatus_CYCLE_STATUS_REFUSED, reason)
+	if defersMarkers {
+		record.phase, record.reason, record.isUnadmitted = phaseCancelling, reason, true
+		m.storeRecord(&record)
+	}
 	if !m.entry.NeedsResponses {
 		return nil
 	}
 	return &pb.SubmissionResult{Cycle: m.renderer.BuildCycle(&m.outcome)}
+}
+
+func (m *Machine) storeRecord(record *Record) {
+	stored := m.records.addRecord(record)
+	m.countRecord(stored, 1)
+	m.publishChange(stored)
 }
 
 // validateSubmission checks what the shard itself depends on. The gateway has

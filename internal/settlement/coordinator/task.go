@@ -88,7 +88,7 @@ func (t task) isNeeded() bool {
 	if t.kind == taskReveal || t.kind == taskClaim {
 		return t.isCurrent() && !t.cycle.record.hasOutcome()
 	}
-	return t.isCurrent()
+	return t.isCurrent() && !t.cycle.record.hasDeferredMarkers()
 }
 
 // appendCommand adds the command of t to batch.

@@ -19,8 +19,6 @@ const (
 	maxUnadmittedCycles = 1_000
 	// unreachableWaitMS lets a shard that was itself cut off hear of a gateway's refusal, from a ledger or a gateway.
 	unreachableWaitMS = 2_000
-	// maxDeferredMarkers bounds the memory that an unavailable ledger costs (S10).
-	maxDeferredMarkers = 50_000
 )
 
 // errOverloaded is never modified.
@@ -68,22 +66,6 @@ func (d *Driver) endUnreachableRefusal(c *cycle) (isHandled bool) {
 		d.flagIfOverdue(c, c.allLegs)
 	} else if c.unreachableDeadline.hasPassed(d.nowMS, unreachableWaitMS) {
 		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUSED, c.record.reason)
-		d.deferMarkers(c, c.record.reason)
 	}
 	return true
-}
-
-// deferMarkers has each unavailable ledger of c get a marker with reason when it returns. Only this leader keeps them.
-// An admitted cycle needs none, because it stays until its cancellations are answered.
-func (d *Driver) deferMarkers(c *cycle, reason pb.RefusalReason) {
-	if !c.record.isUnadmitted || d.selectUnavailableLegs(c) == 0 {
-		return
-	}
-	command := c.buildRefusalCopy()
-	command.GetAbandon().Reason = reason
-	for _, ledger := range c.record.getLedgerSet().ListLedgers() {
-		if target := &d.links[ledger]; target.health.isUnavailable && len(target.refusalCopies) < maxDeferredMarkers {
-			target.refusalCopies = append(target.refusalCopies, command)
-		}
-	}
 }

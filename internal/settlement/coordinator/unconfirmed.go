@@ -35,7 +35,8 @@ func (m *Machine) prepareCancellingQuery(hashlock []byte) queryStep {
 		defer records.Release()
 		isCancelling := false
 		for record := range records.iterateRecords() {
-			isCancelling = isCancelling || record.hasOutcome() && hasAttempt(&record.terms.Hashlock, nil, hashlock)
+			isCancelling = isCancelling ||
+				record.hasOutcome() && !record.isUnadmitted && hasAttempt(&record.terms.Hashlock, nil, hashlock)
 		}
 		result.IsCancelling = &isCancelling
 		return nil
@@ -44,7 +45,7 @@ func (m *Machine) prepareCancellingQuery(hashlock []byte) queryStep {
 
 // getUnconfirmedLedgers returns the empty set unless the cycle is unconfirmed.
 func (r *Record) getUnconfirmedLedgers(unavailable wire.LedgerSet) wire.LedgerSet {
-	if unavailable == 0 || r.phase != phaseCancelling {
+	if unavailable == 0 || r.phase != phaseCancelling || r.isUnadmitted {
 		return 0
 	}
 	return r.getLedgerSet() & unavailable

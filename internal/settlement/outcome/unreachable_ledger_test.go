@@ -39,9 +39,44 @@ func TestRefusalWithoutALedgerGetsItsMarkerAfterTheOutage(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDeferredMarkerSurvivesALeaderChange(t *testing.T) {
-	err := compareAnswers(answerLedgerUnavailable, repeatRefusalAfterReuse(t, true))
-	knownissue.ExpectFailure(t, "has answer="+answerConflict, err)
+func TestDeferredMarkerSurvivesALeaderChange(t *testing.T) {
+	if err := compareAnswers(answerLedgerUnavailable, repeatRefusalAfterReuse(t, true)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestDeferredMarkerIsRepeatedWithTheLoggedReason(t *testing.T) {
+	for _, expected := range []string{answerLedgerUnavailable, answerAbandoned} {
+		t.Run(expected, func(t *testing.T) {
+			cluster := sim.NewCluster(t)
+			submission, g := preparePair(cluster, "cycle", 1, 2), newGateway(t, cluster)
+			cluster.GetLedger(2).IsDown, g.unreachableLedgers = true, []uint32{2}
+			cluster.RunFor(5 * time.Second)
+			if expected == answerAbandoned {
+				newIsolatedGateway(t, cluster, 2, 3, 4).requireAnswer(submission, expected)
+			}
+			g.requireAnswer(submission, expected)
+			listed, found := listCycles(cluster, &pb.InFlightCyclesQuery{Unconfirmed: true}), g.lookUpCycle("cycle")
+			if len(listed)+len(found.UnconfirmedLedgers) > 0 {
+				t.Errorf("the list has %v and the look-up {%v}, expected no unconfirmed_ledgers", listed, found)
+			}
+			lostCount := 0
+			cluster.Intercept = func(message *sim.Message) {
+				var request pb.LedgerRequest
+				if lostCount == 0 && message.Ledger == 2 && request.UnmarshalVT(message.Payload) == nil &&
+					len(request.Commands) > 0 && request.Commands[0].GetAbandon() != nil {
+					message.IsLost, lostCount = true, 1
+				}
+			}
+			cluster.GetLedger(2).IsDown = false
+			cluster.RunFor(10 * time.Second)
+			if phase := cluster.Shard.GetRecord("cycle").GetPhase(); phase != pb.CyclePhase_CYCLE_PHASE_RETIRED || lostCount != 1 {
+				t.Errorf("phase=%s and lost_count=%d, expected RETIRED and 1", phase, lostCount)
+			}
+			newIsolatedGateway(t, cluster, 1).requireAnswer(halveAmount(submission), answerConflict)
+			newIsolatedGateway(t, cluster, 1).requireAnswer(submission, expected)
+		})
+	}
 }
 
 func TestRefusalWithoutOneOfItsLedgersGetsThatMarkerAfterTheOutage(t *testing.T) {
