@@ -24,11 +24,20 @@ From reading: a shard that reached none of the ledgers refused the repetition af
 submission, so for `id_retention` after its loss it now waits for one of them (`TestShardWithALossRefusesNoRepetitionWithoutItsLedgers`).
 Such a submission can then be `IN_DOUBT` until a ledger returns.
 
+## A reuse before the repetition
+
+A reuse of the ID with other content got `ID_CONFLICT`, but so did the later repetition, because the shard does not know the first digest. The
+reuse also replaced that digest on the ledgers. One that differed only in `no_wait` got the first outcome.
+
+Now the shard's conflict is final only for the withdrawn content. For any other, a gateway reads the ledgers, and answers with the first cycle if
+it matches. A ledger keeps the digest of a cycle that it has claimed in its only attempt, and the shard compares it. That costs one more look-up
+of a used ID for each client's cycle. The shard logs no outcome for such an ID, so it gets `ID_CONFLICT` once the ledgers' history has expired.
+`TestReuseAfterAShardsLossDoesNotTakeTheID` shows it.
+
 ## Still open
 
 - The repetition's outcome has the new cycle ID (`TestKnownIssueRepetitionAfterAShardsLossHasTheFirstCycleID`). A fix needs a shard
   to log another cycle's terms as its own.
-- A reuse of the ID with other content that precedes the repetition takes the ID (`TestKnownIssueReuseAfterAShardsLossDoesNotTakeTheID`).
-  If they share a ledger, it gets `ID_CONFLICT`, but so does the repetition. Reserving the ID for the first digest would be worse, because the
-  shard answers that content with `REFUSED`. One wholly
-  on other ledgers meets no trace of the first cycle.
+- A reuse wholly on other ledgers meets no trace of the first cycle, and takes the ID
+  (`TestKnownIssueReuseOnOtherLedgersAfterAShardsLossIsAConflict`). Only the first cycle's ledgers know the ID. So the shard would have to ask every
+  ledger about every submission for `id_retention`, and one ledger's outage would stop them all, although other ledgers must keep settling.

@@ -15,8 +15,8 @@ a rejection the shard reads the ledgers, and both it and the gateways leave out 
 claimed first cycle, the shard logs `PARTIAL`, as it would have without its own loss.
 
 **Failed attempt.** Rejecting every swap of an expired ID also took a cycle's own late reservation for a second cycle
-(`TestReservationThatArrivesAfterItsAbortIsRefused`). Without a claim, the used ID therefore counts only during the swap's lease. A second cycle
-whose commands arrive later locks nothing, but can be `REFUSED` instead of getting `ID_CONFLICT`.
+(`TestReservationThatArrivesAfterItsAbortIsRefused`). The used ID then counted only during the swap's lease, so a second cycle whose ledger
+paused past it was `REFUSED` with another reason. Now the used ID stores the second of its cycle's first timeout, which tells the two apart.
 
 **Cost.** The repetition of an expired refusal or refund gets `ID_CONFLICT`, like that of an expired settlement. So can
 [an ID just past `id_retention`](bug-late-marker-outlives-id.md).
@@ -24,7 +24,8 @@ whose commands arrive later locks nothing, but can be `REFUSED` instead of getti
 **Limit.** If the shard reaches only ledgers without a trace of the first cycle, its refusal can have
 [another reason](bug-one-id-two-verdicts.md). A refusal that reached no ledger is lost with the shard's data.
 
-**Tests.** `TestRepetitionAfterAShardsLossKeepsAnUnsettledOutcome`, `TestRepetitionEndsAfterTheShardAndALedgerLostTheCycle`.
+**Tests.** `TestRepetitionAfterAShardsLossKeepsAnUnsettledOutcome`, `TestRepetitionEndsAfterTheShardAndALedgerLostTheCycle`,
+`TestExpiredRefusalGetsNoOtherReasonAfterAShardsLoss`.
 
 **Unreproduced lead** of an independent test, by reading. After a shard's accepted loss, `joinAttempts` may merge two cycles' locks into
 `REFUNDED` if the shard stops before it cancels the second.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -23,19 +24,22 @@ func (d *Driver) mayHaveLostUsedIDs() bool {
 }
 
 // withdrawReuse reports whether c.views show an earlier cycle that has expired, or has other content than c. It then
-// withdraws c. The digest of that content is unknown, so the ID is reserved for one that differs from that of c.
+// withdraws c. The digest of that content is unknown, so gateways take its outcome from the ledgers.
 func (d *Driver) withdrawReuse(c *cycle, derived *pb.Cycle) (isWithdrawn bool) {
 	if isFinderID(c.record.terms.SubmissionID) {
 		return false
 	}
 	isWithdrawn = c.isEarlierCycle(derived) && !swap.MatchesSubmission(derived, d.getSubmission(&c.record).BuildMessage())
+	digest := c.record.computeMarkerDigest()
 	for _, view := range c.views {
-		isWithdrawn = isWithdrawn || view.Record.GetExpired()
+		stored := view.Record.GetSubmissionDigest()
+		isWithdrawn = isWithdrawn || view.Record.GetExpired() ||
+			c.isEarlierCycle(derived) && stored != 0 && stored != digest && swap.HasLegInState(view.Record, pb.LegClaimed)
 	}
 	if isWithdrawn {
 		d.proposeDecision(c, proposal{
 			kind: proposalOutcome, status: pb.CycleStatus_CYCLE_STATUS_REFUSED, reason: c.record.reason,
-			rivalDigest: ^c.record.computeMarkerDigest(),
+			rivalDigest: wire.BuildLostCycleDigest(digest),
 		})
 	}
 	return isWithdrawn

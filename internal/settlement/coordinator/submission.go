@@ -111,7 +111,10 @@ func (m *Machine) applySubmission(
 		return m.answerFinishedRepetition(submission, used)
 	case isUsed:
 		if conflict := checkReservedID(submission, used); conflict != nil {
-			return &pb.SubmissionResult{Error: conflict}
+			// Only the ledgers can tell whether submission repeats a cycle that the shard has lost.
+			withdrawn := wire.GetWithdrawnDigest(used.Digest)
+			mayBeLost := withdrawn != 0 && withdrawn != submission.ComputeMarkerDigest()
+			return &pb.SubmissionResult{Error: conflict, Provisional: mayBeLost && refusal == nil}
 		}
 		refusal = &pb.DerivedRefusal{Reason: swap.ReasonAbandoned}
 	case shards.GetLast(submission.ID) != m.shard:

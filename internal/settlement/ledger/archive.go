@@ -12,7 +12,7 @@ import (
 // archiveSubmission records a submission that has no open leg, unless the journal alone holds it.
 func (l *Ledger) archiveSubmission(record *pb.SubmissionRecord) {
 	l.storeMessage(l.buildKey(keySubmission, record.SubmissionId), record)
-	recordSubmissionID(l.history, record)
+	recordSubmissionID(l.history, record, l.buildUsedID(record))
 	l.recordRefusedID(record)
 }
 

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -54,6 +55,14 @@ func (l *Ledger) isFenced(state *swapState) bool {
 // earlierCycleVersion is the first version that rejects a swap for hasEarlierCycle.
 const earlierCycleVersion = 5
 
+// buildUsedID returns the used ID of record, whose detail is the second of its cycle's first timeout.
+func (l *Ledger) buildUsedID(record *pb.SubmissionRecord) machine.IDRecord {
+	if l.version < earlierCycleVersion || len(record.Swaps) == 0 {
+		return machine.IDRecord{}
+	}
+	return machine.IDRecord{Detail: machine.GetIDSecond(record.Swaps[0].Terms.FirstTimeoutMs)}
+}
+
 // hasEarlierCycle reports whether first, the record of a client's submission, has another cycle than that of terms.
 // Only a shard that has lost its data starts a second one, whose claims or marker would contradict the first outcome.
 func (l *Ledger) hasEarlierCycle(first *swapState, terms *wire.Terms) bool {
@@ -62,9 +71,11 @@ func (l *Ledger) hasEarlierCycle(first *swapState, terms *wire.Terms) bool {
 	}
 	if !first.hasAttempt() {
 		// A marker without an attempt refuses the legs itself. So does the end of the lease, after
-		// which an expired attempt without a claim may be one of this cycle.
+		// which an expired attempt without a claim or a stored first timeout may be one of this cycle.
 		used, isUsed := l.history.GetID(getSubmissionIDKey(terms.SubmissionID))
-		return isUsed && first.owner.refusal == noRefusal && (used.Cursor != 0 || l.timeMS < terms.LeaseUntilMS)
+		hasOtherTimeout := used.Detail != 0 && used.Detail != machine.GetIDSecond(terms.FirstTimeoutMS)
+		return isUsed && first.owner.refusal == noRefusal &&
+			(used.Cursor != 0 || hasOtherTimeout || l.timeMS < terms.LeaseUntilMS)
 	}
 	for state := range l.swaps.listSwaps(first) {
 		if state.firstTimeoutMS != terms.FirstTimeoutMS {

@@ -18,6 +18,10 @@ func (l *Ledger) recordDigests(command *pb.RecordDigestsCommand) *pb.LedgerResul
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "command has no known kind")
 	}
 	for index, id := range command.GetSubmissionIds() {
+		if used, _ := l.history.GetID(getSubmissionIDKey(id)); used.Cursor != 0 {
+			// The ID's cycle is claimed, so this digest may be that of a reuse after a shard's loss.
+			continue
+		}
 		l.history.PutID(machine.NewIDKey(idSubmissionDigest, "", id), machine.IDRecord{Digest: command.Digests[index]})
 	}
 	return accepted

@@ -39,7 +39,7 @@ func (l *Ledger) loadMarker(id string) *pb.SubmissionRecord {
 func (l *Ledger) recordRefusedID(record *pb.SubmissionRecord) {
 	if l.version >= durableRefusalVersion && len(record.Swaps) > 0 && record.Refusal != noRefusal &&
 		!isFinderID(record.SubmissionId) && !l.hasJoinedSubmission(record.SubmissionId) {
-		l.history.PutID(getSubmissionIDKey(record.SubmissionId), machine.IDRecord{})
+		l.history.PutID(getSubmissionIDKey(record.SubmissionId), l.buildUsedID(record))
 	}
 }
 

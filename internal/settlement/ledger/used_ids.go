@@ -25,6 +25,7 @@ const (
 	idRequest = 'r'
 	// idSubmission, submission ID: a client's cycle that this ledger took part in, or with a verdict a gateway's
 	// refusal marker; see durableRefusalVersion. It has a cursor if the journal alone holds the submission.
+	// Its detail is that of buildUsedID, or 0.
 	idSubmission = 's'
 	// idRestoreHold, debtor, ID: the digest of Reapplication.awaited_request_id while the debtor's hold is for that
 	// write, and otherwise 0.
@@ -81,9 +82,9 @@ func buildClosedRecord(debtDigest uint64, state pb.ObligationState, cursor uint6
 }
 
 // recordSubmissionID keeps a repetition of the submission from being abandoned after its history has expired.
-func recordSubmissionID(history machine.History, record *pb.SubmissionRecord) {
+func recordSubmissionID(history machine.History, record *pb.SubmissionRecord, used machine.IDRecord) {
 	if len(record.Swaps) > 0 && record.Refusal == noRefusal && !isFinderID(record.SubmissionId) {
-		history.PutID(machine.NewIDKey(idSubmission, "", record.SubmissionId), machine.IDRecord{})
+		history.PutID(machine.NewIDKey(idSubmission, "", record.SubmissionId), used)
 	}
 }
 

@@ -31,5 +31,5 @@ func (i IDImporter) ImportRejectedPost(debtor, id string, digest uint64, code pb
 
 // ImportSubmission records a submission that has no open leg.
 func (i IDImporter) ImportSubmission(record *pb.SubmissionRecord) {
-	recordSubmissionID(i.History, record)
+	recordSubmissionID(i.History, record, machine.IDRecord{})
 }

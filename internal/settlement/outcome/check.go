@@ -92,7 +92,7 @@ func (t *Tracker) listDueWaiters() (due []*waiter, hasRefusals bool) {
 }
 
 // checkWithShard resubmits the cycles that the shard does not know. It returns the
-// waiters that the shard has failed for too long to admit, to answer about or to resolve.
+// waiters that the shard has failed for too long to admit, to answer about or to resolve, or may have lost.
 func (t *Tracker) checkWithShard(ctx context.Context, waiters []*waiter) (expired []*waiter) {
 	hasFailed := false
 	for _, chunk := range t.chunkForShard(ctx, waiters) {
@@ -108,7 +108,11 @@ func (t *Tracker) checkWithShard(ctx context.Context, waiters []*waiter) (expire
 		for index, pending := range chunk {
 			switch isRecent := t.getAge(pending) < 2*shardTimeout; {
 			case index < len(digests) && digests[index] != 0 && digests[index] != pending.computeDigest():
-				t.answerConflict(pending)
+				if pending.observeLostCycle(digests[index]) {
+					expired = append(expired, pending)
+				} else {
+					t.answerConflict(pending)
+				}
 			case index < len(cycles) && t.hasRival(pending, cycles[index]):
 				// Only the answer to a submission tells whether the conflict is final.
 				t.updateWaiter(pending, &pb.Cycle{})
@@ -169,7 +173,7 @@ func (t *Tracker) checkWithLedgers(
 }
 
 func (t *Tracker) applyDerivation(pending *waiter, derived *derivation) {
-	if derived.isConflict {
+	if derived.isConflict || derived.lacksLostCycle() {
 		t.answerConflict(pending)
 		return
 	}
@@ -191,8 +195,8 @@ func (t *Tracker) newDerivation(pending *waiter) *derivation {
 	defer t.mutex.Unlock()
 	return &derivation{
 		submissionID: pending.id, ledgers: listLedgers(submission), submission: submission, digest: digest,
-		shard: uint32(t.config.Shard), isAccepted: pending.isAccepted, isContested: pending.isContested,
-		abortReason: pending.abortReason,
+		shard: uint32(t.config.Shard), isAccepted: pending.isAccepted, abortReason: pending.abortReason,
+		isContested: pending.isContested || pending.withdrawnDigest != 0, withdrawnDigest: pending.withdrawnDigest,
 	}
 }
 
@@ -209,8 +213,8 @@ func (t *Tracker) updateWaiter(pending *waiter, cycle *pb.Cycle) bool {
 	now, submission := t.environment.GetTime(), pending.buildSubmission()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	// A cycle that the waiter has not sent is an earlier submission's.
-	pending.isDuplicate = pending.isDuplicate || pending.isUnsent && cycle.CycleId != ""
+	// A cycle that the waiter has not sent, or that the shard has lost, is an earlier submission's.
+	pending.isDuplicate = pending.isDuplicate || (pending.isUnsent || pending.withdrawnDigest != 0) && cycle.CycleId != ""
 	switch {
 	case cycle.Status.IsFinal() || !swap.MatchesSubmission(cycle, submission):
 		t.answerCycleLocked(pending, cycle, now)

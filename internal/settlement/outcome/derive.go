@@ -34,6 +34,8 @@ type derivation struct {
 	isAccepted, isContested bool
 	// abortReason is a result of takeAbortReason.
 	abortReason pb.RefusalReason
+	// withdrawnDigest is that of the waiter.
+	withdrawnDigest uint64
 	// These are set only for the finder's own cycle.
 	deadlineMS, minFirstTimeoutMS int64
 
@@ -139,7 +141,8 @@ func (d *derivation) observeViews(views ledgerViews) {
 func (d *derivation) hasOtherContent(views ledgerViews) bool {
 	for _, view := range views {
 		digests := view.Record.GetSettledDigests()
-		if digest := view.Record.GetSubmissionDigest(); len(digests) == 0 && digest != 0 {
+		// A withdrawn reuse may have replaced the digest of an unclaimed cycle.
+		if digest := view.Record.GetSubmissionDigest(); len(digests) == 0 && digest != 0 && digest != d.withdrawnDigest {
 			digests = []uint64{digest}
 		}
 		if d.submission != nil && len(digests) > 0 && !slices.Contains(digests, d.digest) {

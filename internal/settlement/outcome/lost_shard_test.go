@@ -106,21 +106,66 @@ func TestKnownIssueRepetitionAfterAShardsLossHasTheFirstCycleID(t *testing.T) {
 	knownissue.ExpectFailure(t, "status=CYCLE_STATUS_SETTLED has cycle_id", err)
 }
 
-func TestKnownIssueReuseAfterAShardsLossDoesNotTakeTheID(t *testing.T) {
-	for name, lastLedger := range map[string]uint32{"same ledgers": 3, "other ledger": 4} {
+func TestReuseAfterAShardsLossDoesNotTakeTheID(t *testing.T) {
+	for name, changeContent := range map[string]func(*pb.CycleSubmission){
+		"same ledgers": func(reuse *pb.CycleSubmission) { setAmount(reuse, 20) },
+		"other ledger": func(reuse *pb.CycleSubmission) { setAmount(reuse, 20); reuse.Legs[2].Ledger = 4 },
+		"no_wait":      func(reuse *pb.CycleSubmission) { reuse.NoWait = true },
+	} {
 		t.Run(name, func(t *testing.T) {
 			cluster, submission := loseClaimedCycle(t, 3, 40*time.Second)
-			reuse, g := proto.CloneOf(submission), newGateway(t, cluster)
-			setAmount(reuse, 20)
-			reuse.Legs[2].Ledger = lastLedger
-			var err error
-			if answer := g.submitCycle(reuse); answer != answerConflict {
-				err = fmt.Errorf("the reuse has answer=%s, expected %s", answer, answerConflict)
-			} else if answer = g.submitCycle(submission); answer != answerSettled {
-				err = fmt.Errorf("the repetition has answer=%s, expected %s", answer, answerSettled)
+			reuse, g, cycleID := proto.CloneOf(submission), newGateway(t, cluster), cluster.DeriveCycle("cycle").CycleId
+			changeContent(reuse)
+			g.requireAnswer(reuse, answerConflict)
+			newIsolatedGateway(t, cluster).requireAnswer(submission, answerSettled)
+			result := g.waitForAnswer(g.startSubmissions(submission))
+			if describeResult(result) != answerSettled || result.Cycle.CycleId != cycleID || !result.Duplicate {
+				t.Fatalf("result={%v}, expected a settled duplicate with cycle_id=%s", result, cycleID)
 			}
-			knownissue.ExpectFailure(t, "the repetition has answer="+answerConflict, err)
+			elsewhere := cluster.PostCycle("cycle", 1, sim.Hop{Payer: "erin", Ledger: 4}, sim.Hop{Payer: "frank", Ledger: 4})
+			for _, other := range []*pb.CycleSubmission{reuse, halveAmount(submission), elsewhere} {
+				g.requireAnswer(other, answerConflict)
+			}
+			requireOneClaimOnEachLedger(t, cluster)
 		})
+	}
+}
+
+func TestKnownIssueReuseOnOtherLedgersAfterAShardsLossIsAConflict(t *testing.T) {
+	cluster, _ := loseClaimedCycle(t, 3, 40*time.Second)
+	reuse := cluster.PostCycle("cycle", 1, sim.Hop{Payer: "erin", Ledger: 4}, sim.Hop{Payer: "frank", Ledger: 4})
+	reuse.DeadlineMs = 1
+	answer := newGateway(t, cluster).submitCycle(reuse)
+	knownissue.ExpectFailure(t, "has answer="+answerDeadline, compareAnswers(answerConflict, answer))
+}
+
+func TestRepetitionAfterAWithdrawnReuseAwaitsItsLedgers(t *testing.T) {
+	cluster, submission := loseClaimedCycle(t, 3, 40*time.Second)
+	g := newGateway(t, cluster)
+	g.requireAnswer(halveAmount(submission), answerConflict)
+	g.unreachableLedgers = []uint32{1, 2, 3}
+	received := g.startSubmissions(submission)
+	g.runFor(20 * time.Second)
+	g.unreachableLedgers = nil
+	if answer := describeResult(g.waitForAnswer(received)); answer != answerSettled {
+		t.Errorf("answer=%s, expected %s", answer, answerSettled)
+	}
+}
+
+// The ledgers get the commands of the repetition only after its lease.
+func TestExpiredRefusalGetsNoOtherReasonAfterAShardsLoss(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	submission := postCycleOnLedger2(cluster)
+	submission.Legs[0].Allocations[0].ObligationId = "unknown"
+	loseUnsettledCycle(cluster, submission, 0, time.Second)
+	cluster.GetLedger(2).ExpireHistory()
+	g := newGateway(t, cluster)
+	cluster.GetLedger(2).IsDown, g.unreachableLedgers = true, []uint32{2}
+	received := g.startSubmissions(submission)
+	g.runFor(40 * time.Second)
+	cluster.GetLedger(2).IsDown, g.unreachableLedgers = false, nil
+	if answer := describeResult(g.waitForAnswer(received)); answer != answerConflict {
+		t.Errorf("answer=%s, expected %s as without the outage", answer, answerConflict)
 	}
 }
 
@@ -161,7 +206,7 @@ func TestRepetitionAfterAShardsLossKeepsAnUnsettledOutcome(t *testing.T) {
 		"marker on ledger 1": {2, 10 * time.Second, answerLedgerUnavailable},
 		"marker on ledger 2": {1, 10 * time.Second, answerLedgerUnavailable},
 	} {
-		for _, variant := range []string{"admitted", "past its deadline", "expired"} {
+		for _, variant := range []string{"admitted", "past its deadline", "expired", "after a reuse"} {
 			t.Run(name+"/"+variant, func(t *testing.T) {
 				cluster := sim.NewCluster(t)
 				submission, expected := preparePair(cluster, "cycle", 1, 2), testCase.expected
@@ -175,6 +220,11 @@ func TestRepetitionAfterAShardsLossKeepsAnUnsettledOutcome(t *testing.T) {
 					cluster.GetLedger(1).ExpireHistory()
 					cluster.GetLedger(2).ExpireHistory()
 					newGateway(t, cluster).requireAnswer(submission, answerConflict)
+					return
+				}
+				if variant == "after a reuse" {
+					newGateway(t, cluster).requireAnswer(halveAmount(submission), answerConflict)
+					newGateway(t, cluster).requireAnswer(submission, expected)
 					return
 				}
 				newGateway(t, cluster).requireAnswer(submission, expected)

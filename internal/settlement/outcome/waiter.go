@@ -39,6 +39,8 @@ type waiter struct {
 	isUndecidedOnLedgers, isUsedOnLedgers bool
 	// abortReason is the last result of takeAbortReason. Only CheckWaiters uses it.
 	abortReason pb.RefusalReason
+	// withdrawnDigest is the result of wire.GetWithdrawnDigest for the shard's digest. Only CheckWaiters uses it.
+	withdrawnDigest uint64
 
 	// The tracker's mutex guards the other fields.
 
