@@ -26,5 +26,8 @@ tens of thousands of repetitions beyond their bound. Now 4,000 waiters share one
 
 A settlement that only the shard has logged reads `IN_DOUBT` while both the shard and one of its ledgers are down
 (`TestKnownIssueLoggedSettlementIsReadWithoutItsShardAndOneLedger`). The other ledgers then hold the same as if that ledger had not
-claimed, in which case `SETTLED` would be false. A fix needs a third write on every ledger of every cycle before the shard reports it,
-which has not been tried.
+claimed, in which case `SETTLED` would be false.
+
+**Failed attempt.** The shard sent the record of each settlement to the cycle's ledgers, as a third write. The look-up then was `UNAVAILABLE`
+instead of `SETTLED`, because no reachable group has the missing ledger's legs. A ledger must not learn who is on another's legs, and `SETTLED` with
+empty legs fails the audit, as above. So the write was not kept: every cycle would pay for it, and only a repeated submission would gain.

@@ -72,3 +72,10 @@ and reports its reason. The gateway marks ledger 1, reads both markers, and repo
 `TestShardAdoptsTheReasonOfAGatewayThatReachedOneLedger` fails. There the ledgers have the same two markers, but a gateway that reached
 only ledger 1 has reported first. So no precedence is right for both. A fix needs a further round in which the ledgers store which
 reason is about to be reported. That is not built: it adds a commit to every refusal, and leaves the case without a common ledger.
+
+**Second failed attempt.** A gateway that had found no trace, and then read the shard's marker beside its own, reported the shard's reason. Its
+answer was right, but a repetition through another gateway got `COORDINATOR_UNAVAILABLE`.
+
+**No number of rounds closes it.** Let gateway A reach only ledger 1, and the shard only ledger 2. Each must refuse, so each completes all its
+rounds. In E1 the shard reports and A dies just before it does. In E2 it is the reverse. A gateway that reaches both ledgers reads the same in
+both, and must answer without the shard. So in one of them it contradicts the only reported reason, despite a common ledger.

@@ -20,7 +20,9 @@ can then have an outcome under it. The same race had four more paths:
 | The shard fails after it has admitted the reuse. | A gateway ignores the attempts that a marker of other content has stopped. |
 
 **What is left.** The shard reads only the ledgers of the reuse. If it reaches none that the gateway has marked, the reuse keeps
-the ID. Closing that would make every admission wait for all ledgers; see the [proof](bug-one-id-two-verdicts.md) for a gateway.
+the ID. No protocol prevents that. Let a partition separate a gateway and ledgers 1 and 2 from the shard and ledgers 3 and 4. The gateway must
+refuse the original within its bound. The other side holds the same as if the original did not exist, and must settle the reuse. The ID then has two
+outcomes, and that side cannot tell a repetition of the original from a new reuse. Only its answer after the partition could be improved.
 
 **Failed attempt.** Before it answered `ID_CONFLICT`, a gateway read the submission's ledgers, and returned the refusal if a marker
 had its digest. `TestKnownIssueReuseOnUnmarkedLedgersDoesNotOvertakeARefusal` then passed, and `TestConflictThatWroteMarkersStaysAConflict`
