@@ -36,8 +36,8 @@ of a used ID for each client's cycle. The shard logs no outcome for such an ID, 
 
 ## Still open
 
-- The repetition's outcome has the new cycle ID (`TestKnownIssueRepetitionAfterAShardsLossHasTheFirstCycleID`). A fix needs a shard
-  to log another cycle's terms as its own.
+- The repetition's outcome has the new cycle ID (`TestKnownIssueRepetitionAfterAShardsLossHasTheFirstCycleID`). The test passed in an
+  unmerged attempt in which the shard logs the earlier cycle's terms, through a new field of `OutcomeDecision`.
 - A reuse wholly on other ledgers meets no trace of the first cycle, and takes the ID
   (`TestKnownIssueReuseOnOtherLedgersAfterAShardsLossIsAConflict`). Only the first cycle's ledgers know the ID. So the shard would have to ask every
   ledger about every submission for `id_retention`, and one ledger's outage would stop them all, although other ledgers must keep settling.

@@ -11,7 +11,7 @@ the ledger takes the new cycle for [a second one](bug-refunded-repetition-settle
 
 It is a regression of those two fixes. They stay, because without them an ID gets two answers within its retention.
 
-**Options, none built.** The ledger could date a used ID by the cycle's first timeout, but history expires IDs by the time of their write.
-The shard could mark its commands while it may have lost IDs, but that changes the protocol, and does not cover the marker.
+**Attempt, not merged.** Each entry carried the horizon of used IDs, and the ledger took an ID for expired once its cycle's beginning preceded
+that. Both new uses then settled on separate processes. It needs a new field of `machine.Entry`.
 
 **Test.** `TestKnownIssueExpiredIDIsNewAfterALateMarker` in `internal/settlement/ledger`.
