@@ -1,32 +1,32 @@
-# An accepted loss can discard the most complete log
+# An accepted loss discarded the most complete log
 
-**Found by** an independent test of `cluster accept-loss`, in the core's harness. It has not been run on processes. Both cases are open.
+**Found by** an independent test of `cluster accept-loss`, in the core's harness.
 
-## A prefix is elected
+## A prefix was elected
 
-**Symptom.** Every member is rolled back and rebooted, and completes its survey. The loss is reported before they append anything.
-One member gets back its latest disk without a reboot. After the acceptance, a member with a prefix of that log leads, and the holder
-is quarantined with a confirmed commit. This happens for 2 of the 3 choices of the holder, depending on the order of the campaigns.
+**Symptom.** Every member was rolled back and rebooted, and completed its survey. The loss was reported before they appended anything.
+One member got back its latest disk without a reboot. After the acceptance, a member with a prefix of that log led, and the holder
+was quarantined with a confirmed commit, for 2 of the 3 choices of the holder.
 
-**Cause.** The first survey stores the prefix in each voting record, and the peers confirm the records. `getSurveyedLog` returns the
-earlier of the surveyed and the recorded log, so no member requires the longer one.
+**Cause.** The first survey stored the prefix in each voting record. `getSurveyedLog` returned the earlier of the surveyed and the recorded log.
 
-**Not affected.** The longest log is elected if the records precede the rollback, the first survey shows the loss, or the holder has rebooted.
+**Fix.** A member that has reported a loss ignores its record there. The first idea was to do so only after an acceptance, but a returned
+disk can end the report without one.
 
-**Fix to try.** Ignore the record after an acceptance: `isConfirmed && !c.loss.isAccepted` in `getSurveyedLog`. In a trial the longest
-log was elected for every holder, and the core's earlier tests passed. No other package was run. Still to test: a member that misses
-the acceptance or restarts after it, and therefore uses its record.
+**Cost.** After a loss report, the election needs a holder of the latest log.
 
-**Tests.** `TestKnownIssueLongestLogIsElectedDespiteRecordsOfItsPrefix`, `TestLongestLogIsElectedAfterAnAcceptance`.
+**Tests.** `TestLongestLogIsElectedDespiteRecordsOfItsPrefix`, `TestDiskThatEndsALossReportIsElectedDespiteRecordsOfItsPrefix`.
 
-## The digests quarantine the most complete log
+## The digests quarantined the most complete log
 
-**Symptom.** A rolled-back group has served past a checkpoint. A returned disk has a longer log in a later term. No member refuses
-the acceptance, and the holder then stops because its state differs from that of a majority.
+**Symptom.** A rolled-back group had served past a checkpoint. A returned disk had a longer log in a later term. Its member stopped
+because its state differed from that of a majority.
 
-**Cause.** `compareDigests` exempts the holder only while its peers report `LostCommitBound`, which ends with their acceptance.
+**Cause.** `compareDigests` exempted the holder only while its peers reported `LostCommitBound`: not after their acceptance, and not with other evidence.
 
-**Fix to try.** Let `CheckLogMatching` also fail if a fenced peer's digest differs, so that the operator selects the history.
-The test must then expect that refusal. This has not been tried.
+**Fix.** The command [refuses such logs](bug-accepted-loss-joins-logs.md). A digest stops no member that reports a loss, and counts only from a peer
+that has completed a survey.
 
-**Test.** `TestKnownIssueMostCompleteLogSurvivesTheDigestsOfAnotherHistory`.
+**Cost.** At a start of the whole group, a quarantine by digests waits for a peer's survey.
+
+**Tests.** `TestMostCompleteLogSurvivesTheDigestsOfAnotherHistory`, `TestDigestsQuarantineNoMemberBeforeTheOperatorsSelection`.

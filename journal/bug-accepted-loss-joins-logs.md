@@ -1,43 +1,38 @@
-# An accepted loss joined two logs
+# An accepted loss joined two logs, or discarded one
 
-**Found by** an independent test of `cluster accept-loss`.
+**Found by** three independent tests of `cluster accept-loss`.
 
-**Symptom.** A rolled-back group served again in the term of its lost commits, until a late witness stopped it. One member got back its
-latest disk. After the acceptance it led, confirmed a withdrawal, and was quarantined by the digests. The withdrawal was undone.
+**Symptom.** A rolled-back group served again until a late witness stopped it, and one member got back its latest disk. The command exited with 0.
 
-**Cause.** Both histories had entries with the same term and index, so Raft appended the suffix of one to the other.
+- With equal terms, that member led, confirmed a withdrawal, and was quarantined by the digests. The withdrawal was undone.
+- With an election in either history, it was quarantined at index 600 against 79, which undid 500 confirmed deposits, in 4 of 6 runs.
+- In the core's harness, members served different states if the last terms differed, or if one log was compacted through the end of the other.
 
-**Fix.** A member that reports a loss compares each fenced peer's last position and time with its own log. If only the time differs, its status
-says so and it refuses the acceptance. The command then calls no member, and the operator selects the history to discard.
+**Cause.** A rolled-back group uses terms and indexes again. Raft then appends the suffix of one history to the other, and takes a later term
+for a more complete log.
 
-**Cost.** A manual step, and up to 32 entries read for each peer in the status of a member that reports a loss.
+**Fix.** The command first proves that every log is a prefix of the latest one in Raft's order. Otherwise it calls no member, and the operator
+selects the log to keep. A single log needs no proof, so that step always ends in an acceptance.
 
-**Rejected.** Digests are compared every 32 entries, so they miss a shorter divergence. An automatic quarantine of the minority would discard
-the only copy of the lost commits.
+1. Each member reports its last position, with a hash of its entries back to the last timed one, whose entropy identifies the history.
+   If those entries reach its snapshot or its applied state, a hash with that state's digest counts too.
+2. Each member reports which of those hashes its own log has. A chain of prefixes is a proof too. Two unfenced members need none, if one has the latest log.
+   A later term may replace a log's last entries if none has a request or is known to be committed, as after an idle leader's crash.
+3. The acceptance names the compared processes. A member takes it only if its survey has an answer from each, and then
+   [requires the latest log](bug-accepted-loss-elects-prefix.md) of every candidate.
 
-**Limit.** Only the last position of each log is compared, by its time in milliseconds, and only with entries that are not compacted.
-A build of state-machine version 4 compares nothing.
+**Cost.** Two more status calls to each member, whose gRPC headers carry the values. No stored format changes. The command refuses
+some harmless cases, because nothing proves them:
 
-**Tests.** `TestDivergedLogsWithEqualTermsAreDetected`, `TestNoMemberAcceptsALossWithDivergedLogs`,
+- A log ends before the first entry that any longer log has kept.
+- A deposed leader has requests that its successor replaced. A stored commit index lags, so they could be confirmed writes of another history.
+- Several members have a log, and one of them or the command is a build of state-machine version 4. Members of that build still take their own command unchecked.
+
+**Failed attempts.** The first fix looked for a contradiction: another time at a peer's last term and index. It accepted whatever it could not
+compare, which left the other two symptoms. Checkpoint digests miss a divergence of under 32 entries. A snapshot for every follower would
+prevent the join, but discard a history without the operator's selection.
+
+**Tests.** `TestAcceptanceKeepsEveryLogOrIsRefused` draws histories, disks, records, compactions and the order of the calls, and compares
+whole logs as its reference. It also passed with 2,400 trials, of which 597 were refused. `TestDivergedLogsWithEqualTermsAreDetected`,
+`TestDivergenceBeforeTheLastTermIsRefused`, `TestDivergenceInCompactedEntriesIsRefused`, `TestAcceptanceNeedsAComparisonOfTheRunningProcesses`,
 `TestAcceptanceIsRefusedUntilADivergedHistoryIsDiscarded`.
-
-## Still open
-
-An independent test of the limits found two cases in the core's harness. No fix has been tried.
-
-- **Different last terms.** Both histories use term 2, and one continues in term 3. The other has one more entry of term 2, uncommitted.
-  Neither log has the other's last position, so no member refuses. Raft replaces that entry, and the members lift their fences with
-  different states: `TestKnownIssueDivergenceBeforeTheLastTermIsRefused`. If its holders know that entry to be committed, they are quarantined
-  instead, unless [their records or digests prevail](bug-accepted-loss-elects-prefix.md): `TestCommitThatALaterTermReplacesQuarantinesItsHolders`.
-  Another independent test showed the missing refusal on real processes, with an election in either history. `accept-loss` exited with 0,
-  and the returned member was quarantined with index 600 against 79, which undid its 500 confirmed deposits. That happened in 4 of 6 runs
-  with unequal terms, and in 2 of 2 on 1329f650. With equal terms the command refused, and the deposits survived the operator's selection.
-  From reading: `hasDivergedFrom` compares only equal terms, so the election selects the history.
-- **Compaction.** This has not been run on processes.
-  No member refuses if the longer log is compacted through the last index of the shorter. At exactly that index, Raft
-  joins the logs. Beyond it the leader needs a snapshot, which the harness does not transfer; it should replace the shorter history
-  without the operator's selection: `TestKnownIssueDivergenceInCompactedEntriesIsRefused`. The test compacts the log directly, after the restart.
-
-**Fix to try.** Let the first leader of a loss epoch send a snapshot to every follower, and let a follower accept no append before it.
-That needs no comparison, so it also covers two last entries with the same time, which is untested. For the refusal, compare the time
-at the last common position of two logs, and the digests of their checkpoints where that position is compacted.

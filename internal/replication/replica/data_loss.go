@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -61,20 +60,25 @@ func (n *Node) queryWitnesses() {
 func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.GroupEmpty) (*pb.GroupEmpty, error) {
 	n := s.node
 	return &pb.GroupEmpty{}, s.serveCall(ctx, allowAdmin, func(context.Context, Caller) error {
+		headers, _ := metadata.FromIncomingContext(ctx)
+		var incarnations []uint64
+		if err := decodeHeader(headers, incarnationsHeader, &incarnations); err != nil {
+			return err
+		}
 		n.markerMutex.Lock()
 		defer n.markerMutex.Unlock()
 		var marker *pb.WitnessReport
 		var refusalErr error
-		var wasAccepted bool
+		var wasAccepted, isAccepted bool
 		n.driveCore(func(now core.Instant) {
-			wasAccepted, refusalErr = n.core.HasAcceptedDataLoss(), n.core.CheckLogMatching()
-			if refusalErr == nil && n.core.AcceptDataLoss(now) {
+			wasAccepted = n.core.HasAcceptedDataLoss()
+			if isAccepted, refusalErr = n.core.AcceptComparedLoss(now, incarnations); isAccepted {
 				marker = n.core.GetAcceptanceBound().BuildReport()
 			}
 		})
 		switch {
 		case refusalErr != nil:
-			return status.Error(codes.FailedPrecondition, refusalErr.Error())
+			return convertComparisonError(refusalErr)
 		case wasAccepted:
 			return grpc.SetHeader(ctx, metadata.Pairs(earlierEpochHeader, "true"))
 		case marker == nil:
@@ -88,7 +92,7 @@ func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.GroupEmpty) (*pb.Gro
 // AcceptDataLoss lets a group that is fenced because it has lost data continue from the most complete log that is
 // left, and returns the evidence of the loss. It needs machine.RoleAdmin, and an answer from every member. The members
 // detect a loss at different times, so it repeats the acceptance until all are unfenced in one term. It fails if the
-// group then serves in a term that may not record the loss.
+// group then serves in a term that may not record the loss. It sends no acceptance unless core.CompareLogs passes.
 func (c *Client) AcceptDataLoss(ctx context.Context) (evidence string, err error) {
 	startedAtMS := time.Now().UnixMilli()
 	firstStatuses, evidence, err := c.waitForLossReports(ctx)
@@ -113,7 +117,8 @@ func (c *Client) AcceptDataLoss(ctx context.Context) (evidence string, err error
 			err = memberErr
 		case remaining != "":
 			var isConfirmed bool
-			if isConfirmed, err = c.sendAcceptance(ctx, statuses); errors.Is(err, core.ErrDivergedLogs) {
+			// After an acceptance, a log cannot be compared between the installation of a snapshot and the next entry.
+			if isConfirmed, err = c.sendAcceptance(ctx, statuses); errors.Is(err, core.ErrDivergedLogs) && !hasStartedEpoch {
 				return evidence, err
 			}
 			hasStartedEpoch = hasStartedEpoch || isConfirmed
@@ -164,14 +169,11 @@ func (c *Client) findLossEvidence(statuses []*pb.MemberStatus) (evidence string,
 
 // sendAcceptance calls the members concurrently, because a member ignores the call once a quorum has continued.
 func (c *Client) sendAcceptance(ctx context.Context, statuses []*pb.MemberStatus) (hasStartedEpoch bool, err error) {
-	for _, member := range statuses {
-		if detail, hasDiverged := strings.CutPrefix(member.DataLoss, core.ErrDivergedLogs.Error()); hasDiverged {
-			return false, fmt.Errorf("%s cannot continue, because %w%s. Stop each member that has the history to discard, "+
-				"move its replica/ directory out of its data_directory, start it, and repeat the command",
-				c.config.Group, core.ErrDivergedLogs, detail)
-		}
+	incarnations, err := c.compareLogs(ctx)
+	if err != nil {
+		return false, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.config.SubmitTimeout)
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, incarnationsHeader, incarnations), c.config.SubmitTimeout)
 	defer cancel()
 	headers, callErrors := make([]metadata.MD, len(c.members)), make([]error, len(c.members))
 	var calls sync.WaitGroup

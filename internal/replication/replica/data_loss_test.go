@@ -205,16 +205,17 @@ func TestAcceptanceSucceedsAfterAConcurrentOne(t *testing.T) {
 	requireNoError(t, err)
 }
 
+// divergedLossMember has a log, and proves nothing about it.
 type divergedLossMember struct{ pb.GroupServiceClient }
 
 func (divergedLossMember) GetStatus(context.Context, *pb.GroupEmpty, ...grpc.CallOption) (*pb.MemberStatus, error) {
-	return &pb.MemberStatus{Role: pb.MemberRole_MEMBER_ROLE_FOLLOWER, Fenced: true, DataLoss: core.ErrDivergedLogs.Error()}, nil
+	return &pb.MemberStatus{Role: pb.MemberRole_MEMBER_ROLE_FOLLOWER, Fenced: true, DataLoss: core.ErrLostCommit.Error(), LastIndex: 1}, nil
 }
 
 func TestNoMemberAcceptsALossWithDivergedLogs(t *testing.T) {
 	group := &scriptedLossGroup{}
 	admin := &Client{members: []pb.GroupServiceClient{
-		&scriptedLossMember{group: group}, &scriptedLossMember{group: group},
+		&scriptedLossMember{group: group}, divergedLossMember{&scriptedLossMember{group: group}},
 		divergedLossMember{&scriptedLossMember{group: group}},
 	}}
 	_, err := admin.AcceptDataLoss(t.Context())

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"maps"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 
@@ -16,18 +15,15 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// recordHistory returns a stopped group that has committed key, and its last term.
-func recordHistory(t *testing.T, key string) (g *testGroup, term uint64) {
-	g = startGroup(t, nil)
+// recordHistory returns a stopped group that has committed key.
+func recordHistory(t *testing.T, key string) *testGroup {
+	g := startGroup(t, nil)
 	g.addKey(key)
 	g.expectOrdinals(key, map[string]uint64{key: 1})
-	leader, followers := g.waitForLeader()
-	// The leader stops last, so that no election follows.
-	for _, member := range append(followers, leader) {
-		term = max(term, member.node.GetStatus().Term)
+	for _, member := range g.members {
 		g.killMember(member)
 	}
-	return g, term
+	return g
 }
 
 // expectOrdinals compares each member's state with expected, once the member has applied lastKey.
@@ -45,19 +41,13 @@ func (g *testGroup) expectOrdinals(lastKey string, expected map[string]uint64) {
 	}
 }
 
-// startDivergedGroup returns a fenced group. Member 3 has committed "kept", and the others "discarded" in the same term.
+// startDivergedGroup returns a fenced group. Member 3 has committed "kept", and the others "discarded".
 func startDivergedGroup(t *testing.T) *testGroup {
-	for {
-		returned, returnedTerm := recordHistory(t, "kept")
-		g, term := recordHistory(t, "discarded")
-		if term != returnedTerm {
-			continue // One history has had an additional election.
-		}
-		requireNoError(t, os.RemoveAll(g.members[2].directory))
-		requireNoError(t, os.Rename(returned.members[2].directory, g.members[2].directory))
-		g.startAfterLostCommit()
-		return g
-	}
+	returned, g := recordHistory(t, "kept"), recordHistory(t, "discarded")
+	requireNoError(t, os.RemoveAll(g.members[2].directory))
+	requireNoError(t, os.Rename(returned.members[2].directory, g.members[2].directory))
+	g.startAfterLostCommit()
+	return g
 }
 
 // acceptLossOnceReachable repeats AcceptDataLoss while a status call fails before any acceptance is sent.
@@ -73,19 +63,19 @@ func acceptLossOnceReachable(t *testing.T, admin *Client) (err error) {
 func TestAcceptanceIsRefusedUntilADivergedHistoryIsDiscarded(t *testing.T) {
 	g := startDivergedGroup(t)
 	admin := g.newClient(Caller{Role: machine.RoleAdmin})
-	var reporterIndex int
-	waitUntil(t, "a report of ErrDivergedLogs", func() bool {
-		reporterIndex = slices.IndexFunc(g.members, func(member *testMember) bool {
-			return strings.HasPrefix(member.node.GetStatus().DataLoss, core.ErrDivergedLogs.Error())
-		})
-		return reporterIndex >= 0
-	})
 	if err := acceptLossOnceReachable(t, admin); !errors.Is(err, core.ErrDivergedLogs) {
 		t.Fatalf("AcceptDataLoss = %v, expected ErrDivergedLogs", err)
 	}
-	_, err := admin.members[reporterIndex].AcceptDataLoss(t.Context(), &pb.GroupEmpty{})
-	if status.Code(err) != codes.FailedPrecondition {
-		t.Fatalf("AcceptDataLoss on member %d = %v, expected FailedPrecondition", reporterIndex+1, err)
+	// A command of format 4 calls the members without a comparison.
+	for index, member := range admin.members {
+		var err error
+		waitUntil(t, "a complete survey", func() bool {
+			_, err = member.AcceptDataLoss(t.Context(), &pb.GroupEmpty{})
+			return status.Code(err) != codes.Unavailable
+		})
+		if status.Code(err) != codes.FailedPrecondition {
+			t.Fatalf("AcceptDataLoss on member %d = %v, expected FailedPrecondition", index+1, err)
+		}
 	}
 
 	for _, member := range g.members {

@@ -70,7 +70,7 @@ func (s *service) serveCall(
 
 // GetStatus implements the group service.
 func (s *service) GetStatus(ctx context.Context, _ *pb.GroupEmpty) (*pb.MemberStatus, error) {
-	if err := s.serveCall(ctx, allowNodes, func(context.Context, Caller) error { return nil }); err != nil {
+	if err := s.serveCall(ctx, allowNodes, s.node.sendLogReport); err != nil {
 		return nil, err
 	}
 	return s.node.GetStatus(), nil

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cervane/cervane/internal/replication/storage"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
 )
 
@@ -53,31 +54,29 @@ func appendUncommittedEntry(g *testGroup) {
 	g.observe = func(Message) bool { return true }
 }
 
-// checkDivergenceIsRefused accepts the loss unless a member refuses, and then returns an error with the effect.
-func (g *testGroup) checkDivergenceIsRefused() error {
-	if errors.Is(g.checkLogMatching(), ErrDivergedLogs) {
-		return nil
+// expectRefusalUntilDiscard requires a refusal, discards the history of members 1 and 2, and accepts the loss.
+func (g *testGroup) expectRefusalUntilDiscard() {
+	g.t.Helper()
+	g.expectComparison(ErrDivergedLogs)
+	g.members[0].disk, g.members[1].disk, g.transfersSnapshots = vfs.NewMem(), vfs.NewMem(), true
+	g.restartAfterLostCommit(1, 2)
+	g.expectComparison(nil)
+	g.acceptLossOn(g.members...)
+	g.expectNoFailure(g.members...)
+	if leader, _ := g.getRoles(); leader.getID() != 3 {
+		g.t.Fatalf("member %d leads, expected member 3", leader.getID())
 	}
-	for _, m := range g.members {
-		m.core.AcceptDataLoss(g.getInstant())
-	}
-	// The harness transfers no snapshot, so each member keeps the state of its own history.
-	for deadline := g.now + 2*time.Second; g.now < deadline; g.runFor(testStep) {
-		if !g.members[0].core.IsFenced() && !g.members[2].core.IsFenced() {
-			return errors.New("no member refuses the acceptance, and members 1 and 3 serve different histories")
-		}
-	}
-	return errors.New("no member refuses the acceptance")
+	g.expectEqualDigests()
 }
 
-func TestKnownIssueDivergenceBeforeTheLastTermIsRefused(t *testing.T) {
-	g := startDivergedGroup(t, startNextTerm, appendUncommittedEntry)
-	knownissue.ExpectFailure(t, "serve different histories", g.checkDivergenceIsRefused())
+func TestDivergenceBeforeTheLastTermIsRefused(t *testing.T) {
+	startDivergedGroup(t, startNextTerm, appendUncommittedEntry).expectRefusalUntilDiscard()
+	startDivergedGroup(t, appendUncommittedEntry, startNextTerm).expectRefusalUntilDiscard()
 }
 
-func TestKnownIssueDivergenceInCompactedEntriesIsRefused(t *testing.T) {
+func TestDivergenceInCompactedEntriesIsRefused(t *testing.T) {
 	// The compaction index is the last index of members 1 and 2 plus extraEntryCount.
-	for extraEntryCount, expected := range []string{"serve different histories", "no member refuses"} {
+	for extraEntryCount := range 2 {
 		t.Run(fmt.Sprint(extraEntryCount), func(t *testing.T) {
 			g := startDivergedGroup(t, func(g *testGroup) {
 				g.runFor(time.Second)
@@ -85,29 +84,28 @@ func TestKnownIssueDivergenceInCompactedEntriesIsRefused(t *testing.T) {
 			}, keepLog)
 			// A restart recovers the compacted entries of the only segment, so the compaction follows it.
 			g.requireNoError(g.members[2].store.Log.Compact(g.members[0].core.last.index + uint64(extraEntryCount)))
-			knownissue.ExpectFailure(t, expected, g.checkDivergenceIsRefused())
+			g.expectRefusalUntilDiscard()
 		})
 	}
 }
 
-// acceptLossWithLaterTerm gives member 3 the most complete log, in a later term, and no voting record. Members 1 and 2
+// startGroupWithLaterTerm gives member 3 the most complete log, in a later term, and no voting record. Members 1 and 2
 // have extraEntryCount entries of the earlier term at indexes of the later one.
-func acceptLossWithLaterTerm(t *testing.T, extraEntryCount int) *testGroup {
+func startGroupWithLaterTerm(t *testing.T, extraEntryCount int) *testGroup {
 	g := startDivergedGroup(t, startNextTerm, func(g *testGroup) { g.runFor(time.Duration(extraEntryCount) * idleInterval) })
 	g.members[2].record = VotingRecord{}
 	g.restartAfterLostCommit(3)
-	g.acceptLossOn(g.members...)
 	return g
 }
 
-func TestKnownIssueMostCompleteLogSurvivesTheDigestsOfAnotherHistory(t *testing.T) {
+func TestMostCompleteLogSurvivesTheDigestsOfAnotherHistory(t *testing.T) {
 	// With 5 more entries, both histories have a checkpoint after their divergence.
-	g := acceptLossWithLaterTerm(t, 5)
-	knownissue.ExpectFailure(t, "the state differs from that of a majority", g.members[2].err)
+	startGroupWithLaterTerm(t, 5).expectRefusalUntilDiscard()
 }
 
 func TestCommitThatALaterTermReplacesQuarantinesItsHolders(t *testing.T) {
-	g := acceptLossWithLaterTerm(t, 2)
+	g := startGroupWithLaterTerm(t, 2)
+	g.acceptLossOn(g.members...)
 	for _, m := range g.members[:2] {
 		if !errors.Is(m.err, storage.ErrCorrupt) || !m.core.IsFenced() {
 			t.Errorf("member %d has error=%v and fenced=%t, expected ErrCorrupt and true", m.getID(), m.err, m.core.IsFenced())
@@ -119,7 +117,7 @@ func TestCommitThatALaterTermReplacesQuarantinesItsHolders(t *testing.T) {
 func (g *testGroup) checkLongestLogIsElected(holderIndex int, holderDisk vfs.FS) error {
 	g.members[holderIndex].disk, g.allowsFailures = holderDisk, true
 	g.restartAfterLostCommit(1, 2, 3)
-	g.requireNoError(g.checkLogMatching())
+	g.expectComparison(nil)
 	g.acceptLossOn(g.members...)
 	if leader, _ := g.getRoles(); !leader.hasLostPayload() {
 		return fmt.Errorf("member %d leads without the commit of member %d, which has error=%q",
@@ -165,7 +163,7 @@ func TestLongestLogIsElectedAfterAnAcceptance(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLongestLogIsElectedDespiteRecordsOfItsPrefix(t *testing.T) {
+func TestLongestLogIsElectedDespiteRecordsOfItsPrefix(t *testing.T) {
 	var err error
 	// The result depends on which member campaigns first.
 	for holderIndex := range 3 {
@@ -176,5 +174,59 @@ func TestKnownIssueLongestLogIsElectedDespiteRecordsOfItsPrefix(t *testing.T) {
 		g.rebootWithoutElection(disks)
 		err = errors.Join(err, g.checkLongestLogIsElected(holderIndex, holderDisk))
 	}
-	knownissue.ExpectFailure(t, "leads without the commit", err)
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// The evidence is a saved commit, which no log reaches, and not LostCommitBound.
+func TestDigestsQuarantineNoMemberBeforeTheOperatorsSelection(t *testing.T) {
+	g := startGroupWithLaterTerm(t, 5)
+	g.config.SavedCommit = &pb.SavedCommit{Term: 1000}
+	g.rebootOnDisks(g.listDisks())
+	if holder := g.members[2]; holder.err != nil || holder.core.digests.mismatchCount == 0 {
+		t.Fatalf("the holder has error=%v and mismatch_count=%d, expected only mismatches", holder.err, holder.core.digests.mismatchCount)
+	}
+	g.expectRefusalUntilDiscard()
+}
+
+// The returned disk has the witnessed commit, so the group continues without an acceptance.
+func TestDiskThatEndsALossReportIsElectedDespiteRecordsOfItsPrefix(t *testing.T) {
+	for holderIndex := range 3 {
+		g := startRecordingGroup(t)
+		disks := g.copyDisks()
+		g.commitPayload(lostPayload)
+		saved, holderDisk := g.getAppliedCommit(), g.copyDisk(g.members[holderIndex])
+		saved.TimeMs = g.members[holderIndex].core.getLoggedTimeMS()
+		g.rebootWithoutElection(disks)
+		g.config.SavedCommit = saved
+		g.restartMembers(1, 2, 3)
+		g.runFor(time.Second)
+		g.expectDataLoss("no log reaches", g.members...)
+		g.startMember(uint64(holderIndex+1), holderDisk)
+		g.runFor(2 * time.Second)
+		g.expectServing(2, g.members...)
+	}
+}
+
+// checkHistoriesAreNotJoined runs the group for 2 s, and fails if members 1 and 3 serve with and without lostPayload.
+func (g *testGroup) checkHistoriesAreNotJoined() error {
+	first, third := g.members[0], g.members[2]
+	for deadline := g.now + 2*time.Second; g.now < deadline; g.runFor(testStep) {
+		if !first.core.IsFenced() && !third.core.IsFenced() && first.hasLostPayload() != third.hasLostPayload() {
+			return errors.New("members 1 and 3 serve different histories")
+		}
+	}
+	return nil
+}
+
+// No command compares the disk, because it returns after the acceptance. See journal/bug-returned-disk-joins-logs.md.
+func TestKnownIssueDiskThatReturnsWithoutAnAcceptanceJoinsNoOtherHistory(t *testing.T) {
+	g := startDivergedGroup(t, keepLog, func(g *testGroup) { g.runFor(time.Second) })
+	holderDisk := g.copyDisk(g.members[2])
+	g.members[2].disk = vfs.NewMem()
+	g.restartAfterLostCommit(3)
+	g.acceptLossOn(g.members...)
+	g.startMember(3, holderDisk)
+	knownissue.ExpectFailure(t, "serve different histories", g.checkHistoriesAreNotJoined())
 }

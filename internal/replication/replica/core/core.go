@@ -52,7 +52,8 @@ type Core struct {
 	last      logPosition
 	terms     termLog
 
-	applied Position
+	// initial is the value of applied at the member's start.
+	initial, applied Position
 	// incoming is the snapshot that ReceiveSnapshot is offering to Raft.
 	incoming *storage.StagedSnapshot
 
@@ -130,6 +131,7 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 		hardState: raftStorage.getHardState(),
 		last:      last,
 		terms:     termLog{{term: applied.Term, index: applied.Index}},
+		initial:   applied,
 		applied:   applied,
 		progress:  newProgress(now.Monotonic),
 		settings:  newSettingsState(config),

@@ -139,8 +139,9 @@ func (c *Core) compareDigests(sender *peer, answer *pb.MemberReport) {
 		state.pending = Checkpoint{Index: answer.GetCheckpointIndex(), Digest: answer.GetCheckpointDigest()}
 		c.compareCheckpoint(sender, state.pending)
 	}
-	// This member may hold the only copy of the commit that the majority has lost.
-	if answer.GetCommittedTimeMs() == LostCommitBound.TimeMS {
+	// This member may hold the only copy of the commit that the majority has lost. A peer sets its clock once its survey
+	// shows no loss.
+	if answer.GetCommittedTimeMs() == LostCommitBound.TimeMS || !hasInitializedClock(answer) || c.getDataLoss() != "" {
 		return
 	}
 	if c.digests.hasRestarted && state.mismatchedIndex != 0 && answer.GetConfirmedIndex() >= state.mismatchedIndex {

@@ -9,11 +9,22 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func (g *testGroup) checkLogMatching() (err error) {
+func (g *testGroup) fetchLogReports(ends []LogEnd) (reports []LogReport, err error) {
 	for _, m := range g.members {
-		err = errors.Join(err, m.core.CheckLogMatching())
+		reports = append(reports, m.core.BuildLogReport(ends))
 	}
-	return err
+	return reports, nil
+}
+
+func (g *testGroup) compareLogs() (incarnations []uint64, err error) {
+	return CompareLogs(g.fetchLogReports)
+}
+
+func (g *testGroup) expectComparison(expected error) {
+	g.t.Helper()
+	if _, err := g.compareLogs(); !errors.Is(err, expected) {
+		g.t.Fatalf("CompareLogs = %v, expected %v", err, expected)
+	}
 }
 
 // The log of member 3 is shorter than the others, as long, or longer. Either history can then be discarded.
@@ -30,14 +41,12 @@ func TestDivergedLogsWithEqualTermsAreDetected(t *testing.T) {
 				g.runFor(time.Second)
 				g.members[2].disk = holderDisk
 				g.restartAfterLostCommit(1, 2, 3)
-				if err := g.checkLogMatching(); !errors.Is(err, ErrDivergedLogs) {
-					t.Fatalf("CheckLogMatching = %v, expected ErrDivergedLogs", err)
-				}
+				g.expectComparison(ErrDivergedLogs)
 				for _, id := range discardedIDs {
 					g.members[id-1].disk = vfs.NewMem()
 				}
 				g.restartAfterLostCommit(discardedIDs...)
-				g.requireNoError(g.checkLogMatching())
+				g.expectComparison(nil)
 				g.acceptLossOn(g.members...)
 				g.runFor(2 * checkpointInterval * idleInterval)
 				g.expectNoFailure(g.members...)
@@ -53,6 +62,65 @@ func TestPrefixOfALogHasNotDiverged(t *testing.T) {
 	g.members[2].disk = prefixDisk
 	g.restartAfterLostCommit(1, 2, 3)
 	g.expectDataLoss(ErrLostCommit.Error(), g.members...)
+	g.expectComparison(nil)
+}
+
+// One member has only a snapshot. Another has the same snapshot, and only the entries after it.
+func TestSnapshotProvesAPrefixWithoutEntries(t *testing.T) {
+	g := startRecordingGroup(t)
+	leader, followers := g.getRoles()
+	g.requireNoError(leader.applier.BeginSnapshot()())
+	snapshotIndex := leader.core.applied.Index
+	g.requireNoError(leader.store.Log.Compact(snapshotIndex))
+	g.transfersSnapshots = true
+	wiped := g.startMember(followers[0].getID(), vfs.NewMem())
+	g.observe = func(message Message) bool { return message.To != wiped.getID() || !wiped.core.HasLog() }
+	g.runFor(2 * time.Second)
+	g.observe = func(Message) bool { return true }
+	if wiped.core.last.index != snapshotIndex {
+		t.Fatalf("last_index=%d, expected snapshot_index=%d", wiped.core.last.index, snapshotIndex)
+	}
+	followers[1].disk = vfs.NewMem()
+	g.restartAfterLostCommit(1, 2, 3)
+	g.requireNoError(g.members[leader.getID()-1].store.Log.Compact(snapshotIndex))
+	g.expectComparison(nil)
+}
+
+func TestAcceptanceNeedsAComparisonOfTheRunningProcesses(t *testing.T) {
+	g := startRecordingGroup(t)
+	g.restartAfterLostCommit(1, 2, 3)
+	expectCheck := func(incarnations []uint64, expected error) {
+		t.Helper()
+		for _, m := range g.members {
+			if err := m.core.checkComparison(incarnations); !errors.Is(err, expected) {
+				t.Fatalf("checkComparison(%v) on member %d = %v, expected %v", incarnations, m.getID(), err, expected)
+			}
+		}
+	}
+	incarnations, err := g.compareLogs()
+	g.requireNoError(err)
+	expectCheck(incarnations, nil)
+	expectCheck(nil, ErrMissingComparison)
+	g.members[1].disk, g.members[2].disk = vfs.NewMem(), vfs.NewMem()
+	g.restartAfterLostCommit(2, 3)
+	expectCheck(incarnations, ErrStaleComparison)
+	expectCheck(nil, nil)
+}
+
+func TestLogOfAFormat4MemberIsAcceptedOnlyAsTheOnlyLog(t *testing.T) {
+	g := startRecordingGroup(t)
+	for _, expected := range []error{ErrDivergedLogs, nil} {
+		g.restartAfterLostCommit(1, 2, 3)
+		_, err := CompareLogs(func(ends []LogEnd) ([]LogReport, error) {
+			reports, err := g.fetchLogReports(ends)
+			reports[2] = LogReport{End: LogEnd{Index: reports[2].End.Index}, IsFenced: true}
+			return reports, err
+		})
+		if !errors.Is(err, expected) {
+			t.Fatalf("CompareLogs = %v, expected %v", err, expected)
+		}
+		g.members[0].disk, g.members[1].disk = vfs.NewMem(), vfs.NewMem()
+	}
 }
 
 func TestFenceLiftsAfterAnAcceptanceOnlyWithATimedEntry(t *testing.T) {
@@ -74,4 +142,19 @@ func TestFenceLiftsAfterAnAcceptanceOnlyWithATimedEntry(t *testing.T) {
 	g.restartMembers(1, 2, 3)
 	g.runFor(2 * time.Second)
 	g.expectNoFailure(g.members...)
+}
+
+func TestEntriesOfADeposedLeaderAreRefusedOnlyWithARequest(t *testing.T) {
+	for hasRequest, expected := range map[bool]error{false: nil, true: ErrDivergedLogs} {
+		g := startRecordingGroup(t)
+		leader, _ := g.getRoles()
+		g.observe = func(message Message) bool { return message.From != leader.getID() && message.To != leader.getID() }
+		if hasRequest {
+			g.requireNoError(leader.core.Submit(g.getInstant(), Command{Done: func([]byte, error) {}}))
+		}
+		g.runFor(2 * time.Second)
+		g.observe = func(Message) bool { return true }
+		g.restartAfterLostCommit(1, 2, 3)
+		g.expectComparison(expected)
+	}
 }

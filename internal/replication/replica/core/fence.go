@@ -284,12 +284,12 @@ func (c *Core) getMinimumLog() logPosition {
 }
 
 // getSurveyedLog returns the log that a complete survey requires of a candidate. The answers and a confirmed record
-// each suffice.
+// each suffice, except after a loss: the record may then stem from a survey of rolled-back logs.
 func (c *Core) getSurveyedLog() (required logPosition) {
 	for _, other := range c.peers {
 		required = selectLaterLog(required, getRetainedLog(other.answer))
 	}
-	if recorded, isConfirmed := c.getRecordedLog(); isConfirmed {
+	if recorded, isConfirmed := c.getRecordedLog(); isConfirmed && !c.loss.wasReported {
 		return selectEarlierLog(required, recorded)
 	}
 	return required

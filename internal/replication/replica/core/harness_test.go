@@ -1,6 +1,7 @@
 package core
 
 import (
+	"bytes"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
@@ -73,6 +74,8 @@ type testGroup struct {
 	now            time.Duration
 	members        []*testMember
 	allowsFailures bool
+	// transfersSnapshots makes the group carry out Output.Transfers.
+	transfersSnapshots bool
 	// wallErrors holds the error of each member's wall clock, by member ID - 1.
 	wallErrors [3]time.Duration
 	// witnessedTerm is the committed term that runWithWitnesses reports.
@@ -146,7 +149,7 @@ func (g *testGroup) stepMember(m *testMember) []Message {
 	}
 	m.inbox = nil
 	if len(m.pending.Writes) > 0 && !m.isDiskStalled {
-		g.requireNoError(Persist(m.store, m.pending.Writes))
+		g.persistWrites(m)
 		m.core.FinishWrites(now, m.pending.Writes)
 		m.pending.Writes = nil
 	}
@@ -155,6 +158,9 @@ func (g *testGroup) stepMember(m *testMember) []Message {
 		return nil
 	}
 	m.record = m.core.GetVotingRecord()
+	if g.transfersSnapshots {
+		g.transferSnapshots(m, output.Transfers)
+	}
 	m.pending.Writes = append(m.pending.Writes, output.Writes...)
 	m.pending.Tasks = append(m.pending.Tasks, output.Tasks...)
 	if !m.isApplyStalled {
@@ -169,6 +175,30 @@ func (g *testGroup) stepMember(m *testMember) []Message {
 		m.core.FinishTasks(now, tasks, m.applier.GetPosition())
 	}
 	return output.Messages
+}
+
+func (g *testGroup) persistWrites(m *testMember) {
+	for remaining := m.pending.Writes; len(remaining) > 0; {
+		var writes []Write
+		if writes, remaining = SplitWrites(remaining); writes[0].Snapshot != nil {
+			g.requireNoError(m.applier.Install(writes[0].Snapshot))
+		}
+		g.requireNoError(Persist(m.store, writes))
+	}
+}
+
+func (g *testGroup) transferSnapshots(sender *testMember, transfers []SnapshotTransfer) {
+	for _, transfer := range transfers {
+		var exported bytes.Buffer
+		g.requireNoError(sender.store.ExportSnapshot(&exported))
+		receiver := g.members[transfer.To-1]
+		staged, err := receiver.store.ImportSnapshot(&exported)
+		g.requireNoError(err)
+		if !receiver.core.ReceiveSnapshot(g.getInstant(), sender.getID(), transfer.Term, staged) {
+			staged.Discard()
+		}
+		sender.core.FinishSnapshotTransfer(g.getInstant(), transfer, true)
+	}
 }
 
 func (m *testMember) takeAffordableTasks() (tasks []Task) {

@@ -63,8 +63,8 @@ type lossEvidence struct {
 	suspected *CommitBound
 	// description is the loss that the survey shows, or empty.
 	description string
-	// isAccepted is true once the operator has accepted a loss.
-	isAccepted bool
+	// wasReported is true once description has been set, and isAccepted once the operator has accepted a loss.
+	wasReported, isAccepted bool
 
 	isWitnessReportPending, hasWitnessReport bool
 	// witnessClockOffset is the witnesses' clock less the member's monotonic clock, or 0 if none has answered.
@@ -142,6 +142,7 @@ func (c *Core) detectDataLoss() bool {
 		c.discardAnswers()
 		return true
 	default:
+		l.wasReported = true
 		c.config.Logger.Error("the group has lost data, and stays fenced", "evidence", description)
 	}
 	l.description = description
@@ -153,6 +154,7 @@ func (c *Core) listSurveyedLogs() []*pb.MemberReport {
 	logs := make([]*pb.MemberReport, c.config.MemberCount)
 	logs[c.config.MemberID-1] = &pb.MemberReport{
 		LastTerm: c.last.term, LastIndex: c.last.index, LoggedTimeMs: new(c.getLoggedTimeMS()),
+		Incarnation:         c.fence.incarnation,
 		ExcludedMembers:     uint32(c.exclusions.getLast().excluded),
 		HasCurrentExclusion: c.hasCurrentExclusion(),
 	}
@@ -283,9 +285,6 @@ func (c *Core) observeLeaderPause() {
 func (c *Core) getDataLoss() string {
 	if c.fence.isLifted {
 		return ""
-	}
-	if err := c.CheckLogMatching(); err != nil {
-		return err.Error()
 	}
 	return c.loss.description
 }

@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/cervane/cervane/internal/replication/replica/core"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// These headers carry the values of core.CompareLogs as JSON. A build of format 4 ignores them.
+const (
+	// logEndsHeader, in a request for a status, asks for logReportHeader in the response.
+	logEndsHeader   = "cervane-log-ends"
+	logReportHeader = "cervane-log-report"
+	// incarnationsHeader is in the request for an acceptance.
+	incarnationsHeader = "cervane-compared-incarnations"
+)
+
+func encodeHeader[T []core.LogEnd | core.LogReport | []uint64](value T) string {
+	// These types have only integers and booleans, whose encoding does not fail.
+	encoded, _ := json.Marshal(value)
+	return string(encoded)
+}
+
+// decodeHeader leaves target unchanged if headers lacks name.
+func decodeHeader(headers metadata.MD, name string, target any) error {
+	for _, value := range headers.Get(name) {
+		if err := json.Unmarshal([]byte(value), target); err != nil {
+			return status.Errorf(codes.InvalidArgument, "decode header %s: %v", name, err)
+		}
+	}
+	return nil
+}
+
+// sendLogReport answers logEndsHeader, if the request has it.
+func (n *Node) sendLogReport(ctx context.Context, _ Caller) error {
+	headers, _ := metadata.FromIncomingContext(ctx)
+	if len(headers.Get(logEndsHeader)) == 0 {
+		return nil
+	}
+	var ends []core.LogEnd
+	if err := decodeHeader(headers, logEndsHeader, &ends); err != nil {
+		return err
+	}
+	if len(ends) > len(n.config.Members) {
+		return status.Errorf(codes.InvalidArgument, "header %s has %d elements, expected at most %d",
+			logEndsHeader, len(ends), len(n.config.Members))
+	}
+	var report core.LogReport
+	if !n.driveCore(func(core.Instant) { report = n.core.BuildLogReport(ends) }) {
+		return status.Error(codes.Unavailable, errStopped.Error())
+	}
+	return grpc.SetHeader(ctx, metadata.Pairs(logReportHeader, encodeHeader(report)))
+}
+
+// convertComparisonError gives core.ErrStaleComparison the code after which Client.AcceptDataLoss repeats its attempt.
+func convertComparisonError(err error) error {
+	if errors.Is(err, core.ErrStaleComparison) {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	return status.Error(codes.FailedPrecondition, err.Error())
+}
+
+// compareLogs returns the value of incarnationsHeader. It changes nothing on any member.
+func (c *Client) compareLogs(ctx context.Context) (string, error) {
+	incarnations, err := core.CompareLogs(func(ends []core.LogEnd) ([]core.LogReport, error) { return c.fetchLogReports(ctx, ends) })
+	switch {
+	case errors.Is(err, core.ErrDivergedLogs):
+		return "", fmt.Errorf("%s cannot continue, because %w. Select the log to keep. Stop each member whose log differs from it or "+
+			"cannot be compared, move its replica/ directory out of its data_directory, start it, and repeat the command",
+			c.config.Group, err)
+	case errors.Is(err, core.ErrStaleComparison):
+		return "", convertComparisonError(err)
+	default:
+		return encodeHeader(incarnations), err
+	}
+}
+
+func (c *Client) fetchLogReports(ctx context.Context, ends []core.LogEnd) ([]core.LogReport, error) {
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, logEndsHeader, encodeHeader(ends)), c.config.SubmitTimeout)
+	defer cancel()
+	reports := make([]core.LogReport, len(c.members))
+	for index, member := range c.members {
+		var headers metadata.MD
+		memberStatus, err := member.GetStatus(ctx, &pb.GroupEmpty{}, grpc.Header(&headers))
+		if err == nil {
+			reports[index] = core.LogReport{End: core.LogEnd{Index: memberStatus.LastIndex}, IsFenced: memberStatus.Fenced}
+			err = decodeHeader(headers, logReportHeader, &reports[index])
+		}
+		if err != nil {
+			return nil, fmt.Errorf("compare the log of member %d of %s: %w", index+1, c.config.Group, err)
+		}
+	}
+	return reports, nil
+}
