@@ -29,9 +29,25 @@ and continuous deposits on a busy machine, a close took 4.5, 4.7 and 4.0 s inste
 
 ## Still open
 
-- Funds that circulate among far larger debts stop at the limit of payments. The number of rounds depends on the graph.
-  Without the limit, 1 in funds cleared 9 debts of 10,000, but in 90,000
-  payments. Their number grows with the amounts, so such a close need not end in practice. It would take a set-off as a new ledger command.
-  For the same reason the final list passes only once through a cycle, also if every plan was outdated.
-- Funds or debts that arrive after the last plan are missed. Any further plan leaves the same interval before the cut-off. The ledger would have to
-  refuse writes meanwhile, or pay in the cut-off's own log entry, for which it [lacks an index](bug-pay-due-order.md#rejected).
+**Funds that circulate among far larger debts** stop at the limit of payments. For the same reason the final list passes only once
+through a cycle, also if every plan was outdated.
+
+No bounded list of direct payments can pay them. A payment is at most its debtor's balance, so debts of a total D need at least D / F
+payments if their parties hold F, and an amount may be 10^18. A closer without the limit of plans paid a cycle of 9 debts with 1 in funds:
+
+| Each debt | Payments | Statement entries | Time, without replication |
+|---|---|---|---|
+| 1,000 | 9,000 | 18,000 | 0.12 s |
+| 10,000 | 90,000 | 180,000 | 1.2 s |
+| 100,000 | 900,000 | 1,800,000 | 10 s |
+
+Two members could thus stop every close and fill the archive, which never expires. Only a set-off clears such a cycle, as the finder's does.
+
+**Funds or debts that arrive after the last plan** are missed. Two changes of the closer failed:
+
+- Planning until a plan is empty did not end while a deposit preceded each read: 10,002 reads for 10,000 deposits. The interval before the cut-off also remains.
+- Sending the final list in the cut-off's own request spent the late deposit of the known issue's test. It still missed a funded debt
+  that was posted after the last read, and any debt beyond the 2,000 of one command, so it would only have hidden the issue from that test.
+
+The closer cannot name a debt that it has not read. The ledger would have to refuse writes meanwhile, or find and pay the debts in the
+cut-off's log entry, for which it [lacks an index](bug-pay-due-order.md#rejected) and a bound on the time.

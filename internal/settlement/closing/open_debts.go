@@ -18,6 +18,7 @@ type openDebt struct {
 	debtor, creditor          uint32
 	idLength, referenceLength uint16
 	isHeld, hasPayments       bool
+	hasPendingPart            bool
 }
 
 func (d *openDebt) setText(id string, references debtReferences) {
@@ -81,6 +82,7 @@ func readOpenDebts(
 					sequence: source.Sequence, amount: amount, dueAtMS: source.DueAtMs,
 					debtor: table.addName(source.Debtor), creditor: table.addName(source.Creditor),
 					isHeld: source.HeldByDebtor || source.HeldByCreditor, hasPayments: source.Settled > 0,
+					hasPendingPart: source.Pending > 0,
 				}
 				debt.setText(source.Id, debtReferences{source.Reference, source.CounterpartyId})
 				table.debts = append(table.debts, debt)

@@ -22,6 +22,8 @@ const (
 	maxPaymentPlans = 4
 	// paymentsPerCommand take a ledger about 10 ms.
 	paymentsPerCommand = 2000
+	// blockedDebtsPerCommand bounds the entries that a command has in addition to its planned payments.
+	blockedDebtsPerCommand = 2000
 )
 
 // plannedPayment has the index of a debt, and of the next older one that its debtor has to pay, or noDebt.
@@ -34,8 +36,11 @@ const noDebt = -1
 // that depends on no balance.
 func (c *Closer) payDueDebts(ctx context.Context, ledger, date uint32) *pb.Error {
 	getFreeAmount := func(debt *pb.Obligation, timeMS int64) (int64, bool) {
-		return debt.Amount - debt.Pending - debt.Settled,
-			!debt.HeldByDebtor && !debt.HeldByCreditor && swap.IsDueInClose(debt.DueAtMs, date, timeMS)
+		isDue := swap.IsDueInClose(debt.DueAtMs, date, timeMS)
+		if debt.HeldByDebtor || debt.HeldByCreditor {
+			return 0, isDue
+		}
+		return debt.Amount - debt.Pending - debt.Settled, isDue
 	}
 	for planCount := 1; ; planCount++ {
 		table, err := readOpenDebts(ctx, c.environment, ledger, getFreeAmount)
@@ -52,33 +57,23 @@ func (c *Closer) payDueDebts(ctx context.Context, ledger, date uint32) *pb.Error
 		if len(plan) == 0 && pages[0].Cursor == pages[len(pages)-1].Cursor {
 			return nil
 		}
-		if err := c.executePlan(ctx, ledger, date, table, plan); err != nil {
+		if err := c.executePlan(ctx, ledger, date, planner, plan); err != nil {
 			return err
 		}
 		if planCount == maxPaymentPlans {
-			return c.executePlan(ctx, ledger, date, table, planner.listAllPayments())
+			return c.executePlan(ctx, ledger, date, planner, planner.listAllPayments())
 		}
 	}
 }
 
 // executePlan leaves out the rest of a debtor's payments once the ledger has found an older debt of it unpaid.
 func (c *Closer) executePlan(
-	ctx context.Context, ledger, date uint32, table *debtTable, plan []plannedPayment,
+	ctx context.Context, ledger, date uint32, planner *paymentPlanner, plan []plannedPayment,
 ) *pb.Error {
 	isSkipped := map[string]bool{}
 	for len(plan) > 0 {
 		command := &pb.PayDueCommand{Date: date}
-		for ; len(plan) > 0 && len(command.Debts) < paymentsPerCommand; plan = plan[1:] {
-			payment := plan[0]
-			debt, precedingID := &table.debts[payment.debt], ""
-			if payment.precedingDebt != noDebt {
-				precedingID = table.debts[payment.precedingDebt].getID()
-			}
-			if debtor := table.names[debt.debtor]; !isSkipped[debtor] {
-				command.Debts = append(command.Debts, &pb.UnpaidDebt{Debtor: debtor, ObligationId: debt.getID()})
-				command.PrecedingIds = append(command.PrecedingIds, precedingID)
-			}
-		}
+		plan = planner.fillCommand(command, plan, isSkipped)
 		kind := &pb.DayCommand_PayDue{PayDue: command}
 		result, err := c.environment.ExecuteOnLedger(ctx, ledger, pb.NewDayCommand(&pb.DayCommand{Kind: kind}))
 		if err != nil {
@@ -91,12 +86,48 @@ func (c *Closer) executePlan(
 	return nil
 }
 
+// fillCommand moves the first payments of plan to command, and returns the others. A blocked debt may have been
+// released since it was read, so each command lists it before its debtor's first newer debt.
+func (p *paymentPlanner) fillCommand(
+	command *pb.PayDueCommand, plan []plannedPayment, isSkipped map[string]bool,
+) []plannedPayment {
+	blockedCount, listedCounts := 0, map[uint32]int{}
+	for ; len(plan) > 0 && len(command.Debts)-blockedCount < paymentsPerCommand; plan = plan[1:] {
+		payment := plan[0]
+		debtor, precedingID := p.debts[payment.debt].debtor, ""
+		if isSkipped[p.names[debtor]] {
+			continue
+		}
+		if payment.precedingDebt != noDebt {
+			precedingID = p.debts[payment.precedingDebt].getID()
+		}
+		appendDebt := func(index int32) {
+			id := p.debts[index].getID()
+			command.Debts = append(command.Debts, &pb.UnpaidDebt{Debtor: p.names[debtor], ObligationId: id})
+			command.PrecedingIds, precedingID = append(command.PrecedingIds, precedingID), id
+		}
+		for _, index := range p.blockedIndexes[debtor][listedCounts[debtor]:] {
+			if index >= payment.debt || blockedCount == blockedDebtsPerCommand {
+				break
+			}
+			appendDebt(index)
+			listedCounts[debtor]++
+			blockedCount++
+		}
+		appendDebt(payment.debt)
+	}
+	return plan
+}
+
 // paymentPlanner orders the debts of one ledger. A plan is a hint: the ledger decides each payment when it applies it.
 type paymentPlanner struct {
 	debts []openDebt
+	names []string
 	// accounts and debtIndexes are indexed like debtTable.names. Each debtor's debts are listed oldest first.
 	accounts    []*pb.Account
 	debtIndexes [][]int32
+	// blockedIndexes has each debtor's debts of which a hold, a cycle or a suspended creditor blocks any part.
+	blockedIndexes map[uint32][]int32
 	// paidCounts has the number of each debtor's debts that plan pays in full.
 	paidCounts []int
 	plan       []plannedPayment
@@ -111,14 +142,19 @@ func newPaymentPlanner(table *debtTable, accountPages []*pb.LedgerQueryResult) *
 			}
 		}
 	}
+	blockedIndexes := map[uint32][]int32{}
 	for index, debt := range table.debts {
+		if debt.isHeld || debt.hasPendingPart || accounts[debt.creditor].Suspended {
+			blockedIndexes[debt.debtor] = append(blockedIndexes[debt.debtor], int32(index))
+		}
 		if debtor := accounts[debt.debtor]; !debtor.Suspended && !debtor.SelfLocking &&
 			!accounts[debt.creditor].Suspended && debt.amount > 0 {
 			debtIndexes[debt.debtor] = append(debtIndexes[debt.debtor], int32(index))
 		}
 	}
 	return &paymentPlanner{
-		debts: table.debts, accounts: accounts, debtIndexes: debtIndexes, paidCounts: make([]int, len(accounts)),
+		debts: table.debts, names: table.names, accounts: accounts, debtIndexes: debtIndexes,
+		blockedIndexes: blockedIndexes, paidCounts: make([]int, len(accounts)),
 	}
 }
 
