@@ -38,7 +38,7 @@ The exit status is 0 only if every promise holds.`,
 		"a known outage of a whole ledger, or of all, that may explain OVERDUE escrows and late outcomes, "+
 			"as `LEDGER,START[,END]` with RFC 3339 times (repeatable)")
 	command.RunE = connection.withSession(func(s *session) error {
-		sinceMS, err := parseSinceFlag(s, sinceText, options.UnreachableTimeout)
+		sinceMS, isFallback, err := parseSinceFlag(s, sinceText, options.UnreachableTimeout)
 		if err != nil {
 			return err
 		}
@@ -62,6 +62,11 @@ The exit status is 0 only if every promise holds.`,
 		report := result.Report
 		dayReport, dayError := verifyRecentDays(s, report)
 		report.ClosedDays, report.Passed = dayReport, report.Passed && dayError == nil
+		var omissionError error
+		if isFallback && report.Passed {
+			omissionError = live.CheckOmittedHistory(s.ctx, s.api, s.network, report, options.UnreachableTimeout)
+			report.Passed = omissionError == nil
+		}
 		err = printResult(command, report, func(writer io.Writer) {
 			counts := report.Counts
 			fmt.Fprintf(writer, "Audited %d events since %s:\n%d obligations posted, %d discharged, %d write-offs; ",
@@ -78,6 +83,10 @@ The exit status is 0 only if every promise holds.`,
 		if err == nil && dayError != nil {
 			return fmt.Errorf("the audit of the closed days failed: %w", dayError)
 		}
+		if err == nil && omissionError != nil {
+			return fmt.Errorf("the audit is incomplete: %w; repeat it once every ledger and shard answers, "+
+				"or select a period with --since", omissionError)
+		}
 		if err == nil && !report.Passed {
 			return errors.New("the audit failed")
 		}
@@ -86,34 +95,36 @@ The exit status is 0 only if every promise holds.`,
 	return command
 }
 
-func parseSinceFlag(s *session, text string, timeout time.Duration) (int64, error) {
+// parseSinceFlag returns the results of live.FindDefaultSinceMS if text is empty.
+func parseSinceFlag(s *session, text string, timeout time.Duration) (sinceMS int64, isFallback bool, err error) {
 	nowMS := time.Now().UnixMilli()
 	earliestMS := live.GetEarliestSinceMS(s.network, nowMS)
 	if earliestMS > nowMS {
 		// Every cycle would be left out, and the audit would pass without checking any.
-		return 0, fmt.Errorf("history_retention=%s is too short to hold a whole cycle",
+		return 0, false, fmt.Errorf("history_retention=%s is too short to hold a whole cycle",
 			time.Duration(s.network.RetentionMs)*time.Millisecond)
 	}
-	sinceMS, err := parseTimeFlag("since", text)
+	sinceMS, err = parseTimeFlag("since", text)
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	if sinceMS == 0 {
-		return live.FindDefaultSinceMS(s.ctx, s.api, s.network, nowMS, timeout), nil
+		sinceMS, isFallback = live.FindDefaultSinceMS(s.ctx, s.api, s.network, nowMS, timeout)
+		return sinceMS, isFallback, nil
 	}
 	if sinceMS < earliestMS {
 		completeSinceMS, err := live.FindCompleteSinceMS(s.ctx, s.api, s.network, timeout)
 		if err != nil {
-			return 0, fmt.Errorf("--since %q: a time before %s needs every ledger and shard: %w",
+			return 0, false, fmt.Errorf("--since %q: a time before %s needs every ledger and shard: %w",
 				text, formatTime(earliestMS), err)
 		}
 		earliestMS = min(earliestMS, completeSinceMS)
 	}
 	if sinceMS < earliestMS || sinceMS > nowMS {
-		return 0, fmt.Errorf("--since %q: expected a time from %s, where the retained history starts, until now",
+		return 0, false, fmt.Errorf("--since %q: expected a time from %s, where the retained history starts, until now",
 			text, formatTime(earliestMS))
 	}
-	return sinceMS, nil
+	return sinceMS, false, nil
 }
 
 func parseOutage(s *session, text string) (outage audit.Outage, err error) {

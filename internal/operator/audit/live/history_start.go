@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/operator/audit"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -21,10 +22,11 @@ import (
 const dayListTimeout = 5 * time.Second
 
 // FindDefaultSinceMS returns the lowest audit.Config.SinceMS whose history expires during an audit only if a day closes.
-// It returns GetEarliestSinceMS if a group does not answer within timeout.
+// If a group does not answer within timeout, it returns GetEarliestSinceMS with isFallback, and the audit may pass only
+// after CheckOmittedHistory.
 func FindDefaultSinceMS(
 	ctx context.Context, api *client.Client, network *pb.Network, nowMS int64, timeout time.Duration,
-) int64 {
+) (sinceMS int64, isFallback bool) {
 	retentionSinceMS := GetEarliestSinceMS(network, nowMS)
 	listContext, cancel := context.WithTimeout(ctx, dayListTimeout)
 	defer cancel()
@@ -34,13 +36,77 @@ func FindDefaultSinceMS(
 		openDaySinceMS = max(openDaySinceMS, ledger.CutOffAtMs+getLeadMS(network))
 	}
 	if err != nil || !hasDays || openDaySinceMS >= retentionSinceMS {
-		return retentionSinceMS
+		return retentionSinceMS, err != nil
 	}
 	completeSinceMS, err := FindCompleteSinceMS(ctx, api, network, timeout)
 	if err != nil {
-		return retentionSinceMS
+		return retentionSinceMS, true
 	}
-	return min(retentionSinceMS, max(openDaySinceMS, completeSinceMS))
+	return min(retentionSinceMS, max(openDaySinceMS, completeSinceMS)), false
+}
+
+// CheckOmittedHistory fails if a ledger that report covers, or a shard, retains a record beyond history_retention that
+// precedes the period of report. It also fails after timeout; 0 selects DefaultUnreachableTimeout.
+func CheckOmittedHistory(
+	ctx context.Context, api *client.Client, network *pb.Network, report *audit.Report, timeout time.Duration,
+) error {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(timeout, DefaultUnreachableTimeout))
+	defer cancel()
+	checks, ctx := errgroup.WithContext(ctx)
+	for _, stream := range listStreams(api, network) {
+		if slices.Contains(report.UnreadLedgers, stream.ledger) {
+			continue
+		}
+		checks.Go(func() error {
+			timeMS, err := findTimeBeyondRetention(ctx, stream.follow, network.RetentionMs)
+			if err != nil {
+				return fmt.Errorf("find the start of %s: %w", stream.name, err)
+			}
+			if timeMS < report.SinceMS-getLeadMS(network) {
+				return fmt.Errorf("%s retains history from %s, beyond history_retention", stream.name,
+					time.UnixMilli(timeMS).UTC().Format(time.RFC3339))
+			}
+			return nil
+		})
+	}
+	return checks.Wait()
+}
+
+// findTimeBeyondRetention returns the time of a stream's oldest retained record if it is older than retentionMS, and
+// otherwise math.MaxInt64.
+func findTimeBeyondRetention(ctx context.Context, follow followRecords, retentionMS int64) (int64, error) {
+	tip, err := readRecord(ctx, follow, 0, true, hasTime)
+	if err != nil {
+		return 0, err
+	}
+	expiredCursor, err := findCursorAtTime(ctx, follow, math.MinInt64)
+	if err != nil {
+		return 0, err
+	}
+	oldest, err := readRecord(ctx, follow, expiredCursor, false, hasTime)
+	isHorizonAdvancing := client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED
+	if isHorizonAdvancing || err == nil && oldest.timeMS >= tip.timeMS-retentionMS {
+		return math.MaxInt64, nil
+	}
+	return oldest.timeMS, err
+}
+
+// groupStream is the stream of a ledger or, if ledger is 0, of a shard.
+type groupStream struct {
+	name   string
+	ledger uint32
+	follow followRecords
+}
+
+func listStreams(api *client.Client, network *pb.Network) (streams []groupStream) {
+	reader := &Follower{api: api}
+	for ledger := uint32(1); int(ledger) <= len(network.Ledgers); ledger++ {
+		streams = append(streams, groupStream{fmt.Sprint("ledger=", ledger), ledger, reader.followLedgerRecords(ledger)})
+	}
+	for shard := uint32(1); shard <= network.ShardCount; shard++ {
+		streams = append(streams, groupStream{fmt.Sprint("shard=", shard), 0, reader.followShardRecords(shard)})
+	}
+	return streams
 }
 
 // FindCompleteSinceMS returns the lowest audit.Config.SinceMS for which the streams of all ledgers and shards show
@@ -55,19 +121,14 @@ func FindCompleteSinceMS(
 	if err != nil || !hasDays {
 		return math.MaxInt64, err
 	}
-	reader, ledgerCount := &Follower{api: api}, uint32(len(network.Ledgers))
-	startsMS := make([]int64, ledgerCount+network.ShardCount)
+	streams := listStreams(api, network)
+	startsMS := make([]int64, len(streams))
 	searches, ctx := errgroup.WithContext(ctx)
-	for index := range uint32(len(startsMS)) {
-		name, follow := fmt.Sprint("ledger=", index+1), reader.followLedgerRecords(index+1)
-		cutOff := findCutOff(closedDay, index+1)
-		if index >= ledgerCount {
-			shard := index - ledgerCount + 1
-			name, follow, cutOff = fmt.Sprint("shard=", shard), reader.followShardRecords(shard), nil
-		}
+	for index, stream := range streams {
+		cutOff := findCutOff(closedDay, stream.ledger)
 		searches.Go(func() (err error) {
-			if startsMS[index], err = findHistoryStartMS(ctx, follow, cutOff); err != nil {
-				return fmt.Errorf("find the start of %s: %w", name, err)
+			if startsMS[index], err = findHistoryStartMS(ctx, stream.follow, cutOff); err != nil {
+				return fmt.Errorf("find the start of %s: %w", stream.name, err)
 			}
 			return nil
 		})

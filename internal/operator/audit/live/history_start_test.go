@@ -82,7 +82,7 @@ func TestOpenDayIsAuditedUntilItsCloseExpiresIt(t *testing.T) {
 	time.Sleep(time.Duration(network.RetentionMs) * time.Millisecond)
 	waitForCompleteSince(t, api, network, 0)
 
-	sinceMS := live.FindDefaultSinceMS(t.Context(), api, network, time.Now().UnixMilli(), 0)
+	sinceMS, _ := live.FindDefaultSinceMS(t.Context(), api, network, time.Now().UnixMilli(), 0)
 	if fromMS := sinceMS - shortLeadMS; fromMS < cutOffMS || fromMS > startMS {
 		t.Fatalf("the history starts at time_ms=%d, expected %d to %d", fromMS, cutOffMS, startMS)
 	}
