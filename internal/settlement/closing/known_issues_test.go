@@ -14,14 +14,34 @@ func TestKnownIssueHistoryIsBoundedWhileLedgerIsDown(t *testing.T) {
 	f := newFixture(t)
 	f.closeDay(monday)
 	f.timeMS += 30 * swap.DayMS
+	f.advanceClosesInOutage()
+	var err error
+	if dayCount := (f.timeMS - f.getRetainedFromMS()) / swap.DayMS; dayCount > 8 {
+		err = fmt.Errorf("ledger=1 retains %d days of history, expected at most 8", dayCount)
+	}
+	knownissue.ExpectFailure(t, "retains 30 days", err)
+}
+
+// The audit compares a day's statements with these events. See journal/bug-audit-refuses-open-day.md.
+func TestKnownIssueEventsOfTheLastClosedDayAreRetained(t *testing.T) {
+	f := newFixture(t)
+	f.closeDay(monday)
+	f.depositFunds(0, 1)
+	f.timeMS += 8 * swap.DayMS
+	f.depositFunds(0, 1)
+	f.closeDay(monday + 8)
+	var err error
+	if retainedFromMS := f.getRetainedFromMS(); retainedFromMS != startTimeMS {
+		err = fmt.Errorf("the history is retained from time_ms=%d, expected %d", retainedFromMS, startTimeMS)
+	}
+	knownissue.ExpectFailure(t, "is retained from", err)
+}
+
+// getRetainedFromMS returns the start of the history that ledger 1 retains if no cycle is unfinished.
+func (f *fixture) getRetainedFromMS() int64 {
 	retain := &pb.RetainCommand{Shard: 1, ShardCount: 1, FirstTimeoutMs: f.timeMS}
 	f.applyPayload(1, machine.RoleCoordinator, pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{
 		{Kind: &pb.LedgerCommand_Retain{Retain: retain}},
 	}}))
-	f.advanceClosesInOutage()
-	var err error
-	if dayCount := (f.timeMS - f.ledgers[0].GetRetainedFromMS()) / swap.DayMS; dayCount > 8 {
-		err = fmt.Errorf("ledger=1 retains %d days of history, expected at most 8", dayCount)
-	}
-	knownissue.ExpectFailure(t, "retains 30 days", err)
+	return f.ledgers[0].GetRetainedFromMS()
 }
