@@ -22,7 +22,8 @@ The follower repeats the check after its own search, so a close that expires the
 Only its oldest retained outcome dates a shard's expired ones. Beyond `history_retention`, the period therefore starts after each
 shard's oldest retained outcome, which is late if a shard was idle: `TestKnownIssueAuditCoversAnOpenDayBeforeItsFirstOutcome`.
 Assuming that a shard holds the whole open day was rejected: a shard of release 0.3.0 did not, so after an upgrade the audit
-could pass outcomes that it has not read. A fix needs the horizon in the API.
+could pass outcomes that it has not read. A fix needs the horizon in the API. A prototype that added it to `CoordinatorStatus` passed that test.
 
 The statements of a day that is longer than `history_retention` are not compared with its events. The close that writes them also
-lets those events expire, so a fix needs another replicated retention rule.
+lets those events expire: `TestKnownIssueEventsOfTheLastClosedDayAreRetained`. A prototype sealed each day with its own start as
+`next_from_ms`, and the audit then compared it. That retains two such days instead of one: up to 16 days with only automatic closes.
