@@ -1,6 +1,6 @@
 # A submission ID older than `id_retention` does not count as new
 
-**Found by** an independent test of two fixes, on separate processes. Still open.
+**Found by** an independent test of two fixes, on separate processes.
 
 **Symptom.** Two cycles were refused while a ledger was paused for 22 s. Their IDs were used again 10 s after `id_retention`. One got
 `ID_CONFLICT`, and the other was `REFUSED` with `LEDGER_UNAVAILABLE`, with every node up. No money moves, and an unused ID settles.
@@ -11,7 +11,11 @@ the ledger takes the new cycle for [a second one](bug-refunded-repetition-settle
 
 It is a regression of those two fixes. They stay, because without them an ID gets two answers within its retention.
 
-**Attempt, not merged.** Each entry carried the horizon of used IDs, and the ledger took an ID for expired once its cycle's beginning preceded
-that. Both new uses then settled on separate processes. It needs a new field of `machine.Entry`.
+**Fix.** From version 5 on, a ledger's used ID of an unclaimed cycle stores the first timeout. The ID counts as expired once the cycle's
+beginning precedes the horizon of used IDs, which each entry now carries. The ledger takes that beginning to be its longest lead before the first
+timeout, so it can forget the ID a few seconds before the shard does.
 
-**Test.** `TestKnownIssueExpiredIDIsNewAfterALateMarker` in `internal/settlement/ledger`.
+**Limits.** By reading, a late record still counts while it is in history, which needs an `id_retention` within one outage of `history_retention`.
+A gateway's copy of a marker has no first timeout, and expires by the time of its write. So does a late digest, which only a gateway without the shard reads.
+
+**Test.** `TestExpiredIDIsNewAfterALateMarker` in `internal/settlement/ledger`.

@@ -197,7 +197,7 @@ func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQue
 			result.Submissions[index] = reader.buildRecord(open)
 		}
 	}
-	maxLeadMS, view := l.retention.maxLeadMS, l.captureView("")
+	maxLeadMS, timeoutHorizonMS, view := l.retention.maxLeadMS, l.getTimeoutHorizonMS(), l.captureView("")
 	return func(history machine.HistoryReader) error {
 		view.SetHistory(history)
 		// The horizon is read last, because it may advance during the reads.
@@ -209,7 +209,7 @@ func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQue
 			}
 			ids, result.Submissions = append(ids, id), append(result.Submissions, nil)
 		}
-		if err := readEndedSubmissions(&view.Lookup, ids, result.Submissions); err != nil {
+		if err := readEndedSubmissions(&view.Lookup, ids, result.Submissions, timeoutHorizonMS); err != nil {
 			return err
 		}
 		if err := addSettlements(history, ids, result.Submissions); err != nil || !query.WithAnswerTimes {

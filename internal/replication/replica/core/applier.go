@@ -198,7 +198,8 @@ func (a *Applier) runStateMachine(entry *machine.Entry, horizonMS int64) ([][]by
 	history := a.store.History
 	history.BeginEntry(entry.Index, entry.TimeMS, machine.LimitHorizonMS(a.config.StateMachine, horizonMS))
 	if retentionMS := a.position.Settings.GetIdRetentionMs(); retentionMS > 0 {
-		history.ExpireIDs(entry.TimeMS - retentionMS - a.position.Gaps.IDs.SkippedMS)
+		entry.IDHorizonMS = entry.TimeMS - retentionMS - a.position.Gaps.IDs.SkippedMS
+		history.ExpireIDs(entry.IDHorizonMS)
 	}
 	if err := a.raiseVersion(entry.Version); err != nil {
 		return nil, err
