@@ -24,6 +24,11 @@ From reading: a shard that reached none of the ledgers refused the repetition af
 submission, so for `id_retention` after its loss it now waits for one of them (`TestShardWithALossRefusesNoRepetitionWithoutItsLedgers`).
 Such a submission can then be `IN_DOUBT` until a ledger returns.
 
+## The cycle ID
+
+The repetition's outcome at first had the new cycle ID, which no ledger has claimed. The shard now logs the earlier cycle's IDs, schedule and
+business date (`TestRepetitionAfterAShardsLossHasTheFirstCycleID`). The times of submission and outcome are the repetition's.
+
 ## A reuse before the repetition
 
 A reuse of the ID with other content got `ID_CONFLICT`, but so did the later repetition, because the shard does not know the first digest. The
@@ -36,8 +41,6 @@ of a used ID for each client's cycle. The shard logs no outcome for such an ID, 
 
 ## Still open
 
-- The repetition's outcome has the new cycle ID (`TestKnownIssueRepetitionAfterAShardsLossHasTheFirstCycleID`). The test passed in an
-  unmerged attempt in which the shard logs the earlier cycle's terms, through a new field of `OutcomeDecision`.
 - A reuse wholly on other ledgers meets no trace of the first cycle, and takes the ID
   (`TestKnownIssueReuseOnOtherLedgersAfterAShardsLossIsAConflict`). Only the first cycle's ledgers know the ID. So the shard would have to ask every
   ledger about every submission for `id_retention`, and one ledger's outage would stop them all, although other ledgers must keep settling.

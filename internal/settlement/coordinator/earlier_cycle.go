@@ -67,3 +67,29 @@ func (c *cycle) resolveLostLegs(derived *pb.Cycle) {
 		derived.Status = pb.CycleStatus_CYCLE_STATUS_PARTIAL
 	}
 }
+
+// proposeEarlierOutcome is proposeDerivedOutcome for derived, an earlier cycle that matches the submission of c.
+func (d *Driver) proposeEarlierOutcome(c *cycle, derived *pb.Cycle) {
+	swap.CompleteLegs(derived, d.getSubmission(&c.record).BuildMessage())
+	earlier := wire.ConvertCycle(derived)
+	for _, view := range c.views {
+		if attempts := view.Record.GetSwaps(); len(attempts) > 0 && attempts[0].Terms.FirstTimeoutMs == derived.FirstTimeoutMs {
+			earlier.BusinessDate = attempts[0].Terms.BusinessDate
+		}
+	}
+	d.proposeDecision(c, proposal{
+		kind: proposalOutcome, status: derived.Status, reason: derived.Reason, rivalDigest: c.markers.getRivalDigest(),
+		earlierOutcome: wire.AppendOutcome(nil, &earlier),
+	})
+}
+
+// copyEarlierTerms returns false if encoded is malformed. It keeps the times of outcome, which order the shard's lists.
+func copyEarlierTerms(outcome *wire.Outcome, encoded []byte) bool {
+	var earlier wire.Outcome
+	if reader := wire.NewOutcomeReader(encoded); !reader.ReadOutcome(&earlier) {
+		return false
+	}
+	earlier.SubmittedAtMS, earlier.FinishedAtMS, earlier.NoWait = outcome.SubmittedAtMS, outcome.FinishedAtMS, outcome.NoWait
+	*outcome = earlier
+	return true
+}

@@ -28,11 +28,13 @@ func (c *outcomeCounts) listCounts() (counts []*pb.OutcomeCount) {
 }
 
 // reportOutcome adds the final state of record to the entry's records, and leaves it in m.outcome.
-func (m *Machine) reportOutcome(record *Record, status pb.CycleStatus, reason pb.RefusalReason) {
+// earlier is pb.OutcomeDecision.earlier_outcome.
+func (m *Machine) reportOutcome(record *Record, status pb.CycleStatus, reason pb.RefusalReason, earlier []byte) {
 	record.describeCycle(&m.outcome, status, reason, m.timeMS)
+	hasEarlierTerms := len(earlier) > 0 && m.entry.Version >= withdrawalVersion && copyEarlierTerms(&m.outcome, earlier)
 	m.outcomeCounts[status][uint8(reason)]++
 	offset := wire.GetNextOutcomeOffset(m.events)
-	if len(record.revealedAllocations) == 0 {
+	if len(record.revealedAllocations) == 0 && !hasEarlierTerms {
 		m.events = append(wire.AppendOutcomeHeader(m.events, &m.outcome), record.submission...)
 	} else {
 		m.events = wire.AppendOutcome(m.events, &m.outcome)

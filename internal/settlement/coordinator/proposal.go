@@ -34,6 +34,8 @@ type proposal struct {
 	retryMS      int64
 	// rivalDigest is that of pb.OutcomeDecision.
 	rivalDigest uint64
+	// earlierOutcome is that of pb.OutcomeDecision.
+	earlierOutcome []byte
 }
 
 func (d *Driver) proposeDecision(c *cycle, decision proposal) {
@@ -62,7 +64,12 @@ func (d *Driver) proposeDecision(c *cycle, decision proposal) {
 	default:
 		update.Outcomes = append(update.Outcomes, &pb.OutcomeDecision{
 			Sequence: sequence, Status: decision.status, Reason: decision.reason, RivalDigest: decision.rivalDigest,
+			EarlierOutcome: decision.earlierOutcome,
 		})
+		if decision.earlierOutcome != nil {
+			// Its legs have up to 72 KiB.
+			d.closeUpdate()
+		}
 	}
 }
 

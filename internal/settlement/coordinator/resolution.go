@@ -145,7 +145,11 @@ func (d *Driver) deriveOutcome(c *cycle) {
 			reason := cmp.Or(derived.GetReason(), c.record.reason)
 			derived = &pb.Cycle{Status: pb.CycleStatus_CYCLE_STATUS_REFUSED, Reason: reason}
 		}
-		if derived.GetStatus().IsFinal() && (c.isEarlierCycle(derived) || !d.copyLateRefusal(c, derived)) {
+		if derived.GetStatus().IsFinal() && c.isEarlierCycle(derived) {
+			d.proposeEarlierOutcome(c, derived)
+			return
+		}
+		if derived.GetStatus().IsFinal() && !d.copyLateRefusal(c, derived) {
 			d.proposeDerivedOutcome(c, derived.Status, derived.Reason)
 			return
 		}

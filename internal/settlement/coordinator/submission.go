@@ -150,7 +150,7 @@ func (m *Machine) startCycle(submission *wire.Submission, refusal *pb.DerivedRef
 	}
 	// A reserved ID has had its one record (S7).
 	defersMarkers := isReported && m.canDeferMarkers() && !m.hasUsedID(submission.ID)
-	m.reportOutcome(&record, pb.CycleStatus_CYCLE_STATUS_REFUSED, reason)
+	m.reportOutcome(&record, pb.CycleStatus_CYCLE_STATUS_REFUSED, reason, nil)
 	if defersMarkers {
 		record.phase, record.reason, record.isUnadmitted = phaseCancelling, reason, true
 		m.storeRecord(&record)

@@ -1,7 +1,6 @@
 package outcome_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -96,14 +95,14 @@ func TestReuseAfterAShardsLossConflicts(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRepetitionAfterAShardsLossHasTheFirstCycleID(t *testing.T) {
+func TestRepetitionAfterAShardsLossHasTheFirstCycleID(t *testing.T) {
 	cluster, submission := loseClaimedCycle(t, 3, 40*time.Second)
-	expected, g := newIsolatedGateway(t, cluster).lookUpCycle("cycle").GetCycleId(), newGateway(t, cluster)
-	var err error
-	if cycle := g.waitForAnswer(g.startSubmissions(submission)).Cycle; cycle.GetCycleId() != expected {
-		err = fmt.Errorf("status=%s has cycle_id=%s, expected %s", cycle.GetStatus(), cycle.GetCycleId(), expected)
+	expected, g := newIsolatedGateway(t, cluster).lookUpCycle("cycle"), newGateway(t, cluster)
+	for _, cycle := range []*pb.Cycle{g.waitForAnswer(g.startSubmissions(submission)).Cycle, cluster.Shard.GetCycle("cycle")} {
+		if cycle.GetStatus() != settled || cycle.CycleId != expected.CycleId || cycle.FirstTimeoutMs != expected.FirstTimeoutMs {
+			t.Errorf("cycle={%v}, expected {%v}", cycle, expected)
+		}
 	}
-	knownissue.ExpectFailure(t, "status=CYCLE_STATUS_SETTLED has cycle_id", err)
 }
 
 func TestReuseAfterAShardsLossDoesNotTakeTheID(t *testing.T) {

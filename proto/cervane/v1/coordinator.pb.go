@@ -921,9 +921,12 @@ type OutcomeDecision struct {
 	Reason   RefusalReason          `protobuf:"varint,3,opt,name=reason,proto3,enum=cervane.v1.RefusalReason" json:"reason,omitempty"`
 	// If set, the cycle has met the marker of another submission with its ID and this AbandonCommand.digest. From version
 	// 5 on, it is withdrawn without an outcome.
-	RivalDigest   uint64 `protobuf:"fixed64,4,opt,name=rival_digest,json=rivalDigest,proto3" json:"rival_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RivalDigest uint64 `protobuf:"fixed64,4,opt,name=rival_digest,json=rivalDigest,proto3" json:"rival_digest,omitempty"`
+	// If set, the wire.AppendOutcome of a cycle that the shard has lost, and that this one repeats. From version 5 on,
+	// the outcome has its cycle IDs, schedule, business date and order of legs.
+	EarlierOutcome []byte `protobuf:"bytes,5,opt,name=earlier_outcome,json=earlierOutcome,proto3" json:"earlier_outcome,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OutcomeDecision) Reset() {
@@ -982,6 +985,13 @@ func (x *OutcomeDecision) GetRivalDigest() uint64 {
 		return x.RivalDigest
 	}
 	return 0
+}
+
+func (x *OutcomeDecision) GetEarlierOutcome() []byte {
+	if x != nil {
+		return x.EarlierOutcome
+	}
+	return nil
 }
 
 // OverdueDecision marks a cycle that has no outcome at its final timeout plus 30 s as IN_DOUBT.
@@ -2821,12 +2831,13 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x121\n" +
 	"\x12blocking_leg_index\x18\x04 \x01(\rH\x00R\x10blockingLegIndex\x88\x01\x01\x12\x1c\n" +
 	"\tsupersede\x18\x05 \x01(\bR\tsupersedeB\x15\n" +
-	"\x13_blocking_leg_index\"\xb4\x01\n" +
+	"\x13_blocking_leg_index\"\xdd\x01\n" +
 	"\x0fOutcomeDecision\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12/\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x121\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x12!\n" +
-	"\frival_digest\x18\x04 \x01(\x06R\vrivalDigest\"V\n" +
+	"\frival_digest\x18\x04 \x01(\x06R\vrivalDigest\x12'\n" +
+	"\x0fearlier_outcome\x18\x05 \x01(\fR\x0eearlierOutcome\"V\n" +
 	"\x0fOverdueDecision\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12'\n" +
 	"\x0fawaited_ledgers\x18\x02 \x03(\rR\x0eawaitedLedgers\"\xf4\x03\n" +

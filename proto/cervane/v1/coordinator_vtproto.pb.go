@@ -820,6 +820,13 @@ func (m *OutcomeDecision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EarlierOutcome) > 0 {
+		i -= len(m.EarlierOutcome)
+		copy(dAtA[i:], m.EarlierOutcome)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EarlierOutcome)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.RivalDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RivalDigest))
@@ -2799,6 +2806,10 @@ func (m *OutcomeDecision) SizeVT() (n int) {
 	}
 	if m.RivalDigest != 0 {
 		n += 9
+	}
+	l = len(m.EarlierOutcome)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5545,6 +5556,40 @@ func (m *OutcomeDecision) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RivalDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierOutcome", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierOutcome = append(m.EarlierOutcome[:0], dAtA[iNdEx:postIndex]...)
+			if m.EarlierOutcome == nil {
+				m.EarlierOutcome = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
