@@ -72,6 +72,22 @@ Each row is one edit to a scratch copy, run from seed 1 in batches of 60 until a
 | Clock | Use the leader's own wall clock | 4 of 60 | Clock |
 | Delay | Apply an entry as soon as it commits | 60 of 60 | Commit delay, clock |
 
+## Checks that later fixes had weakened
+
+A review found four. Each repair was tried against one edit of the product.
+
+| Gap | Repair | Edit | Before | After |
+|---|---|---|---|---|
+| Refunds had moved to the first timeout, ahead of the scripted outages | An outage must begin while an escrow is held | One refund does not prove `REFUNDED` | Passed | 3 of 5 cases fail |
+| | | No refund from 40 to 65 s after the first timeout | 4 of 16 fail | 12 of 24 fail |
+| S1 ignored the attempts that a rollback had removed | Only the shard's own rules omit them | A ledger accepts a second cycle with a used ID | No S1 violation | S1 |
+| `Cluster.Submit` reported a refusal that might never be logged | It must be logged within 5 s, also after the test's end | Log no refusal at admission | 3 tests passed | They fail |
+| IDs never expired, and a `Cluster` had no steady clock | Both as in production | No expiry; no steady clock; a gap counts towards the retention | No test | Each fails |
+
+The first repair found [a bug](bug-inquiry-drops-lock-reports.md), and lowered the tolerated outage from 54.5 to 54.2 s.
+With `id_retention` equal to the history's, seed 34 broke S7: its client repeated a submission after the ID had expired, which counts as new.
+So the IDs outlast every fault, and expire only after the load. Seeds 710,000 to 710,499 pass.
+
 ## What the edits showed about the simulation
 
 - **The first version missed two more**: the second decision and the relay gap, in 240 seeds each. A role's commands to its

@@ -16,6 +16,11 @@ const (
 	idleInterval = 200 * time.Millisecond
 	// warmUp lets the shard log its policy and measure the ledgers.
 	warmUp = 3 * time.Second
+	// maxClockStep is the largest step of the wall clock that a running member follows at once.
+	maxClockStep = 30 * time.Second
+	// admissionOutcomeTimeout bounds the time from a refusal at admission to its logged outcome. The shard
+	// takes 2 s to find a ledger unavailable, and waits another 2 s if it reaches none.
+	admissionOutcomeTimeout = 5 * time.Second
 )
 
 // Cluster is a simulation that a test drives in place of random faults, for cases that need exact
@@ -36,7 +41,7 @@ type Cluster struct {
 	ledgers []*Ledger
 	// requestCount makes request IDs unique.
 	requestCount uint64
-	// admissionReasons has, by submission ID, each reason that Submit has returned before the shard's outcome.
+	// admissionReasons has, by submission ID, each reason that Submit has returned and the shard has yet to log.
 	admissionReasons map[string]pb.RefusalReason
 }
 
@@ -71,6 +76,7 @@ func NewCluster(t testing.TB, overrides ...string) *Cluster {
 	}
 	c.Shard.startMember()
 	c.RunFor(warmUp)
+	t.Cleanup(c.awaitAdmissionOutcomes)
 	return c
 }
 
@@ -90,6 +96,10 @@ func (c *Cluster) applyFaults() {
 	for _, ledger := range c.ledgers {
 		w.watcherLags[ledger.ID], w.isWatcherPaused[ledger.ID] = ledger.WatcherLag, ledger.IsWatcherPaused
 		ledger.applyFaults()
+		step := time.Duration(ledger.SkewMS-ledger.appliedSkewMS) * time.Millisecond
+		if ledger.appliedSkewMS = ledger.SkewMS; step.Abs() > maxClockStep {
+			ledger.Restart()
+		}
 	}
 	c.Shard.applyFaults()
 }

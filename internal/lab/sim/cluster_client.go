@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
@@ -77,7 +78,8 @@ func (c *Cluster) PostCycle(submissionID string, amount int64, hops ...Hop) *pb.
 }
 
 // Submit commits submissions as a gateway does, and returns their results. One that is refused
-// at admission has a cycle with that reason, also if its outcome has yet to wait for its markers.
+// at admission has a cycle with only that reason while its outcome waits for its markers. The test fails
+// unless the shard then logs that outcome.
 func (c *Cluster) Submit(submissions ...*pb.CycleSubmission) []*pb.SubmissionResult {
 	c.t.Helper()
 	request := &pb.CoordinatorRequest{SubmissionBatch: wire.EncodeSubmissions(submissions...)}
@@ -93,7 +95,7 @@ func (c *Cluster) Submit(submissions ...*pb.CycleSubmission) []*pb.SubmissionRes
 				if result.Cycle.GetStatus().IsFinal() {
 					c.t.Fatalf("result={%v} has an outcome, expected none before the markers of record={%v}", result, record)
 				}
-				c.admissionReasons[submissions[index].SubmissionId] = record.Reason
+				c.expectAdmissionOutcome(submissions[index].SubmissionId, record.Reason)
 				results[index] = &pb.SubmissionResult{Cycle: &pb.Cycle{Reason: record.Reason}}
 			}
 		}
@@ -101,14 +103,46 @@ func (c *Cluster) Submit(submissions ...*pb.CycleSubmission) []*pb.SubmissionRes
 	return results
 }
 
+// expectAdmissionOutcome fails the test unless the shard logs a refusal with reason within admissionOutcomeTimeout,
+// or withdraws the cycle because a gateway has refused its ID.
+func (c *Cluster) expectAdmissionOutcome(submissionID string, reason pb.RefusalReason) {
+	c.admissionReasons[submissionID] = reason
+	c.world.scheduleEvent(admissionOutcomeTimeout, func() {
+		if _, isPending := c.admissionReasons[submissionID]; !isPending {
+			return
+		}
+		delete(c.admissionReasons, submissionID)
+		isRetired := c.Shard.GetRecord(submissionID).GetPhase() == pb.CyclePhase_CYCLE_PHASE_RETIRED
+		if !isRetired || !c.hasGatewayMarker(submissionID) {
+			c.world.failRun("liveness", "submission_id=%s has no logged outcome %s after its refusal with reason=%s",
+				submissionID, admissionOutcomeTimeout, reason)
+		}
+	})
+}
+
+// awaitAdmissionOutcomes completes the checks of expectAdmissionOutcome that the end of a test has left pending.
+func (c *Cluster) awaitAdmissionOutcomes() {
+	for len(c.admissionReasons) > 0 && !c.t.Failed() {
+		c.Step()
+	}
+}
+
 // checkAdmissionReason requires that the outcome of a refusal at admission has the reason that Submit has returned,
-// unless that of a gateway's refusal prevails.
+// unless that of a gateway's marker prevails.
 func (c *Cluster) checkAdmissionReason(cycle *pb.Cycle) {
 	if expected, isRefused := c.admissionReasons[cycle.SubmissionId]; isRefused &&
 		(cycle.Status != pb.CycleStatus_CYCLE_STATUS_REFUSED || cycle.Reason != expected &&
-			cycle.Reason != pb.RefusalReason_REFUSAL_REASON_COORDINATOR_UNAVAILABLE) {
+			(cycle.Reason != swap.ReasonAbandoned || !c.hasGatewayMarker(cycle.SubmissionId))) {
 		c.t.Fatalf("cycle={%v}, expected REFUSED with reason=%s", cycle, expected)
 	}
+	delete(c.admissionReasons, cycle.SubmissionId)
+}
+
+func (c *Cluster) hasGatewayMarker(submissionID string) bool {
+	query := &pb.LedgerQuery_Submissions{Submissions: &pb.SubmissionsQuery{SubmissionIds: []string{submissionID}}}
+	return slices.ContainsFunc(c.world.ledgers, func(g *group) bool {
+		return g.reference.queryLedger(&pb.LedgerQuery{Kind: query}).Submissions[0].GetRefusal() == swap.ReasonAbandoned
+	})
 }
 
 // StartCycle funds, posts and submits a cycle, and fails the test unless it is admitted.

@@ -11,26 +11,28 @@ import (
 type groupControl struct {
 	// IsDown pauses the member. Requests and queries queue up, and are answered when it resumes.
 	IsDown bool
-	// SkewMS is added to the Cluster's clock.
+	// SkewMS is added to the Cluster's clock. A ledger restarts to adopt a change of more than maxClockStep.
 	SkewMS int64
 
 	cluster *Cluster
 	member  *member
 	// ledger is the group's ledger ID, or 0 for the shard.
 	ledger uint32
+	// appliedSkewMS is SkewMS at the last call of applyFaults.
+	appliedSkewMS int64
 }
 
 func newGroupControl(cluster *Cluster, g *group, ledger uint32) groupControl {
 	control := groupControl{
 		cluster: cluster, member: g.members[0], ledger: ledger, SkewMS: g.config.ClockSkew.Milliseconds(),
 	}
+	control.appliedSkewMS = control.SkewMS
 	// The route adds the commit delay in place of the Core, so that Execute can bypass it.
 	inbound := &route{cluster: cluster, member: control.member, ledger: ledger, commitDelay: g.config.CommitDelay}
 	g.route = inbound.sendMessage
 	g.config.CommitDelay, g.config.BatchWindow, g.config.ClockDriftPPM = 0, 0, 0
 	// Without peers, the heartbeats of a shorter timeout would only cost CPU time.
 	g.config.ElectionTimeout = time.Minute
-	g.config.FollowsClockSteps = true
 	return control
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 const (
@@ -211,4 +213,53 @@ func TestInquiryReachesALedgerThroughAnother(t *testing.T) {
 	cutLink(c, 2, 3)
 	waitUntilReleased(c, 3)
 	requireOutcomeAfterRecovery(c, pb.CycleStatus_CYCLE_STATUS_SETTLED)
+}
+
+// S1 also covers the escrows of an attempt that the shard has lost.
+func TestRepetitionDoesNotWaitForTheEscrowsOfItsLostAttempt(t *testing.T) {
+	c := NewCluster(t)
+	c.Deposit(100, NewTriangle()...)
+	submission, rollBack := c.PostCycle(heldID, 100, NewTriangle()...), c.Shard.SaveState()
+	loseCommands(c, wire.CommandClaim, 1, 2, 3)
+	c.Submit(submission)
+	c.RunUntilLegs(heldID, 3, pb.LegLocked, 2*time.Second)
+	rollBack()
+	c.Shard.Restart()
+	c.RunFor(3 * time.Second)
+	c.Submit(submission)
+	c.RunFor(3 * time.Second)
+	if count := c.CountLegs(heldID, pb.LegLocked); count != 3 {
+		t.Fatalf("locked_leg_count=%d, expected the 3 of the lost attempt", count)
+	}
+	c.RequireOutcome(heldID, releaseTimeout, pb.CycleStatus_CYCLE_STATUS_REFUNDED)
+}
+
+func TestKnownIssueRefundByInquiryProvesTheOutcome(t *testing.T) {
+	deriveStatus := func(relayDelay time.Duration) pb.CycleStatus {
+		c := NewCluster(t)
+		loseCommands(c, wire.CommandClaim, 1, 2)
+		c.StartCycle(heldID, 100, Hop{"alice", 2}, Hop{"bob", 1})
+		c.RunUntilLegs(heldID, 2, pb.LegLocked, 2*time.Second)
+		c.Shard.Kill()
+		c.Intercept = func(message *Message) {
+			if message.Caller == machine.RoleSelf &&
+				decodeMessage[pb.LedgerRequest](c.world, message.Payload).Commands[0].GetRelay() != nil {
+				message.CommitAtMS += relayDelay.Milliseconds()
+			}
+		}
+		c.RunUntilLegs(heldID, 2, pb.LegRefunded, releaseTimeout)
+		c.Intercept = nil
+		// Every relay arrives, and the final timeout plus swap.RefundWaitMS passes.
+		c.RunFor(45 * time.Second)
+		c.GetLedger(1).IsDown = true
+		return c.DeriveCycle(heldID).GetStatus()
+	}
+	if status := deriveStatus(0); status != refunded {
+		t.Fatalf("status=%s after a refund by the guard, expected REFUNDED", status)
+	}
+	var err error
+	if status := deriveStatus(10 * time.Second); status != refunded {
+		err = fmt.Errorf("status=%s after a refund by an inquiry, expected REFUNDED", status)
+	}
+	knownissue.ExpectFailure(t, "status=CYCLE_STATUS_IN_DOUBT", err)
 }

@@ -99,8 +99,6 @@ func (m *member) startIncarnation() {
 		OnApplied:     m.onApplied,
 		OnLeadership:  m.role.onLeadership,
 		SnapshotBytes: w.snapshotBytes,
-
-		FollowsClockSteps: m.group.config.FollowsClockSteps,
 	}, m.store)
 	if m.checkStorage(err) {
 		return

@@ -27,17 +27,42 @@ type outageCase struct {
 	slowClock uint32
 	// unlockedLedger is that of a payer that never locks, or 0.
 	unlockedLedger uint32
-	// start is relative to the final timeout on the ledger's clock.
+	// start is relative to the first timeout on the slow clock, from which the guard permits a refund.
 	start, length time.Duration
+	// mayFollowRefunds permits a start at which no escrow is held.
+	mayFollowRefunds bool
+}
+
+func buildOutageOverrides(slowClock uint32) []string {
+	return []string{
+		fmt.Sprintf("ledger.%d.clock_skew=-2s", slowClock), fmt.Sprintf("ledger.%d.clock_skew=2s", 3-slowClock),
+		"ledger.2.commit_delay=250ms",
+	}
+}
+
+// getFirstTimeout returns the true time at which the clock of ledger reaches the first timeout of terms.
+func (p *pairRun) getFirstTimeout(terms *pb.SwapTerms, ledger uint32) time.Duration {
+	return time.Duration(terms.GetFirstTimeoutMs())*time.Millisecond - p.ledgers[ledger-1].config.ClockSkew
+}
+
+func (p *pairRun) hasHeldEscrow() bool {
+	return p.legs[1].GetStatus().GetState() == pb.LegLocked || p.legs[2].GetStatus().GetState() == pb.LegLocked
+}
+
+// measureLatestStart returns the start that precedes the last refund of a run without an outage by 100 ms.
+// That refund is on ledger 2 if slowClock is 1, and is then within its commit delay.
+func measureLatestStart(t *testing.T, slowClock uint32) (start time.Duration) {
+	runPair(t, buildOutageOverrides(slowClock), func(p *pairRun) {
+		_, terms := p.lockWithoutShard(0)
+		p.runUntil("both refunds", time.Minute, func() bool { return !p.hasHeldEscrow() })
+		start = p.getWallTime() - p.getFirstTimeout(terms, slowClock) - 100*time.Millisecond
+	})
+	return start
 }
 
 // measureLateness returns the time by which the last release and the outcome miss their bound, or 0.
 func (c outageCase) measureLateness(t *testing.T) (release, outcome time.Duration) {
-	overrides := []string{
-		fmt.Sprintf("ledger.%d.clock_skew=-2s", c.slowClock), fmt.Sprintf("ledger.%d.clock_skew=2s", 3-c.slowClock),
-		"ledger.2.commit_delay=250ms",
-	}
-	runPair(t, overrides, func(p *pairRun) {
+	runPair(t, buildOutageOverrides(c.slowClock), func(p *pairRun) {
 		flaggedLedgers, recordLeg := map[uint32]bool{}, p.onLegEvent
 		p.onLegEvent = func(ledger uint32, event *pb.LegEvent) {
 			flaggedLedgers[ledger] = flaggedLedgers[ledger] || len(event.GetStatus().GetAwaitedLedgers()) > 0
@@ -45,8 +70,10 @@ func (c outageCase) measureLateness(t *testing.T) (release, outcome time.Duratio
 		}
 		reported, terms := p.lockWithoutShard(c.unlockedLedger)
 		target := p.ledgers[c.ledger-1]
-		finalTimeout := time.Duration(swap.GetFinalTimeoutMS(terms))*time.Millisecond - target.config.ClockSkew
-		p.runFor(max(finalTimeout+c.start-p.getWallTime(), 0))
+		p.runFor(max(p.getFirstTimeout(terms, c.slowClock)+c.start-p.getWallTime(), 0))
+		if !p.hasHeldEscrow() && !c.mayFollowRefunds {
+			p.failRun("script", "no leg is LOCKED at the start of outage=%+v, expected a held escrow", c)
+		}
 		startMS := p.getWallTime().Milliseconds()
 		endMS := startMS + c.length.Milliseconds()
 		p.auditor.ObserveOutage(audit.Outage{Ledger: c.ledger, StartMS: startMS, EndMS: endMS})
@@ -120,8 +147,14 @@ func listOutageCases(starts []time.Duration, unlockedLedgers []uint32, length ti
 }
 
 func TestBoundsHoldThroughTheDocumentedOutage(t *testing.T) {
-	starts := []time.Duration{-30 * time.Second, -300 * time.Millisecond}
-	for _, testCase := range listOutageCases(starts, []uint32{0}, documentedOutage) {
+	// The starts are the first timeout on each clock, and the end of the last escrow.
+	cases := listOutageCases([]time.Duration{-4 * time.Second, 0}, []uint32{0}, documentedOutage)
+	latestStarts := map[uint32]time.Duration{1: measureLatestStart(t, 1), 2: measureLatestStart(t, 2)}
+	for _, testCase := range listOutageCases([]time.Duration{0}, []uint32{0}, documentedOutage) {
+		testCase.start = latestStarts[testCase.slowClock]
+		cases = append(cases, testCase)
+	}
+	for _, testCase := range cases {
 		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
 			t.Parallel()
 			if release, outcome := testCase.measureLateness(t); release > 0 || outcome > 0 {
@@ -132,14 +165,22 @@ func TestBoundsHoldThroughTheDocumentedOutage(t *testing.T) {
 }
 
 func TestReachableLedgerProvesTheOutcome(t *testing.T) {
+	const length = 71 * time.Second
 	for _, testCase := range []outageCase{
-		{ledger: 2, slowClock: 1, start: -time.Second, length: 35 * time.Second},
-		{ledger: 2, slowClock: 1, start: -time.Second, length: 35 * time.Second, unlockedLedger: 1},
-		{ledger: 2, slowClock: 1, start: -20 * time.Second, length: time.Minute, unlockedLedger: 2},
-		{ledger: 1, slowClock: 1, start: -20 * time.Second, length: time.Minute},
+		{ledger: 2, slowClock: 1, start: measureLatestStart(t, 1), length: length},
+		{ledger: 2, slowClock: 2, start: -time.Second, length: length, unlockedLedger: 1},
+		{ledger: 2, slowClock: 1, start: -time.Second, length: length, unlockedLedger: 2},
 	} {
 		if release, outcome := testCase.measureLateness(t); release > 0 || outcome > 0 {
 			t.Errorf("%+v: the release is %s late and the outcome %s, expected neither to be late",
+				testCase, release, outcome)
+		}
+	}
+	// The fast ledger is cut off between the two first timeouts. It cannot refund, but has sent its lock report.
+	for _, ledger := range []uint32{1, 2} {
+		testCase := outageCase{ledger: ledger, slowClock: 3 - ledger, start: -time.Second, length: length}
+		if release, outcome := testCase.measureLateness(t); release == 0 || outcome > 0 {
+			t.Errorf("%+v: the release is %s late and the outcome %s, expected only the release to be late",
 				testCase, release, outcome)
 		}
 	}
@@ -147,7 +188,7 @@ func TestReachableLedgerProvesTheOutcome(t *testing.T) {
 
 func TestAuditSeesTheRefundOfADeadLedgerAsLate(t *testing.T) {
 	// Ledger 2 dies after its own first timeout, and before the slower ledger 1 lets it refund.
-	testCase := outageCase{ledger: 2, isKill: true, slowClock: 1, start: -28 * time.Second, length: 77 * time.Second}
+	testCase := outageCase{ledger: 2, isKill: true, slowClock: 1, start: -2 * time.Second, length: 77 * time.Second}
 	if release, outcome := testCase.measureLateness(t); release < 19*time.Second || outcome > 0 {
 		t.Errorf("the release is %s late and the outcome %s, expected at least 19s and 0s", release, outcome)
 	}
@@ -161,11 +202,11 @@ func TestSweepOutages(t *testing.T) {
 	}
 	const length = 100 * time.Second
 	var starts []time.Duration
-	for start := -52 * time.Second; start <= 8*time.Second; start += 4 * time.Second {
+	for start := -26 * time.Second; start <= 38*time.Second; start += 4 * time.Second {
 		starts = append(starts, start)
 	}
-	for offset := -600 * time.Millisecond; offset <= 200*time.Millisecond; offset += 100 * time.Millisecond {
-		starts = append(starts, offset, offset-30*time.Second)
+	for offset := -600 * time.Millisecond; offset <= 700*time.Millisecond; offset += 100 * time.Millisecond {
+		starts = append(starts, offset, offset-4*time.Second)
 	}
 	var mutex sync.Mutex
 	// tolerated holds each case with the longest length that it tolerates.
@@ -174,6 +215,7 @@ func TestSweepOutages(t *testing.T) {
 		for _, testCase := range listOutageCases(starts, []uint32{0, 1, 2}, length) {
 			t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
 				t.Parallel()
+				testCase.mayFollowRefunds = testCase.start > 0
 				release, outcome := testCase.measureLateness(t)
 				mutex.Lock()
 				defer mutex.Unlock()

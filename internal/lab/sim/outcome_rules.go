@@ -58,7 +58,7 @@ func (r *rules) observeOutcome(cycle *pb.Cycle) {
 	case previous.GetReason() != cycle.GetReason():
 		r.checkReasons(id, previous.GetReason(), cycle.GetReason())
 	}
-	isClaimed := slices.ContainsFunc(slices.Concat(r.bySubmission[id], r.lostBySubmission[id]), func(a *attempt) bool {
+	isClaimed := slices.ContainsFunc(r.bySubmission[id], func(a *attempt) bool {
 		return a.countLegs(pb.LegState_LEG_STATE_CLAIMED) == len(a.legStates)
 	})
 	if status == pb.CycleStatus_CYCLE_STATUS_SETTLED && !isClaimed {

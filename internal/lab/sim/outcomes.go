@@ -52,16 +52,16 @@ func (w *world) pollOutcomes() bool {
 	return true
 }
 
-// rereadAtHorizon waits until the retention horizon divides the run's cycles, and then
+// rereadAtHorizon waits until the horizon of retention divides the run's cycles, and then
 // reads every outcome from the ledgers alone. Some legs of a cycle have expired by then.
-func (w *world) rereadAtHorizon() {
-	w.runFor(max(w.settings.HistoryRetention+w.drawDuration(2*time.Second, loadDuration)-w.now, 0))
+func (w *world) rereadAtHorizon(retention time.Duration, statisticName string) {
+	w.runFor(max(retention+w.drawDuration(2*time.Second, loadDuration)-w.now, 0))
 	w.loseCoordinators()
 	w.runFor(2 * time.Second)
 	for _, id := range slices.Sorted(maps.Keys(w.rules.outcomes)) {
 		w.gateways[0].lookUpCycle(id, func(cycle *pb.Cycle) {
 			if cycle == nil {
-				w.statistics["outcomes past the horizon"]++
+				w.statistics[statisticName]++
 			}
 		})
 	}

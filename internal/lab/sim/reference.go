@@ -76,6 +76,8 @@ func (r *reference) observeEntry(m *member, entry *machine.Entry) {
 	w := r.group.world
 	if entry.Index > r.index {
 		r.history.BeginEntry(entry.Index, entry.TimeMS, m.store.History.GetReader().GetHorizonMS())
+		skippedMS := m.applier.GetPosition().Gaps.IDs.SkippedMS
+		r.history.ExpireIDs(entry.TimeMS - r.group.config.IDRetention.Milliseconds() - skippedMS)
 		r.applyEntry(*entry)
 	} else if digestEntry(entry) != r.entryDigests[entry.Index] {
 		w.failRun("S8", "%s applies another entry at index=%d than a member did before: a commit is lost",

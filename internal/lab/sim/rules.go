@@ -42,8 +42,9 @@ type rules struct {
 	attempts     []*attempt
 	byHashlock   map[string]*attempt
 	bySubmission map[string][]*attempt
-	// lostBySubmission holds the attempts that a rollback has removed from their shard, and from bySubmission.
-	lostBySubmission map[string][]*attempt
+	// lostCounts has the length of each prefix in bySubmission that a rollback has removed from its shard.
+	// The ledgers still have the legs of those attempts.
+	lostCounts map[string]int
 	// confidential holds the attempts of which no leg is claimed.
 	confidential []*attempt
 	outcomeRules
@@ -52,12 +53,12 @@ type rules struct {
 
 func newRules(w *world) *rules {
 	return &rules{
-		world:            w,
-		byHashlock:       map[string]*attempt{},
-		bySubmission:     map[string][]*attempt{},
-		lostBySubmission: map[string][]*attempt{},
-		outcomeRules:     newOutcomeRules(),
-		transferIDs:      map[string]bool{},
+		world:        w,
+		byHashlock:   map[string]*attempt{},
+		bySubmission: map[string][]*attempt{},
+		lostCounts:   map[string]int{},
+		outcomeRules: newOutcomeRules(),
+		transferIDs:  map[string]bool{},
 	}
 }
 
@@ -69,8 +70,13 @@ func (r *rules) getAttempt(hashlock []byte) *attempt {
 	return found
 }
 
+// listRetainedAttempts returns the attempts of submissionID that no rollback has removed from their shard.
+func (r *rules) listRetainedAttempts(submissionID string) []*attempt {
+	return r.bySubmission[submissionID][r.lostCounts[submissionID]:]
+}
+
 func (r *rules) getLastRecord(submissionID string) *pb.CycleRecord {
-	if attempts := r.bySubmission[submissionID]; len(attempts) > 0 {
+	if attempts := r.listRetainedAttempts(submissionID); len(attempts) > 0 {
 		return attempts[len(attempts)-1].record
 	}
 	return nil
@@ -82,8 +88,7 @@ func (r *rules) forgetDecisions(keptCount int) {
 	for _, a := range r.attempts[keptCount:] {
 		if terms := a.record.GetTerms(); terms.GetAttempt() == 0 {
 			id := terms.GetSubmissionId()
-			r.lostBySubmission[id] = append(r.lostBySubmission[id], r.bySubmission[id]...)
-			delete(r.bySubmission, id)
+			r.lostCounts[id] = len(r.bySubmission[id])
 		}
 	}
 	for _, a := range r.attempts {
@@ -107,11 +112,12 @@ func (r *rules) observeRecord(record *pb.CycleRecord) {
 	r.observeStart(id)
 	current := r.byHashlock[string(terms.GetHashlock())]
 	if current == nil {
-		if int(terms.GetAttempt()) != len(r.bySubmission[id]) {
+		retained := r.listRetainedAttempts(id)
+		if int(terms.GetAttempt()) != len(retained) {
 			r.world.failRun("S7", "submission_id=%s begins attempt=%d after %d attempts",
-				id, terms.GetAttempt(), len(r.bySubmission[id]))
+				id, terms.GetAttempt(), len(retained))
 		}
-		for _, superseded := range r.bySubmission[id] {
+		for _, superseded := range retained {
 			r.recordDecision(superseded, false)
 		}
 		current = &attempt{legStates: make([]pb.LegState, len(record.GetLegs()))}

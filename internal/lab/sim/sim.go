@@ -96,7 +96,8 @@ func (w *world) runRandomFaults() {
 	finalTimeout := w.settings.FirstTimeout + time.Duration(swap.MaxHops)*w.settings.MaxStagger
 	w.runUntilDone(finalTimeout+time.Duration(swap.ReleaseBoundMS)*time.Millisecond, w.findOpenWork)
 	if w.reachesHorizon {
-		w.rereadAtHorizon()
+		w.rereadAtHorizon(w.settings.HistoryRetention, "outcomes past the horizon")
+		w.rereadAtHorizon(w.settings.IDRetention, "outcomes past the ID horizon")
 	}
 	w.finishAudit()
 }

@@ -31,7 +31,7 @@ var requiredStatistics = []string{
 	"gateway markers", "outcomes past the horizon", "fault: coordinators down past the retention",
 	"shards added", "fences lifted without an excluded member", "disks repaired without an excluded member",
 	"fault: stream reset", "fault: cut link", "fault: former voting record",
-	"fences lifted while an included member is down",
+	"fences lifted while an included member is down", "outcomes past the ID horizon",
 }
 
 func TestSeeds(t *testing.T) {

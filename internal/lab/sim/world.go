@@ -22,6 +22,8 @@ const (
 	epoch = 1_800_000_000 * time.Second
 	// maxMessageDelay is the longest delay of a degraded link.
 	maxMessageDelay = 3 * time.Second
+	// shortIDRetention outlasts every fault, because a client's repetition after it would count as a new request.
+	shortIDRetention = 2 * time.Minute
 )
 
 // world is one run: a cluster, its environment and its checks.
@@ -132,6 +134,7 @@ func (w *world) drawConfiguration() {
 	w.reachesHorizon = w.settings.RefundGuard && w.drawPercent(30)
 	if w.reachesHorizon {
 		w.settings.HistoryRetention = w.settings.GetMinRetention()
+		w.settings.IDRetention, w.coordinatorConfig.IDRetention = shortIDRetention, shortIDRetention
 	}
 
 	w.snapshotBytes = drawElement(w, []int64{8 << 10, 32 << 10, 128 << 10})
