@@ -18,7 +18,19 @@
 
 **Fix.** The read is the call's first step. `TestRemovalThatIsDelayedInItsFirstCheckUndoesNoLaterAddition` shows it.
 
-**Left.** `RemoveMember` has no request ID, so an attempt that is delayed before its gateway starts it looks like a new call.
-Its bytes equal those of a second removal, which must apply, so neither the gateway nor the registry can refuse it. A fix needs a new
-request field and a replicated record of its values, and would not cover existing clients.
-`TestKnownIssueRemovalThatIsDelayedBeforeItsGatewayUndoesNoLaterAddition` shows it. `AddMember` restores the member, but not its tokens.
+## A delay before the gateway
+
+**Found by** the project's own review.
+
+**Cause.** `RemoveMember` had no request ID, so an attempt that waited in a paused gateway's socket equalled a second removal.
+A delayed `AddMember` or `AddMembers` undid a later removal in the same way.
+
+**Fix.** These calls have an optional `request_id`, which the SDK sets once for all attempts. A call's last step records a hash of its
+fields in the registry, which then skips a command that removes a name, or adds a removed one, with that hash.
+Recording it together with the removal was rejected: an attempt can undo its removal or fail before it revokes the tokens, and the next must then apply.
+
+**Cost.** A rule of version 5, and one more command for each call. A request without an ID still equals a new call, as does one before
+version 5. The other administrative writes have an ID or a date, except `IssueToken`, which the SDK never repeats.
+
+**Tests.** `TestRemovalThatIsDelayedBeforeItsGatewayUndoesNoLaterAddition`, `TestFinishedMemberCallUndoesNoLaterChange` and
+`TestOnlyTheAttemptsOfOneCallShareAGeneratedRequestID`.

@@ -7,21 +7,34 @@
 
 **Cause.** Only the registry lists the tokens with a later date. `RevokeToken` treated two failed reads as an empty list.
 
-**Fix.** The answer then has `unchecked`, and the command prints what it has covered and when to repeat it. The call still succeeds,
+**Fix.** The answer then has `unchecked`, and the command prints what it has covered. The call still succeeds,
 because it has revoked every token from a correct clock, and `UNAVAILABLE` would make the SDK retry for as long as the shard is down.
 
 **Test.** `TestMemberRevocationWithoutTheRegistryIsUnchecked`. `RemoveMember` had [the same mistake](bug-removal-without-token-list.md).
 
-## Still open
+## The token stayed valid
 
-Such a token is valid until that repetition, or until it is revoked by its text or ID, although it has been used and the registry lists it.
-The member's revocation covers only the tokens dated up to its own time, and nothing reads the list after the call has returned.
+**Cause.** Nothing read the list after the call had returned, and a token's date cannot show whether it preceded the call.
 
-**Fix to try.** A gateway that makes or reads a member's revocation revokes by ID the postdated tokens that it had verified before it.
-A gateway that restarts forgets those, so the revocation also needs a stored flag that makes a gateway read the list when shard 1 returns.
-Both steps must exclude the tokens that were issued after the revocation, which their dates cannot show.
+**Fix.** The call stores a cutoff among the ledgers' revocations: the median of their times 3 s after its start. It answers another
+3 s later at the earliest. Each gateway that reads the cutoff revokes by ID the member's tokens that it had verified by then and, once
+shard 1 answers, those that the registry had recorded by then. From version 5, a record has that time. No gateway's wall clock is involved.
 
-**Attempt.** Revoking the member's tokens in `tokenRegistry.verified` of the called gateway makes the test's check pass. It is not applied:
-it misses the tokens that only another gateway has verified, and has had no other test.
+**Attempts.** Revoking only the called gateway's verified tokens missed those of other gateways. A cutoff 1 s after the start missed
+a token in a test whose ledger was 2 s behind the shard. A design without times, in which a gateway completes the revocation before it
+records another token, was rejected: after a partition it would revoke a token that the other side had issued since.
 
-**Test.** `TestKnownIssueMemberRevocationWithoutTheRegistryCoversUsedTokenOfFastClock`.
+**Cost.** The call takes 6 s without shard 1, and also revokes a token that is first used in its first 3 s. The ledgers' median time must be within
+2 s of the shard's, or else tokens within the excess of the call are misjudged. A gateway that starts reads one list for each stored cutoff.
+
+**Tests.** `TestMemberRevocationWithoutTheRegistryCoversUsedTokenOfFastClock`,
+`TestMemberRevocationWithoutTheRegistryIsCompletedByARestartedGateway`, `TestCutoffCoversOnlyEarlierTokensOfFastClock` and
+`TestRecordTimeIsSetFromVersion5AndSurvivesARenewal`.
+
+## A slow link counted as an outage
+
+**Found by** a review. The read of the list had a timeout of 1 s, and every other request of the registry has 2 s.
+
+**Fix.** Each request of that read has 2 s too. While shard 1 is down, a revocation therefore acts 1 s later.
+
+**Test.** `TestMemberRevocationReadsTheTokenListOverASlowLink`.

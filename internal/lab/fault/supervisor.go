@@ -3,6 +3,7 @@ package fault
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -33,6 +34,8 @@ func NewInjector(access *cluster.Access) Injector {
 type supervisorServer struct {
 	pb.UnimplementedSupervisorServiceServer
 	controller *Controller
+	// starts holds a memoized func() (Injection, error) for each encoded request with an ID that has not failed.
+	starts sync.Map
 }
 
 func (s *supervisorServer) StartFault(
@@ -51,8 +54,20 @@ func (s *supervisorServer) StartFault(
 	if err := fault.Validate(s.controller.getSettings()); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	// A gateway that asks for its own end must not cancel the fault by ending.
-	injection, err := s.controller.StartFault(context.WithoutCancel(ctx), fault)
+	requestKey := string(pb.Encode(request))
+	startOnce := sync.OnceValues(func() (Injection, error) {
+		// A gateway that asks for its own end must not cancel the fault by ending.
+		injection, err := s.controller.StartFault(context.WithoutCancel(ctx), fault)
+		if err != nil {
+			s.starts.Delete(requestKey)
+		}
+		return injection, err
+	})
+	if request.RequestId != "" {
+		stored, _ := s.starts.LoadOrStore(requestKey, startOnce)
+		startOnce = stored.(func() (Injection, error))
+	}
+	injection, err := startOnce()
 	return &pb.StartFaultResponse{FaultId: injection.ID, Nodes: formatNodeIDs(injection.Nodes)}, err
 }
 

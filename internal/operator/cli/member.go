@@ -35,12 +35,14 @@ func newMemberRemoveCommand(connection *connectionFlags) *cobra.Command {
 and a name that looks like it can be added. Its empty accounts and its history stay.`,
 		Args: cobra.ExactArgs(1),
 	}
+	requestID := addRequestIDFlag(command, "request-id")
 	command.RunE = connection.withSession(func(s *session) error {
 		participant := s.arguments[0]
-		if _, err := s.api.RemoveMember(s.ctx, &pb.RemoveMemberRequest{Participant: participant}); err != nil {
-			return explainWriteError(err, sameArguments)
+		request := &pb.RemoveMemberRequest{Participant: participant, RequestId: requestID.getValue()}
+		if _, err := s.api.RemoveMember(s.ctx, request); err != nil {
+			return requestID.explainError(err)
 		}
-		return reportAppliedWrite(sameArguments, func() error {
+		return reportAppliedWrite(requestID.getCondition(), func() error {
 			return printResult(command, map[string]string{"removed": participant}, func(writer io.Writer) {
 				fmt.Fprintf(writer, "Removed %q.\n", participant)
 			})

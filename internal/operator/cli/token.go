@@ -226,7 +226,13 @@ func newTokenRevokeCommand() *cobra.Command {
 	}
 	request := &pb.RevokeTokenRequest{}
 	command.Flags().StringVar(&request.Participant, "participant", "", "revoke every token issued so far to this `ID`")
+	requestID := addRequestIDFlag(command, "request-id")
 	command.RunE = addConnectionFlags(command).withSession(func(s *session) error {
+		condition := sameArguments
+		if request.Participant != "" {
+			request.RequestId = requestID.getValue()
+			condition = requestID.getCondition()
+		}
 		// The parts of a token are separated by dots, which no token ID contains.
 		if argument := s.getArgument(0); strings.Contains(argument, ".") {
 			request.Token = argument
@@ -235,9 +241,9 @@ func newTokenRevokeCommand() *cobra.Command {
 		}
 		response, err := s.api.RevokeToken(s.ctx, request)
 		if err != nil {
-			return explainWriteError(err, sameArguments)
+			return explainWriteError(err, condition)
 		}
-		return reportAppliedWrite(sameArguments, func() error { return printRevocation(s, request, response) })
+		return reportAppliedWrite(condition, func() error { return printRevocation(s, request, response) })
 	})
 	return command
 }
@@ -252,8 +258,8 @@ func printRevocation(s *session, request *pb.RevokeTokenRequest, response *pb.Re
 			}
 		case response.Unchecked:
 			fmt.Fprintf(writer, "Revoked the tokens of %s that are dated up to now.\n", request.Participant)
-			fmt.Fprintln(writer, "Coordinator shard 1 did not answer, so a token from a clock that is ahead stays valid; "+
-				"repeat the command when it is back.")
+			fmt.Fprintln(writer, "Coordinator shard 1 did not answer, so a token from a clock that is ahead may stay "+
+				"valid until that shard is back.")
 		default:
 			fmt.Fprintf(writer, "Revoked every token of %s.\n", request.Participant)
 		}

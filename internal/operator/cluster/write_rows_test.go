@@ -202,6 +202,9 @@ var writeRows = []writeRow{
 
 // exemptKinds maps the reason for which a kind needs no row to those kinds.
 var exemptKinds = map[string][]string{
+	"it stops the abandoned attempts of a call, which end with the old cluster's gateways": {
+		"RegistryCommand.finish_call", "RegistryCommand.call_key",
+	},
 	"carries the kinds of Write": {"PostObligations", "WriteBatch", "WriteStream"},
 	"a restore undoes cycles; growth_test.go and operations_test.go run them under load": {
 		"SubmitCycle", "SubmitCycles", "SubmitCycleStream", "LockLeg", "ClaimLeg", "LedgerCommand.abandon",

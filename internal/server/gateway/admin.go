@@ -33,8 +33,12 @@ func (g *Gateway) InjectFault(ctx context.Context, request *pb.InjectFaultReques
 	if g.config.FaultInjector == nil {
 		return nil, pb.NewError(codePermissionDenied, "the cluster was not started with --enable-faults")
 	}
+	if err := validateOptionalID("request_id", request.RequestId); err != nil {
+		return nil, err
+	}
 	injected := &pb.StartFaultRequest{
 		Action: request.Action, Target: request.Target, ValueMs: request.ValueMs, Percent: request.Percent,
+		RequestId: request.RequestId,
 	}
 	if request.DurationMs != 0 {
 		injected.DurationMs = &request.DurationMs

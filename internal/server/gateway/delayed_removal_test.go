@@ -1,14 +1,12 @@
 package gateway_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/lab/fault"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 func TestRemovalThatIsDelayedInItsFirstCheckUndoesNoLaterAddition(t *testing.T) {
@@ -35,13 +33,13 @@ func TestRemovalThatIsDelayedInItsFirstCheckUndoesNoLaterAddition(t *testing.T) 
 	}
 }
 
-func TestKnownIssueRemovalThatIsDelayedBeforeItsGatewayUndoesNoLaterAddition(t *testing.T) {
+func TestRemovalThatIsDelayedBeforeItsGatewayUndoesNoLaterAddition(t *testing.T) {
 	t.Parallel()
 	f, ctx := startFixture(t, twoGateways...), newTestContext(t)
 	f.operator = f.newGatewayClient(t, 1)
 	delayedAPI := f.newGatewayClient(t, 0)
 	requireNoError(t, getError(delayedAPI.AddMember(ctx, &pb.AddMemberRequest{Participant: "alice"})))
-	request, delayedErrors := &pb.RemoveMemberRequest{Participant: "alice"}, make(chan error, 1)
+	request, delayedErrors := &pb.RemoveMemberRequest{Participant: "alice", RequestId: "removal"}, make(chan error, 1)
 
 	// The first attempt stays in the socket buffer of the paused gateway.
 	resumeGateway := f.pauseFirstGateway(t, delayedAPI)
@@ -50,10 +48,7 @@ func TestKnownIssueRemovalThatIsDelayedBeforeItsGatewayUndoesNoLaterAddition(t *
 	f.addMembers(t, "alice")
 	resumeGateway()
 
-	delayedError := <-delayedErrors
-	var err error
-	if !f.isMember(t, "alice") {
-		err = errors.Join(errors.New("is_member=false after the delayed attempt, expected true"), delayedError)
+	if err := <-delayedErrors; !f.isMember(t, "alice") {
+		t.Errorf("is_member=false after the delayed attempt with error=%v, expected true", err)
 	}
-	knownissue.ExpectFailure(t, "is_member=false", err)
 }

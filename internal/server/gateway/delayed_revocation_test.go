@@ -8,7 +8,6 @@ import (
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/lab/fault"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // pauseFirstGateway returns once a call of api, which must be a client of gateway-1 alone, has timed out.
@@ -24,13 +23,13 @@ func (f *fixture) pauseFirstGateway(t *testing.T, api *client.Client) (resume fu
 }
 
 // See journal/bug-late-member-revocation.md.
-func TestKnownIssueRevocationThatIsDelayedBeforeItsGatewayEndsNoLaterToken(t *testing.T) {
+func TestRevocationThatIsDelayedBeforeItsGatewayEndsNoLaterToken(t *testing.T) {
 	t.Parallel()
 	f, ctx := startFixture(t, twoGateways...), newTestContext(t)
 	f.operator = f.newGatewayClient(t, 1)
 	delayedAPI := f.newGatewayClient(t, 0)
 	requireNoError(t, getError(delayedAPI.AddMember(ctx, &pb.AddMemberRequest{Participant: "alice"})))
-	request, delayedErrors := &pb.RevokeTokenRequest{Participant: "alice"}, make(chan error, 1)
+	request, delayedErrors := &pb.RevokeTokenRequest{Participant: "alice", RequestId: "revocation"}, make(chan error, 1)
 
 	// The first attempt stays in the socket buffer of the paused gateway.
 	resumeGateway := f.pauseFirstGateway(t, delayedAPI)
@@ -43,6 +42,5 @@ func TestKnownIssueRevocationThatIsDelayedBeforeItsGatewayEndsNoLaterToken(t *te
 	resumeGateway()
 
 	t.Logf("the delayed attempt has error=%v", <-delayedErrors)
-	err = getError(delayedAPI.WithToken(issued.Token).GetIdentity(ctx, &pb.GetIdentityRequest{}))
-	knownissue.ExpectFailure(t, "revoked", err)
+	requireNoError(t, getError(delayedAPI.WithToken(issued.Token).GetIdentity(ctx, &pb.GetIdentityRequest{})))
 }

@@ -17,12 +17,17 @@ func (g *Gateway) AddMembers(ctx context.Context, request *pb.AddMembersRequest)
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE,
 			"participants has %d entries, expected at most %d", count, contract.MaxBatchItems)
 	}
+	callKey, keyError := buildCallKey("AddMembers", request.RequestId, request.Participants...)
+	if keyError != nil {
+		return nil, keyError
+	}
 	references := make([]memberReference, len(request.Participants))
 	for index, name := range request.Participants {
 		if err := swap.ValidateParticipant(fmt.Sprintf("participants[%d]", index), name); err != nil {
 			return nil, err
 		}
 		references[index] = newMemberAddition(name)
+		references[index].callKey = callKey
 	}
 	checkMember, response := g.members.resolveMembers(ctx, references), &pb.AddMembersResponse{}
 	for index, reference := range references {
@@ -31,6 +36,9 @@ func (g *Gateway) AddMembers(ctx context.Context, request *pb.AddMembersRequest)
 		} else if err != nil {
 			response.Rejections = append(response.Rejections, &pb.MemberRejection{Index: uint32(index), Error: err})
 		}
+	}
+	if err := g.members.finishCall(ctx, callKey); err != nil {
+		return nil, err
 	}
 	g.logAction(ctx, "members added", "member_count", len(references)-len(response.Rejections))
 	return response, nil

@@ -21,7 +21,8 @@ const removalTimeout = time.Minute
 // RemoveMember implements ClearingService. The member's empty accounts and its history stay.
 func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequest) (*pb.RemoveMemberResponse, error) {
 	name := request.Participant
-	if err := swap.ValidateParticipant("participant", name); err != nil {
+	callKey, keyError := buildCallKey("RemoveMember", request.RequestId, name)
+	if err := getFirstError(swap.ValidateParticipant("participant", name), keyError); err != nil {
 		return nil, err
 	}
 	// This read comes first, because the client may repeat the call elsewhere and add the name again during any wait.
@@ -50,7 +51,10 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 	if !isListed {
 		return nil, newUnlistedTokensError(name)
 	}
-	removalSequence, err := g.publishRemoval(ctx, name, totals.RemovalSequence)
+	removalSequence, err := g.publishRemoval(ctx, name, totals.RemovalSequence, callKey)
+	if err == nil && removalSequence == 0 {
+		return &pb.RemoveMemberResponse{}, nil
+	}
 	if err == nil {
 		time.Sleep(removalPropagationDelay)
 		err = g.checkUnused(ctx, name)
@@ -66,6 +70,9 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 		// These steps cannot be undone, so they come last.
 		g.members.confirmRemoval(ctx, name, removalSequence)
 		err = g.revokeRemovedMember(ctx, name, earlierTokens)
+	}
+	if err == nil {
+		err = g.members.finishCall(ctx, callKey)
 	}
 	if err != nil {
 		return nil, pb.NewError(codeUnavailable, "the removal may be incomplete: %s", err.Message)
@@ -101,16 +108,16 @@ func newUnlistedTokensError(participant string) *pb.Error {
 
 // publishRemoval removes name from the registry, and records that among every ledger's revocations. A gateway that can
 // write to a ledger thus learns of the removal, also if it cannot reach the registry. The sequence is 0 if the
-// registry has not answered.
+// registry has not answered or, without an error, if another attempt has finished the call with callKey.
 func (g *Gateway) publishRemoval(
-	ctx context.Context, name string, knownSequence uint64,
+	ctx context.Context, name string, knownSequence uint64, callKey string,
 ) (removalSequence uint64, _ *pb.Error) {
 	command := &pb.RegistryCommand{
 		Kind: &pb.RegistryCommand_RemoveMember{RemoveMember: name}, Action: newActionTemplate(ctx),
-		KnownRemovalSequence: &knownSequence,
+		KnownRemovalSequence: &knownSequence, CallKey: callKey,
 	}
 	result, err := g.members.executeCommand(ctx, command)
-	if err != nil {
+	if err != nil || result.IsCallFinished {
 		return 0, err
 	}
 	g.members.cache.addRemoval(name, result.RemovalSequence)

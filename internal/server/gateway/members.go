@@ -44,6 +44,8 @@ type memberReference struct {
 	requestKey string
 	// knownRemovalSequence is pb.MemberName.known_removal_sequence.
 	knownRemovalSequence *uint64
+	// callKey is the result of buildCallKey for AddMember and AddMembers.
+	callKey string
 }
 
 // memberDirectory is the gateway's client of the registry. Only a name that is
@@ -230,6 +232,7 @@ func (d *memberDirectory) matchPage(
 ) (map[string]memberMatch, *pb.Error) {
 	action := newActionTemplate(ctx)
 	var newNames, lookupNames []*pb.MemberName
+	var callKey string
 	members, err := d.buildMemberNames(ctx, names)
 	if err != nil {
 		return nil, err
@@ -240,6 +243,10 @@ func (d *memberDirectory) matchPage(
 			member.ListsAddition = addition.isAddition || addition.listsAddition
 			member.KeepsRemoval, member.KnownRemovalSequence = true, addition.knownRemovalSequence
 			newNames = append(newNames, member)
+			// Only the command that undoes removals is skipped, so that a repetition reports the same rejections.
+			if addition.knownRemovalSequence != nil {
+				callKey = addition.callKey
+			}
 		} else {
 			lookupNames = append(lookupNames, member)
 		}
@@ -249,7 +256,7 @@ func (d *memberDirectory) matchPage(
 	var registered, found *pb.RegistryResult
 	if len(newNames) > 0 {
 		kind := &pb.RegistryCommand_RegisterMembers{RegisterMembers: &pb.MemberNames{Names: newNames}}
-		registered, err = d.executeCommand(ctx, &pb.RegistryCommand{Kind: kind, Action: action})
+		registered, err = d.executeCommand(ctx, &pb.RegistryCommand{Kind: kind, Action: action, CallKey: callKey})
 	}
 	if len(lookupNames) > 0 && err == nil {
 		kind := &pb.RegistryQuery_FindMembers{FindMembers: &pb.MemberNames{Names: lookupNames}}
@@ -259,6 +266,9 @@ func (d *memberDirectory) matchPage(
 		return nil, err
 	}
 	answers := slices.Concat(registered.GetMatches(), found.GetMatches())
+	if registered.GetIsCallFinished() {
+		answers = names
+	}
 	if len(answers) != len(names) {
 		return nil, pb.NewError(codeInternal, "%s returned %d matches, expected %d",
 			d.host.name, len(answers), len(names))
@@ -349,10 +359,16 @@ func newMemberAddition(name string) memberReference {
 
 // AddMember implements ClearingService.
 func (g *Gateway) AddMember(ctx context.Context, request *pb.AddMemberRequest) (*pb.AddMemberResponse, error) {
-	if err := swap.ValidateParticipant("participant", request.Participant); err != nil {
+	callKey, keyError := buildCallKey("AddMember", request.RequestId, request.Participant)
+	if err := getFirstError(swap.ValidateParticipant("participant", request.Participant), keyError); err != nil {
 		return nil, err
 	}
-	if err := g.members.resolveMember(ctx, newMemberAddition(request.Participant)); err != nil {
+	addition := newMemberAddition(request.Participant)
+	addition.callKey = callKey
+	if err := g.members.resolveMember(ctx, addition); err != nil {
+		return nil, err
+	}
+	if err := g.members.finishCall(ctx, callKey); err != nil {
 		return nil, err
 	}
 	g.logAction(ctx, "member added", "participant", request.Participant)

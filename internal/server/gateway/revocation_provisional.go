@@ -18,11 +18,15 @@ const maxProvisionalRequests = 100_000
 type revocationRequest struct {
 	callerClaims auth.Claims
 	revocations  []*pb.RevokedToken
+	// finishedCallID is a result of getFinishedCallID.
+	finishedCallID string
 }
 
 // revokeProvisionally is revokeTokens for a call that the revocationGate has refused. It returns the call's error.
-func (g *Gateway) revokeProvisionally(ctx context.Context, revocations []*pb.RevokedToken, participant string) *pb.Error {
-	request := revocationRequest{callerClaims: getCaller(ctx).claims, revocations: revocations}
+func (g *Gateway) revokeProvisionally(
+	ctx context.Context, revocations []*pb.RevokedToken, participant, finishedCallID string,
+) *pb.Error {
+	request := revocationRequest{callerClaims: getCaller(ctx).claims, revocations: revocations, finishedCallID: finishedCallID}
 	if !g.tokens.addProvisionalRequest(request) {
 		return errRevocationsUnknown
 	}
@@ -55,12 +59,12 @@ func (r *tokenRegistry) indexProvisionalLocked(request revocationRequest) {
 }
 
 // listConfirmedRevocations returns the number of provisional requests, and the revocations of those whose caller is
-// not revoked.
+// not revoked, and whose call no other attempt has finished.
 func (r *tokenRegistry) listConfirmedRevocations() (requestCount int, confirmed []*pb.RevokedToken) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, request := range r.provisionalRequests {
-		if !isCovered(request.callerClaims, r.revoked) {
+		if !isCovered(request.callerClaims, r.revoked) && r.revoked[request.finishedCallID] == nil {
 			confirmed = append(confirmed, request.revocations...)
 		}
 	}

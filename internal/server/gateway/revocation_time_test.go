@@ -62,8 +62,8 @@ func TestMemberRevocationCoversATokenThatTheRegistryListsLate(t *testing.T) {
 	go func() {
 		revocationErrors <- getError(f.operator.RevokeToken(ctx, &pb.RevokeTokenRequest{Participant: "alice"}))
 	}()
-	// The call's first read of the registry times out after 1 s, and it then waits for a ledger.
-	time.Sleep(1500 * time.Millisecond)
+	// The call's first read of the registry times out after 2 s, and it then waits for a ledger.
+	time.Sleep(2500 * time.Millisecond)
 	resumeShard()
 	resumeLedger()
 	requireNoError(t, <-revocationErrors)

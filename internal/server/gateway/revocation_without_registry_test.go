@@ -1,17 +1,16 @@
 package gateway_test
 
 import (
-	"errors"
+	"fmt"
 	"testing"
-	"time"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // See journal/bug-revocation-without-registry.md.
-func TestKnownIssueMemberRevocationWithoutTheRegistryCoversUsedTokenOfFastClock(t *testing.T) {
+func TestMemberRevocationWithoutTheRegistryCoversUsedTokenOfFastClock(t *testing.T) {
 	t.Parallel()
 	f, ctx := startFixture(t, append(singleProcessGroups, "ledger_count=1")...), newTestContext(t)
 	f.addMembers(t, "alice")
@@ -21,19 +20,28 @@ func TestKnownIssueMemberRevocationWithoutTheRegistryCoversUsedTokenOfFastClock(
 		t.Fatalf("ListTokens = %v, %v; expected token_count=1", listed, err)
 	}
 
+	f.killNodes("coordinator")
+	requireNoError(t, getError(f.operator.RevokeToken(ctx, &pb.RevokeTokenRequest{Participant: "alice"})))
+	expectError(t, getError(alice.GetIdentity(ctx, &pb.GetIdentityRequest{})), unauthenticatedCode, "revoked")
+}
+
+func TestMemberRevocationWithoutTheRegistryIsCompletedByARestartedGateway(t *testing.T) {
+	t.Parallel()
+	f, ctx := startFixture(t, append(singleProcessGroups, "ledger_count=1", "max_clock_skew=1s")...), newTestContext(t)
+	f.addMembers(t, "alice")
+	alice := f.operator.WithToken(f.issueTokenOfFastClock(t, "alice"))
+	requireNoError(t, getError(alice.ListTokens(ctx, &pb.ListTokensRequest{})))
+	// The gateway forgets that it has verified the token.
+	f.restartNodes(t, "gateway-1")
+
 	restartShard := f.killNodes("coordinator")
 	requireNoError(t, getError(f.operator.RevokeToken(ctx, &pb.RevokeTokenRequest{Participant: "alice"})))
+	f.killNodes("gateway-1")()
 	restartShard()
-	f.RequireReady()
-	requireNoError(t, getError(f.operator.ListTokens(ctx, &pb.ListTokensRequest{Subject: "alice"})))
-	// A gateway that completes the revocation from the registry's list gets more than the documented 2.5 s.
-	time.Sleep(3 * time.Second)
-
-	err = getError(alice.GetIdentity(ctx, &pb.GetIdentityRequest{}))
-	if err == nil {
-		err = errors.New("GetIdentity with a revoked member's token succeeded, expected UNAUTHENTICATED")
-	} else if client.GetError(err).GetCode() == unauthenticatedCode {
-		err = nil
-	}
-	knownissue.ExpectFailure(t, "token succeeded", err)
+	clustertest.WaitUntil(t, func() error {
+		if _, err := alice.GetIdentity(ctx, &pb.GetIdentityRequest{}); client.GetError(err).GetCode() != unauthenticatedCode {
+			return fmt.Errorf("GetIdentity has error=%w, expected a revoked token", err)
+		}
+		return nil
+	})
 }

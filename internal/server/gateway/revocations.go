@@ -177,6 +177,9 @@ func (g *Gateway) addRevocations(ledger uint32, revocations ...*pb.RevokedToken)
 		if revocation.Action.GetTimeMs() >= max(retainedFromMS, 1) {
 			g.actions.addBatch(buildRevocationBatch(revocation))
 		}
+		if cutoff, isCutoff := parseRevocationCutoff(revocation); isCutoff {
+			g.tokens.addCutoff(cutoff)
+		}
 	}
 }
 
@@ -271,13 +274,14 @@ func (g *Gateway) readRevocations(ctx context.Context, ledger *ledgerGroup, time
 		readSequence := ledger.revocationSequence.Load()
 		pageCtx, cancel := context.WithTimeout(ctx, timeout)
 		// executeQuery would call recheckReader, and so this function.
-		result := &pb.LedgerQueryResult{}
+		sentAt, result := time.Now(), &pb.LedgerQueryResult{}
 		err := ledger.runLimitedQuery(pageCtx, pageCtx, newStatusQuery(readSequence), result)
 		cancel()
 		status := result.Status
 		if err != nil || status == nil {
 			return false
 		}
+		g.tokens.ledgerClocks.setSample(ledger.number, status.TimeMs, sentAt)
 		if status.RevocationSequence < readSequence {
 			// The ledger has been restored to an earlier state.
 			ledger.revocationSequence.Store(0)

@@ -29,7 +29,8 @@ type tokenRegistry struct {
 	// lastPoll is the last finished poll of the revocations, and lastAnswer the last one that a ledger has answered.
 	lastPoll, lastAnswer pollTime
 	// createdAt is the origin of the intervals of readSharedRevocations on the monotonic clock.
-	createdAt time.Time
+	createdAt    time.Time
+	ledgerClocks ledgerClocks
 
 	mutex    sync.Mutex
 	verified map[string]verifiedToken
@@ -43,6 +44,8 @@ type tokenRegistry struct {
 	// provisional holds the revocations of provisionalRequests, keyed like revoked.
 	provisional         map[string]*pb.RevokedToken
 	provisionalRequests []revocationRequest
+	// cutoffs holds the elements of revoked that are a revocationCutoff and have yet to be applied to the registry's list.
+	cutoffs []revocationCutoff
 	// missing holds, by ledger number, the elements of revoked that have not been read from that ledger.
 	missing               map[uint32]map[string]*pb.RevokedToken
 	refreshedAt, purgedAt time.Time
@@ -53,6 +56,7 @@ type tokenRegistry struct {
 type verifiedToken struct {
 	claims     auth.Claims
 	keyContext context.Context
+	verifiedAt time.Time
 }
 
 // session is one call in progress.
@@ -118,7 +122,7 @@ func (r *tokenRegistry) verifyToken(token string) (verifiedToken, *pb.Error) {
 		}
 		return verified, nil
 	}
-	verified.keyContext = r.verifier.GetKeyContext()
+	verified.keyContext, verified.verifiedAt = r.verifier.GetKeyContext(), time.Now()
 	var err error
 	verified.claims, err = r.verifier.VerifyToken(token)
 	if err != nil {

@@ -85,6 +85,7 @@ func (g *Gateway) recordTokensPeriodically(ctx context.Context) {
 		// The next turn repeats what failed.
 		_ = g.recordTokens(ctx)
 		g.flushActions(ctx)
+		g.completeRevocations(ctx)
 	}
 }
 
@@ -100,6 +101,20 @@ func (g *Gateway) findTokens(ctx context.Context, query *pb.TokensQuery) ([]*pb.
 	}
 	result, err := g.members.executeQuery(ctx, &pb.RegistryQuery{Kind: &pb.RegistryQuery_Tokens{Tokens: query}})
 	return result.GetTokens(), err
+}
+
+// visitTokenRecords calls visit for each record of every page of query, which it modifies.
+func (g *Gateway) visitTokenRecords(ctx context.Context, query *pb.TokensQuery, visit func(*pb.TokenRecord)) *pb.Error {
+	for query.Limit = maxRecordedTokens; ; {
+		records, err := g.findTokens(ctx, query)
+		for _, record := range records {
+			visit(record)
+			query.AfterTokenId = record.TokenId
+		}
+		if len(records) < maxRecordedTokens {
+			return err
+		}
+	}
 }
 
 // ListTokens implements ClearingService.

@@ -11,18 +11,33 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+// tokenListTimeout lets both requests of findTokens use their registryTimeout.
+const tokenListTimeout = 2 * registryTimeout
+
 // RevokeToken implements ClearingService.
 func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenRequest) (*pb.RevokeTokenResponse, error) {
+	callKey, keyError := buildCallKey("RevokeToken", request.RequestId, request.Participant)
+	if keyError != nil {
+		return nil, keyError
+	}
 	// A member's revocation is built before any wait, during which the client may repeat the call elsewhere and issue
 	// a new token.
 	var revocations []*pb.RevokedToken
-	isListed := true
+	startedAt, isListed, finishedCallID := time.Now(), true, ""
 	if name := request.Participant; swap.ValidateParticipant("participant", name) == nil {
-		revocations, isListed = g.buildRevocations(ctx, getMemberRevocationID(name), name, probeTimeout)
+		revocations, isListed = g.buildRevocations(ctx, getMemberRevocationID(name), name, tokenListTimeout)
+		finishedCallID = getFinishedCallID(callKey)
 	}
 	gateError := (&revocationGate{tokens: g.tokens}).admitWrites(ctx)
+	if gateError == nil && finishedCallID != "" {
+		// Unless this read shows that another attempt has finished the call, revocations predates the call's end.
+		gateError = g.refreshRevocations(ctx)
+	}
 	if tokenEnd := getTokenEnd(ctx); tokenEnd != nil {
 		return nil, tokenEnd
+	}
+	if g.tokens.getRevocation(finishedCallID) != nil {
+		return g.repeatFinishedRevocation(ctx, request.Participant)
 	}
 	revokedID, lookupError := g.findRevokedID(ctx, request)
 	// A leaked token must be revocable while the registry is down.
@@ -30,10 +45,10 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 		return nil, lookupError
 	}
 	if revocations == nil {
-		revocations, _ = g.buildRevocations(ctx, revokedID, "", probeTimeout)
+		revocations, _ = g.buildRevocations(ctx, revokedID, "", tokenListTimeout)
 	}
 	if gateError != nil {
-		return nil, g.revokeProvisionally(ctx, revocations, request.Participant)
+		return nil, g.revokeProvisionally(ctx, revocations, request.Participant, finishedCallID)
 	}
 	response, err := g.revokeTokens(ctx, revocations, request.Participant)
 	if err != nil {
@@ -48,13 +63,39 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 				"participant=%q with a later date, which the registry has listed too late", request.Participant)
 		}
 	}
+	if !isListed {
+		if err := g.storeCutoff(ctx, revocations[0], startedAt, finishedCallID, response.UnreachableLedgers); err != nil {
+			return nil, newUnfinishedCallError(err)
+		}
+	}
 	response.Unchecked = lookupError != nil || !isListed
 	if lookupError != nil && !auth.HasTokenIDChecksum(revokedID) {
 		return nil, pb.NewError(codeUnavailable,
 			"the revocation is in effect, but the ID or name may be mistyped, which only the registry can tell: %s",
 			lookupError.Message)
 	}
+	if finishedCallID != "" {
+		finishedCall := &pb.RevokedToken{TokenId: finishedCallID, ExpiresAtMs: revocations[0].ExpiresAtMs}
+		if err := g.storeOnReachableLedgers(finishedCall, response.UnreachableLedgers); err != nil {
+			return nil, newUnfinishedCallError(err)
+		}
+	}
 	return response, nil
+}
+
+// storeOnReachableLedgers sends entry to the ledgers that are not in unreachableLedgers, of which there must be one.
+// It fails if none stores it.
+func (g *Gateway) storeOnReachableLedgers(entry *pb.RevokedToken, unreachableLedgers []uint32) *pb.Error {
+	ledgers := slices.DeleteFunc(slices.Clone(g.ledgers), func(ledger *ledgerGroup) bool {
+		return slices.Contains(unreachableLedgers, ledger.number)
+	})
+	errs := mapConcurrently(ledgers, func(ledger *ledgerGroup) *pb.Error {
+		return ledger.storeRevocations([]*pb.RevokedToken{entry})
+	})
+	if slices.Contains(errs, nil) {
+		return nil
+	}
+	return errs[0]
 }
 
 // buildRevocations returns the revocation with id, which is that of participant's tokens unless that is empty, and then
@@ -123,27 +164,30 @@ func (g *Gateway) listFurtherRevocations(
 ) (further []*pb.RevokedToken, isListed bool) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
-	query := &pb.TokensQuery{Subject: participant, Limit: maxRecordedTokens}
+	query := &pb.TokensQuery{Subject: participant}
 	if participant == "" {
 		query.AncestorId = revocation.TokenId
 	}
-	for {
-		records, err := g.findTokens(ctx, query)
-		for _, record := range records {
-			claims := convertTokenRecord(record)
-			isPostdated := claims.Subject == participant && claims.Scope == auth.ScopeParticipant &&
-				!isCovered(claims, map[string]*pb.RevokedToken{revocation.TokenId: revocation})
-			if isPostdated || slices.Contains(claims.AncestorIDs, revocation.TokenId) {
-				further = append(further, &pb.RevokedToken{
-					TokenId:     claims.TokenID,
-					ExpiresAtMs: max(revocation.ExpiresAtMs, claims.IssuedAtMS+auth.MaxTokenLifetime.Milliseconds()),
-				})
-			}
-			query.AfterTokenId = record.TokenId
+	err := g.visitTokenRecords(ctx, query, func(record *pb.TokenRecord) {
+		claims := convertTokenRecord(record)
+		if isPostdated(claims, participant, revocation) || slices.Contains(claims.AncestorIDs, revocation.TokenId) {
+			further = append(further, newFurtherRevocation(claims, revocation))
 		}
-		if len(records) < maxRecordedTokens {
-			return further, err == nil
-		}
+	})
+	return further, err == nil
+}
+
+// isPostdated reports whether claims are those of a token of participant that is dated after revocation.
+func isPostdated(claims auth.Claims, participant string, revocation *pb.RevokedToken) bool {
+	return claims.Subject == participant && claims.Scope == auth.ScopeParticipant &&
+		claims.IssuedAtMS > getLastRevokedIssueMS(revocation)
+}
+
+// newFurtherRevocation revokes by ID the token with claims, on behalf of revocation.
+func newFurtherRevocation(claims auth.Claims, revocation *pb.RevokedToken) *pb.RevokedToken {
+	return &pb.RevokedToken{
+		TokenId:     claims.TokenID,
+		ExpiresAtMs: max(revocation.ExpiresAtMs, claims.IssuedAtMS+auth.MaxTokenLifetime.Milliseconds()),
 	}
 }
 

@@ -15,7 +15,14 @@ const (
 	// From removalOrderVersion on, removalKeyPrefix and a name are the history key of the sequence of its last removal.
 	removalOrderVersion = 5
 	removalKeyPrefix    = "\x00removal"
+	// From finishedCallVersion on, finishedCallKeyPrefix and the argument of finish_call are a history key.
+	finishedCallVersion   = 5
+	finishedCallKeyPrefix = "\x00finished"
 )
+
+func isCallFinished(history machine.History, callKey string) bool {
+	return callKey != "" && history.Get([]byte(finishedCallKeyPrefix+callKey)) != nil
+}
 
 // registerMember adds the answer for member to result.
 func (s *state) registerMember(

@@ -36,6 +36,9 @@ func (s *state) applyCommand(
 	if err := decodeRequest(request, command); err != nil {
 		return &pb.RegistryResult{Error: err}
 	}
+	if entry.Version >= finishedCallVersion && isCallFinished(history, command.CallKey) {
+		return &pb.RegistryResult{IsCallFinished: true}
+	}
 	result := &pb.RegistryResult{}
 	// Only a gateway of version 4 sends the fields that this reads.
 	recorder := changeRecorder{history: history, template: command.Action}
@@ -59,6 +62,11 @@ func (s *state) applyCommand(
 			return &pb.RegistryResult{Error: newInvalidArgumentError("confirm_removal needs version 5 on every member")}
 		}
 		confirmRemoval(history, kind.ConfirmRemoval, command.GetKnownRemovalSequence(), entry.TimeMS)
+	case *pb.RegistryCommand_FinishCall:
+		if entry.Version < finishedCallVersion {
+			return &pb.RegistryResult{Error: newInvalidArgumentError("finish_call needs version 5 on every member")}
+		}
+		history.Put([]byte(finishedCallKeyPrefix+kind.FinishCall), []byte{1})
 	case *pb.RegistryCommand_RecordTokens:
 		if entry.Version >= 3 {
 			s.recordIssues(recorder, kind.RecordTokens.GetTokens())
@@ -67,7 +75,7 @@ func (s *state) applyCommand(
 		if sentAtMS := kind.RecordTokens.GetSentAtMs(); sentAtMS != 0 && entry.Version >= 4 {
 			timeMS = min(timeMS, sentAtMS)
 		}
-		s.tokens.setSkippedTime(kind.RecordTokens.GetTokens(), entry, timeMS)
+		s.tokens.setRecordTimes(kind.RecordTokens.GetTokens(), entry, timeMS)
 		s.tokens.recordTokens(kind.RecordTokens.GetTokens(), timeMS)
 	case *pb.RegistryCommand_RecordActions:
 		if entry.Version < 3 {

@@ -581,9 +581,11 @@ type StartFaultRequest struct {
 	Action string                 `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"`
 	Target string                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
 	// If present, the fault ends by itself after this time.
-	DurationMs    *int64 `protobuf:"varint,3,opt,name=duration_ms,json=durationMs,proto3,oneof" json:"duration_ms,omitempty"`
-	ValueMs       int64  `protobuf:"varint,4,opt,name=value_ms,json=valueMs,proto3" json:"value_ms,omitempty"`
-	Percent       uint32 `protobuf:"varint,5,opt,name=percent,proto3" json:"percent,omitempty"`
+	DurationMs *int64 `protobuf:"varint,3,opt,name=duration_ms,json=durationMs,proto3,oneof" json:"duration_ms,omitempty"`
+	ValueMs    int64  `protobuf:"varint,4,opt,name=value_ms,json=valueMs,proto3" json:"value_ms,omitempty"`
+	Percent    uint32 `protobuf:"varint,5,opt,name=percent,proto3" json:"percent,omitempty"`
+	// See InjectFaultRequest.
+	RequestId     string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,6 +653,13 @@ func (x *StartFaultRequest) GetPercent() uint32 {
 		return x.Percent
 	}
 	return 0
+}
+
+func (x *StartFaultRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 type StartFaultResponse struct {
@@ -833,14 +842,16 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\ainbound\x18\x01 \x01(\bR\ainbound\x12\x1a\n" +
 	"\boutbound\x18\x02 \x01(\bR\boutbound\x12'\n" +
 	"\x0freachable_nodes\x18\x03 \x03(\tR\x0ereachableNodes\"\x17\n" +
-	"\x15SetFaultStateResponse\"\xae\x01\n" +
+	"\x15SetFaultStateResponse\"\xcd\x01\n" +
 	"\x11StartFaultRequest\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12$\n" +
 	"\vduration_ms\x18\x03 \x01(\x03H\x00R\n" +
 	"durationMs\x88\x01\x01\x12\x19\n" +
 	"\bvalue_ms\x18\x04 \x01(\x03R\avalueMs\x12\x18\n" +
-	"\apercent\x18\x05 \x01(\rR\apercentB\x0e\n" +
+	"\apercent\x18\x05 \x01(\rR\apercent\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x06 \x01(\tR\trequestIdB\x0e\n" +
 	"\f_duration_ms\"E\n" +
 	"\x12StartFaultResponse\x12\x19\n" +
 	"\bfault_id\x18\x01 \x01(\x04R\afaultId\x12\x14\n" +

@@ -4500,8 +4500,11 @@ func (x *ClusterStatus) GetFinders() []*FinderInfo {
 }
 
 type AddMemberRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Participant   string                 `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Participant string                 `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	// Optional. Once a call has succeeded, another with the same fields undoes no removal.
+	// The Go SDK sets a random one for each call without it.
+	RequestId     string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4543,6 +4546,13 @@ func (x *AddMemberRequest) GetParticipant() string {
 	return ""
 }
 
+func (x *AddMemberRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
 type AddMemberResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -4580,8 +4590,11 @@ func (*AddMemberResponse) Descriptor() ([]byte, []int) {
 }
 
 type AddMembersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Participants  []string               `protobuf:"bytes,1,rep,name=participants,proto3" json:"participants,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Participants []string               `protobuf:"bytes,1,rep,name=participants,proto3" json:"participants,omitempty"`
+	// Optional. Once a call has succeeded, another with the same fields undoes no removal.
+	// The Go SDK sets a random one for each call without it.
+	RequestId     string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4621,6 +4634,13 @@ func (x *AddMembersRequest) GetParticipants() []string {
 		return x.Participants
 	}
 	return nil
+}
+
+func (x *AddMembersRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 type MemberRejection struct {
@@ -4721,8 +4741,11 @@ func (x *AddMembersResponse) GetRejections() []*MemberRejection {
 }
 
 type RemoveMemberRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Participant   string                 `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Participant string                 `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	// Optional. Once a call has succeeded, another with the same fields has no effect.
+	// The Go SDK sets a random one for each call without it.
+	RequestId     string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4760,6 +4783,13 @@ func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
 func (x *RemoveMemberRequest) GetParticipant() string {
 	if x != nil {
 		return x.Participant
+	}
+	return ""
+}
+
+func (x *RemoveMemberRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
 	}
 	return ""
 }
@@ -5592,13 +5622,17 @@ func (x *ListTokensResponse) GetNextPageToken() string {
 	return ""
 }
 
-// RevokeTokenRequest has exactly one of its fields. An ID that no gateway has issued or seen is NOT_FOUND.
+// RevokeTokenRequest has exactly one of token, token_id and participant. A token_id that no gateway has issued or seen
+// is NOT_FOUND.
 type RevokeTokenRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Token   string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	TokenId string                 `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// Revokes every token that this member has been issued so far.
-	Participant   string `protobuf:"bytes,3,opt,name=participant,proto3" json:"participant,omitempty"`
+	Participant string `protobuf:"bytes,3,opt,name=participant,proto3" json:"participant,omitempty"`
+	// Optional. Once a call has succeeded, another with the same fields revokes no later token.
+	// The Go SDK sets a random one for each call without it.
+	RequestId     string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5654,13 +5688,20 @@ func (x *RevokeTokenRequest) GetParticipant() string {
 	return ""
 }
 
+func (x *RevokeTokenRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
 type RevokeTokenResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	TokenId string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// The ledgers that did not record the revocation. One ledger is enough for every gateway that reaches it.
 	UnreachableLedgers []uint32 `protobuf:"varint,2,rep,packed,name=unreachable_ledgers,json=unreachableLedgers,proto3" json:"unreachable_ledgers,omitempty"`
 	// True if the registry did not answer, so that only the checksum of token_id was checked. For a participant,
-	// a token that is dated after the gateway's clock then stays valid until the call is repeated with the registry.
+	// a token that is dated after the gateway's clock can then stay valid until the registry answers again.
 	Unchecked     bool `protobuf:"varint,3,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5723,9 +5764,12 @@ type InjectFaultRequest struct {
 	Action string                 `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"`
 	Target string                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
 	// 0 means for ever.
-	DurationMs    int64  `protobuf:"varint,3,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
-	ValueMs       int64  `protobuf:"varint,4,opt,name=value_ms,json=valueMs,proto3" json:"value_ms,omitempty"`
-	Percent       uint32 `protobuf:"varint,5,opt,name=percent,proto3" json:"percent,omitempty"`
+	DurationMs int64  `protobuf:"varint,3,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	ValueMs    int64  `protobuf:"varint,4,opt,name=value_ms,json=valueMs,proto3" json:"value_ms,omitempty"`
+	Percent    uint32 `protobuf:"varint,5,opt,name=percent,proto3" json:"percent,omitempty"`
+	// Optional. Once a call has succeeded, another with the same fields has no effect.
+	// The Go SDK sets a random one for each call without it.
+	RequestId     string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5793,6 +5837,13 @@ func (x *InjectFaultRequest) GetPercent() uint32 {
 		return x.Percent
 	}
 	return 0
+}
+
+func (x *InjectFaultRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 type InjectFaultResponse struct {
@@ -6177,21 +6228,27 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x120\n" +
 	"\aledgers\x18\x02 \x03(\v2\x16.cervane.v1.LedgerInfoR\aledgers\x12-\n" +
 	"\x06shards\x18\x03 \x03(\v2\x15.cervane.v1.ShardInfoR\x06shards\x120\n" +
-	"\afinders\x18\x04 \x03(\v2\x16.cervane.v1.FinderInfoR\afinders\"4\n" +
+	"\afinders\x18\x04 \x03(\v2\x16.cervane.v1.FinderInfoR\afinders\"S\n" +
 	"\x10AddMemberRequest\x12 \n" +
-	"\vparticipant\x18\x01 \x01(\tR\vparticipant\"\x13\n" +
-	"\x11AddMemberResponse\"7\n" +
+	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\x13\n" +
+	"\x11AddMemberResponse\"V\n" +
 	"\x11AddMembersRequest\x12\"\n" +
-	"\fparticipants\x18\x01 \x03(\tR\fparticipants\"P\n" +
+	"\fparticipants\x18\x01 \x03(\tR\fparticipants\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"P\n" +
 	"\x0fMemberRejection\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.cervane.v1.ErrorR\x05error\"Q\n" +
 	"\x12AddMembersResponse\x12;\n" +
 	"\n" +
 	"rejections\x18\x01 \x03(\v2\x1b.cervane.v1.MemberRejectionR\n" +
-	"rejections\"7\n" +
+	"rejections\"V\n" +
 	"\x13RemoveMemberRequest\x12 \n" +
-	"\vparticipant\x18\x01 \x01(\tR\vparticipant\"\x16\n" +
+	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\x16\n" +
 	"\x14RemoveMemberResponse\"k\n" +
 	"\x12ListMembersRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x1d\n" +
@@ -6256,22 +6313,26 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\arevoked\x18\x02 \x01(\bR\arevoked\"m\n" +
 	"\x12ListTokensResponse\x12/\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x17.cervane.v1.ListedTokenR\x06tokens\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"g\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x86\x01\n" +
 	"\x12RevokeTokenRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12 \n" +
-	"\vparticipant\x18\x03 \x01(\tR\vparticipant\"\x7f\n" +
+	"\vparticipant\x18\x03 \x01(\tR\vparticipant\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x04 \x01(\tR\trequestId\"\x7f\n" +
 	"\x13RevokeTokenResponse\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12/\n" +
 	"\x13unreachable_ledgers\x18\x02 \x03(\rR\x12unreachableLedgers\x12\x1c\n" +
-	"\tunchecked\x18\x03 \x01(\bR\tunchecked\"\x9a\x01\n" +
+	"\tunchecked\x18\x03 \x01(\bR\tunchecked\"\xb9\x01\n" +
 	"\x12InjectFaultRequest\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x1f\n" +
 	"\vduration_ms\x18\x03 \x01(\x03R\n" +
 	"durationMs\x12\x19\n" +
 	"\bvalue_ms\x18\x04 \x01(\x03R\avalueMs\x12\x18\n" +
-	"\apercent\x18\x05 \x01(\rR\apercent\"\x15\n" +
+	"\apercent\x18\x05 \x01(\rR\apercent\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x06 \x01(\tR\trequestId\"\x15\n" +
 	"\x13InjectFaultResponse*\xcd\x01\n" +
 	"\x0eCycleSelection\x12\x1f\n" +
 	"\x1bCYCLE_SELECTION_UNSPECIFIED\x10\x00\x12\x1d\n" +

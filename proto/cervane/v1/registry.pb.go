@@ -142,6 +142,7 @@ type RegistryCommand struct {
 	//	*RegistryCommand_FinishImport
 	//	*RegistryCommand_RemoveMember
 	//	*RegistryCommand_ConfirmRemoval
+	//	*RegistryCommand_FinishCall
 	//	*RegistryCommand_RecordTokens
 	//	*RegistryCommand_RecordActions
 	//	*RegistryCommand_RecordActionBatches
@@ -152,8 +153,10 @@ type RegistryCommand struct {
 	// For remove_member, from version 5: the removal_sequence that the sender has read. The command is refused if the
 	// name has been removed and added again since.
 	KnownRemovalSequence *uint64 `protobuf:"varint,31,opt,name=known_removal_sequence,json=knownRemovalSequence,proto3,oneof" json:"known_removal_sequence,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// From version 5: after finish_call with this key, the command has no effect and is answered with is_call_finished.
+	CallKey       string `protobuf:"bytes,32,opt,name=call_key,json=callKey,proto3" json:"call_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegistryCommand) Reset() {
@@ -238,6 +241,15 @@ func (x *RegistryCommand) GetConfirmRemoval() string {
 	return ""
 }
 
+func (x *RegistryCommand) GetFinishCall() string {
+	if x != nil {
+		if x, ok := x.Kind.(*RegistryCommand_FinishCall); ok {
+			return x.FinishCall
+		}
+	}
+	return ""
+}
+
 func (x *RegistryCommand) GetRecordTokens() *TokenRecords {
 	if x != nil {
 		if x, ok := x.Kind.(*RegistryCommand_RecordTokens); ok {
@@ -279,6 +291,13 @@ func (x *RegistryCommand) GetKnownRemovalSequence() uint64 {
 	return 0
 }
 
+func (x *RegistryCommand) GetCallKey() string {
+	if x != nil {
+		return x.CallKey
+	}
+	return ""
+}
+
 type isRegistryCommand_Kind interface {
 	isRegistryCommand_Kind()
 }
@@ -310,6 +329,11 @@ type RegistryCommand_ConfirmRemoval struct {
 	ConfirmRemoval string `protobuf:"bytes,5,opt,name=confirm_removal,json=confirmRemoval,proto3,oneof"`
 }
 
+type RegistryCommand_FinishCall struct {
+	// From version 5: the API call with this key has done all of its work.
+	FinishCall string `protobuf:"bytes,6,opt,name=finish_call,json=finishCall,proto3,oneof"`
+}
+
 type RegistryCommand_RecordTokens struct {
 	RecordTokens *TokenRecords `protobuf:"bytes,20,opt,name=record_tokens,json=recordTokens,proto3,oneof"`
 }
@@ -331,6 +355,8 @@ func (*RegistryCommand_FinishImport) isRegistryCommand_Kind() {}
 func (*RegistryCommand_RemoveMember) isRegistryCommand_Kind() {}
 
 func (*RegistryCommand_ConfirmRemoval) isRegistryCommand_Kind() {}
+
+func (*RegistryCommand_FinishCall) isRegistryCommand_Kind() {}
 
 func (*RegistryCommand_RecordTokens) isRegistryCommand_Kind() {}
 
@@ -441,8 +467,10 @@ type TokenRecord struct {
 	// Set by the registry, from version 5: RegistrySnapshot.skipped_ms when it stored the record, less the lead of its
 	// time over the gateway's. The record expires later by the present skipped_ms less this value.
 	SkippedBeforeMs int64 `protobuf:"varint,9,opt,name=skipped_before_ms,json=skippedBeforeMs,proto3" json:"skipped_before_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by the registry, from version 5: the time of the first entry of that version at which it held the token.
+	RecordedAtMs  int64 `protobuf:"varint,10,opt,name=recorded_at_ms,json=recordedAtMs,proto3" json:"recorded_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TokenRecord) Reset() {
@@ -534,6 +562,13 @@ func (x *TokenRecord) GetRenewableUntilMs() int64 {
 func (x *TokenRecord) GetSkippedBeforeMs() int64 {
 	if x != nil {
 		return x.SkippedBeforeMs
+	}
+	return 0
+}
+
+func (x *TokenRecord) GetRecordedAtMs() int64 {
+	if x != nil {
+		return x.RecordedAtMs
 	}
 	return 0
 }
@@ -814,6 +849,8 @@ type RegistryResult struct {
 	RemovedNames []string `protobuf:"bytes,8,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`
 	// Those names of register_members whose request_key has just added another name.
 	ContendedNames []string `protobuf:"bytes,9,rep,name=contended_names,json=contendedNames,proto3" json:"contended_names,omitempty"`
+	// See RegistryCommand.call_key. No other field is then set.
+	IsCallFinished bool `protobuf:"varint,10,opt,name=is_call_finished,json=isCallFinished,proto3" json:"is_call_finished,omitempty"`
 	// The argument of the latest finish_import.
 	ImportedClusterId string            `protobuf:"bytes,5,opt,name=imported_cluster_id,json=importedClusterId,proto3" json:"imported_cluster_id,omitempty"`
 	Tokens            []*TokenRecord    `protobuf:"bytes,20,rep,name=tokens,proto3" json:"tokens,omitempty"`
@@ -907,6 +944,13 @@ func (x *RegistryResult) GetContendedNames() []string {
 		return x.ContendedNames
 	}
 	return nil
+}
+
+func (x *RegistryResult) GetIsCallFinished() bool {
+	if x != nil {
+		return x.IsCallFinished
+	}
+	return false
 }
 
 func (x *RegistryResult) GetImportedClusterId() string {
@@ -1058,24 +1102,27 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\x0elists_addition\x18\x06 \x01(\bR\rlistsAddition\x12#\n" +
 	"\rkeeps_removal\x18\a \x01(\bR\fkeepsRemoval\x129\n" +
 	"\x16known_removal_sequence\x18\b \x01(\x04H\x00R\x14knownRemovalSequence\x88\x01\x01B\x19\n" +
-	"\x17_known_removal_sequence\"\xf8\x04\n" +
+	"\x17_known_removal_sequence\"\xb6\x05\n" +
 	"\x0fRegistryCommand\x12D\n" +
 	"\x10register_members\x18\x01 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\x0fregisterMembers\x12@\n" +
 	"\x0eimport_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\rimportMembers\x12%\n" +
 	"\rfinish_import\x18\x03 \x01(\tH\x00R\ffinishImport\x12%\n" +
 	"\rremove_member\x18\x04 \x01(\tH\x00R\fremoveMember\x12)\n" +
-	"\x0fconfirm_removal\x18\x05 \x01(\tH\x00R\x0econfirmRemoval\x12?\n" +
+	"\x0fconfirm_removal\x18\x05 \x01(\tH\x00R\x0econfirmRemoval\x12!\n" +
+	"\vfinish_call\x18\x06 \x01(\tH\x00R\n" +
+	"finishCall\x12?\n" +
 	"\rrecord_tokens\x18\x14 \x01(\v2\x18.cervane.v1.TokenRecordsH\x00R\frecordTokens\x12@\n" +
 	"\x0erecord_actions\x18\x15 \x01(\v2\x17.cervane.v1.ActionBatchH\x00R\rrecordActions\x12O\n" +
 	"\x15record_action_batches\x18\x16 \x01(\v2\x19.cervane.v1.ActionBatchesH\x00R\x13recordActionBatches\x122\n" +
 	"\x06action\x18\x1e \x01(\v2\x1a.cervane.v1.OperatorActionR\x06action\x129\n" +
-	"\x16known_removal_sequence\x18\x1f \x01(\x04H\x01R\x14knownRemovalSequence\x88\x01\x01B\x06\n" +
+	"\x16known_removal_sequence\x18\x1f \x01(\x04H\x01R\x14knownRemovalSequence\x88\x01\x01\x12\x19\n" +
+	"\bcall_key\x18  \x01(\tR\acallKeyB\x06\n" +
 	"\x04kindB\x19\n" +
 	"\x17_known_removal_sequence\"B\n" +
 	"\rActionBatches\x121\n" +
 	"\abatches\x18\x01 \x03(\v2\x17.cervane.v1.ActionBatchR\abatches\";\n" +
 	"\vMemberNames\x12,\n" +
-	"\x05names\x18\x01 \x03(\v2\x16.cervane.v1.MemberNameR\x05names\"\xb3\x02\n" +
+	"\x05names\x18\x01 \x03(\v2\x16.cervane.v1.MemberNameR\x05names\"\xd9\x02\n" +
 	"\vTokenRecord\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x18\n" +
@@ -1086,7 +1133,9 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\x06issuer\x18\x06 \x01(\tR\x06issuer\x12!\n" +
 	"\fancestor_ids\x18\a \x03(\tR\vancestorIds\x12,\n" +
 	"\x12renewable_until_ms\x18\b \x01(\x03R\x10renewableUntilMs\x12*\n" +
-	"\x11skipped_before_ms\x18\t \x01(\x03R\x0fskippedBeforeMs\"]\n" +
+	"\x11skipped_before_ms\x18\t \x01(\x03R\x0fskippedBeforeMs\x12$\n" +
+	"\x0erecorded_at_ms\x18\n" +
+	" \x01(\x03R\frecordedAtMs\"]\n" +
 	"\fTokenRecords\x12/\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\x12\x1c\n" +
 	"\n" +
@@ -1104,7 +1153,7 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\ffind_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\vfindMembers\x121\n" +
 	"\x06tokens\x18\x14 \x01(\v2\x17.cervane.v1.TokensQueryH\x00R\x06tokens\x12<\n" +
 	"\aactions\x18\x15 \x01(\v2 .cervane.v1.OperatorActionsQueryH\x00R\aactionsB\x06\n" +
-	"\x04kind\"\xed\x03\n" +
+	"\x04kind\"\x97\x04\n" +
 	"\x0eRegistryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x18\n" +
 	"\amatches\x18\x02 \x03(\tR\amatches\x12\x18\n" +
@@ -1113,7 +1162,9 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\rremoved_count\x18\x06 \x01(\rR\fremovedCount\x12)\n" +
 	"\x10removal_sequence\x18\a \x01(\x04R\x0fremovalSequence\x12#\n" +
 	"\rremoved_names\x18\b \x03(\tR\fremovedNames\x12'\n" +
-	"\x0fcontended_names\x18\t \x03(\tR\x0econtendedNames\x12.\n" +
+	"\x0fcontended_names\x18\t \x03(\tR\x0econtendedNames\x12(\n" +
+	"\x10is_call_finished\x18\n" +
+	" \x01(\bR\x0eisCallFinished\x12.\n" +
 	"\x13imported_cluster_id\x18\x05 \x01(\tR\x11importedClusterId\x12/\n" +
 	"\x06tokens\x18\x14 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\x124\n" +
 	"\aactions\x18\x15 \x03(\v2\x1a.cervane.v1.OperatorActionR\aactions\x12&\n" +
@@ -1200,6 +1251,7 @@ func file_cervane_v1_registry_proto_init() {
 		(*RegistryCommand_FinishImport)(nil),
 		(*RegistryCommand_RemoveMember)(nil),
 		(*RegistryCommand_ConfirmRemoval)(nil),
+		(*RegistryCommand_FinishCall)(nil),
 		(*RegistryCommand_RecordTokens)(nil),
 		(*RegistryCommand_RecordActions)(nil),
 		(*RegistryCommand_RecordActionBatches)(nil),

@@ -155,6 +155,15 @@ func (m *RegistryCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.CallKey) > 0 {
+		i -= len(m.CallKey)
+		copy(dAtA[i:], m.CallKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CallKey)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.KnownRemovalSequence != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.KnownRemovalSequence))
 		i--
@@ -255,6 +264,20 @@ func (m *RegistryCommand_ConfirmRemoval) MarshalToSizedBufferVT(dAtA []byte) (in
 	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ConfirmRemoval)))
 	i--
 	dAtA[i] = 0x2a
+	return len(dAtA) - i, nil
+}
+func (m *RegistryCommand_FinishCall) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RegistryCommand_FinishCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.FinishCall)
+	copy(dAtA[i:], m.FinishCall)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FinishCall)))
+	i--
+	dAtA[i] = 0x32
 	return len(dAtA) - i, nil
 }
 func (m *RegistryCommand_RecordTokens) MarshalToVT(dAtA []byte) (int, error) {
@@ -439,6 +462,11 @@ func (m *TokenRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecordedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordedAtMs))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.SkippedBeforeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedBeforeMs))
@@ -805,6 +833,16 @@ func (m *RegistryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
+	if m.IsCallFinished {
+		i--
+		if m.IsCallFinished {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.ContendedNames) > 0 {
 		for iNdEx := len(m.ContendedNames) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ContendedNames[iNdEx])
@@ -1029,6 +1067,10 @@ func (m *RegistryCommand) SizeVT() (n int) {
 	if m.KnownRemovalSequence != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.KnownRemovalSequence))
 	}
+	l = len(m.CallKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1084,6 +1126,16 @@ func (m *RegistryCommand_ConfirmRemoval) SizeVT() (n int) {
 	var l int
 	_ = l
 	l = len(m.ConfirmRemoval)
+	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *RegistryCommand_FinishCall) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.FinishCall)
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
@@ -1194,6 +1246,9 @@ func (m *TokenRecord) SizeVT() (n int) {
 	}
 	if m.SkippedBeforeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkippedBeforeMs))
+	}
+	if m.RecordedAtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordedAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1354,6 +1409,9 @@ func (m *RegistryResult) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsCallFinished {
+		n += 2
 	}
 	if len(m.Tokens) > 0 {
 		for _, e := range m.Tokens {
@@ -1882,6 +1940,38 @@ func (m *RegistryCommand) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Kind = &RegistryCommand_ConfirmRemoval{ConfirmRemoval: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishCall", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kind = &RegistryCommand_FinishCall{FinishCall: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecordTokens", wireType)
@@ -2061,6 +2151,38 @@ func (m *RegistryCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KnownRemovalSequence = &v
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CallKey = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2514,6 +2636,25 @@ func (m *TokenRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SkippedBeforeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordedAtMs", wireType)
+			}
+			m.RecordedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordedAtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3337,6 +3478,26 @@ func (m *RegistryResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ContendedNames = append(m.ContendedNames, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCallFinished", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCallFinished = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tokens", wireType)

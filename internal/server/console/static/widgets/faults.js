@@ -43,7 +43,7 @@ function listTargets() {
 }
 
 /**
- * Replaces a target that selects a node by its state with that node's name. InjectFault has no request ID, so a
+ * Replaces a target that selects a node by its state with that node's name. The request has no ID, so a
  * resend by the browser or a proxy would otherwise select a second node.
  * @param {string} target
  * @returns {Promise<string | undefined>} Undefined if no reachable node is in that state.
