@@ -10,7 +10,8 @@ a time in that part, and the default period omitted it.
 
 **Fix.** `live.FindCompleteSinceMS` searches every ledger's and shard's stream for its last expired cursor. A stream is complete from
 genesis if there is none, and otherwise from its oldest retained record. A ledger is also complete from the last closed day's cut-off if
-no later cursor has expired. The default period reaches back no further than that cut-off, because older records may be about to expire.
+no later cursor has expired. The default period starts 1 ms after that cut-off, because older records may be about to expire.
+Starting at the cut-off itself failed an audit during which they did.
 The follower repeats the check after its own search, so a close that expires the period meanwhile fails the audit with `CURSOR_EXPIRED`.
 
 **Cost.** An audit of the default period first lists the days, which takes up to 5 s while a ledger is down. It then keeps the former period.

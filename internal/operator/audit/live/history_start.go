@@ -33,7 +33,7 @@ func FindDefaultSinceMS(
 	closedDay, hasDays, err := findLastClosedDay(listContext, api)
 	var openDaySinceMS int64
 	for _, ledger := range closedDay.GetLedgers() {
-		openDaySinceMS = max(openDaySinceMS, ledger.CutOffAtMs+getLeadMS(network))
+		openDaySinceMS = max(openDaySinceMS, ledger.CutOffAtMs+1+getLeadMS(network))
 	}
 	if err != nil || !hasDays || openDaySinceMS >= retentionSinceMS {
 		return retentionSinceMS, err != nil

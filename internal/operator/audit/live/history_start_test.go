@@ -75,6 +75,11 @@ func waitForCompleteSince(t *testing.T, api *client.Client, network *pb.Network,
 func TestOpenDayIsAuditedUntilItsCloseExpiresIt(t *testing.T) {
 	t.Parallel()
 	api, network, cutOffMS := startOpenDay(t)
+	// A record with the cut-off's own time may expire during an audit.
+	laterMS := time.Now().Add(time.Hour).UnixMilli()
+	if sinceMS, _ := live.FindDefaultSinceMS(t.Context(), api, network, laterMS, 0); sinceMS-shortLeadMS <= cutOffMS {
+		t.Fatalf("the history starts at time_ms=%d, expected more than %d", sinceMS-shortLeadMS, cutOffMS)
+	}
 	// Ledger 3 stays idle, so only its cut-off dates its expired records.
 	settleRing(t, api, audit.New(audit.Config{LedgerCount: ledgerCount}), "first", 1, 2)
 	startMS := waitForLedgerTime(t, api)
