@@ -18,12 +18,13 @@ The follower repeats the check after its own search, so a close that expires the
 
 **Tests.** `TestAuditReadsHistoryThatOnlyAnOpenDayRetains` and `TestOpenDayIsAuditedUntilItsCloseExpiresIt`.
 
-## Still open
+## An idle shard
 
-Only its oldest retained outcome dates a shard's expired ones. Beyond `history_retention`, the period therefore starts after each
-shard's oldest retained outcome, which is late if a shard was idle: `TestKnownIssueAuditCoversAnOpenDayBeforeItsFirstOutcome`.
-Assuming that a shard holds the whole open day was rejected: a shard of release 0.3.0 did not, so after an upgrade the audit
-could pass outcomes that it has not read. A fix needs the horizon in the API. A prototype that added it to `CoordinatorStatus` passed that test.
+Only its oldest retained outcome dated a shard's expired ones, so the period started late if a shard had been idle. `CoordinatorStatus` now has the
+horizon, which the audit uses unless it advances with the clock. Assuming that a shard holds the whole open day was rejected: a shard of release 0.3.0
+did not, so after an upgrade the audit could pass outcomes that it has not read. Test: `TestAuditCoversAnOpenDayBeforeItsFirstOutcome`.
+
+## Still open
 
 The statements of a day that is longer than `history_retention` are not compared with its events. The close that writes them also
 lets those events expire: `TestKnownIssueEventsOfTheLastClosedDayAreRetained`. A prototype sealed each day with its own start as

@@ -19,6 +19,9 @@ func (m *Machine) Query(request machine.Request) machine.Continuation {
 	step, err := m.prepareQuery(request, result)
 	result.Error = err
 	return func(history machine.HistoryReader) ([]byte, error) {
+		if result.Status != nil {
+			result.Status.HistoryStartMs = history.GetHorizonMS()
+		}
 		if step == nil {
 			return pb.Encode(result), nil
 		}

@@ -2253,9 +2253,11 @@ type CoordinatorStatus struct {
 	StaggerMs   int64        `protobuf:"varint,9,opt,name=stagger_ms,json=staggerMs,proto3" json:"stagger_ms,omitempty"`
 	FinderLease *FinderLease `protobuf:"bytes,10,opt,name=finder_lease,json=finderLease,proto3" json:"finder_lease,omitempty"`
 	// The cursor of the last record of the event stream.
-	EventCursor   uint64 `protobuf:"varint,11,opt,name=event_cursor,json=eventCursor,proto3" json:"event_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EventCursor uint64 `protobuf:"varint,11,opt,name=event_cursor,json=eventCursor,proto3" json:"event_cursor,omitempty"`
+	// No outcome from this time on has expired. 0 if the shard's release does not report it.
+	HistoryStartMs int64 `protobuf:"varint,90,opt,name=history_start_ms,json=historyStartMs,proto3" json:"history_start_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CoordinatorStatus) Reset() {
@@ -2368,6 +2370,13 @@ func (x *CoordinatorStatus) GetFinderLease() *FinderLease {
 func (x *CoordinatorStatus) GetEventCursor() uint64 {
 	if x != nil {
 		return x.EventCursor
+	}
+	return 0
+}
+
+func (x *CoordinatorStatus) GetHistoryStartMs() int64 {
+	if x != nil {
+		return x.HistoryStartMs
 	}
 	return 0
 }
@@ -2940,7 +2949,7 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x11open_day_start_ms\x18? \x01(\x03R\x0eopenDayStartMs\x12%\n" +
 	"\x0eunfinished_ids\x18@ \x03(\tR\runfinishedIds\x12-\n" +
 	"\x12submission_digests\x18A \x03(\x06R\x11submissionDigestsB\x10\n" +
-	"\x0e_is_cancelling\"\xa5\x04\n" +
+	"\x0e_is_cancelling\"\xcf\x04\n" +
 	"\x11CoordinatorStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
 	"\x0fin_flight_count\x18\x02 \x01(\x04R\rinFlightCount\x12$\n" +
@@ -2955,7 +2964,8 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"stagger_ms\x18\t \x01(\x03R\tstaggerMs\x12:\n" +
 	"\ffinder_lease\x18\n" +
 	" \x01(\v2\x17.cervane.v1.FinderLeaseR\vfinderLease\x12!\n" +
-	"\fevent_cursor\x18\v \x01(\x04R\veventCursor\"\x88\x01\n" +
+	"\fevent_cursor\x18\v \x01(\x04R\veventCursor\x12(\n" +
+	"\x10history_start_ms\x18Z \x01(\x03R\x0ehistoryStartMs\"\x88\x01\n" +
 	"\fOutcomeCount\x12/\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x12\x14\n" +

@@ -2054,6 +2054,13 @@ func (m *CoordinatorStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryStartMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryStartMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.UnconfirmedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedCount))
 		i--
@@ -3343,6 +3350,9 @@ func (m *CoordinatorStatus) SizeVT() (n int) {
 	}
 	if m.UnconfirmedCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedCount))
+	}
+	if m.HistoryStartMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryStartMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8814,6 +8824,25 @@ func (m *CoordinatorStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnconfirmedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryStartMs", wireType)
+			}
+			m.HistoryStartMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryStartMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -155,7 +155,7 @@ func (f *Follower) addStreamsOfNetwork(ctx context.Context) {
 }
 
 func (f *Follower) followLedger(ctx context.Context, ledger uint32, position *streamPosition) error {
-	startCursor, err := f.findStartCursor(ctx, f.followLedgerRecords(ledger), ledger)
+	startCursor, err := f.findStartCursor(ctx, f.newLedgerStream(ledger))
 	if err != nil {
 		return fmt.Errorf("find the start of ledger=%d: %w", ledger, err)
 	}
@@ -209,7 +209,7 @@ func selectClient(clients []*client.Client, group uint32) *client.Client {
 }
 
 func (f *Follower) followShard(ctx context.Context, shard uint32, position *streamPosition) error {
-	cursor, err := f.findStartCursor(ctx, f.followShardRecords(shard), 0)
+	cursor, err := f.findStartCursor(ctx, f.newShardStream(shard))
 	for err == nil {
 		position.cursor.Store(cursor)
 		err = f.readOutcomes(ctx, shard, position)

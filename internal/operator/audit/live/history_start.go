@@ -15,7 +15,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// An open day retains history beyond history_retention. The API does not report a group's horizon, so that history
+// An open day retains history beyond history_retention. The API does not report a ledger's horizon, so that history
 // counts as complete only from a time that provably follows every expired record.
 
 // dayListTimeout bounds the delay that an unreachable ledger adds to the start of an audit.
@@ -53,7 +53,8 @@ func CheckOmittedHistory(
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(timeout, DefaultUnreachableTimeout))
 	defer cancel()
 	checks, ctx := errgroup.WithContext(ctx)
-	for _, stream := range listStreams(api, network) {
+	reader := &Follower{api: api, network: network}
+	for _, stream := range reader.listStreams() {
 		if slices.Contains(report.UnreadLedgers, stream.ledger) {
 			continue
 		}
@@ -91,20 +92,27 @@ func findTimeBeyondRetention(ctx context.Context, follow followRecords, retentio
 	return oldest.timeMS, err
 }
 
-// groupStream is the stream of a ledger or, if ledger is 0, of a shard.
+// groupStream is the stream of a ledger or of a shard. The other number is 0.
 type groupStream struct {
-	name   string
-	ledger uint32
-	follow followRecords
+	name          string
+	ledger, shard uint32
+	follow        followRecords
 }
 
-func listStreams(api *client.Client, network *pb.Network) (streams []groupStream) {
-	reader := &Follower{api: api}
-	for ledger := uint32(1); int(ledger) <= len(network.Ledgers); ledger++ {
-		streams = append(streams, groupStream{fmt.Sprint("ledger=", ledger), ledger, reader.followLedgerRecords(ledger)})
+func (f *Follower) newLedgerStream(ledger uint32) groupStream {
+	return groupStream{name: fmt.Sprint("ledger=", ledger), ledger: ledger, follow: f.followLedgerRecords(ledger)}
+}
+
+func (f *Follower) newShardStream(shard uint32) groupStream {
+	return groupStream{name: fmt.Sprint("shard=", shard), shard: shard, follow: f.followShardRecords(shard)}
+}
+
+func (f *Follower) listStreams() (streams []groupStream) {
+	for index := range uint32(len(f.network.Ledgers)) {
+		streams = append(streams, f.newLedgerStream(index+1))
 	}
-	for shard := uint32(1); shard <= network.ShardCount; shard++ {
-		streams = append(streams, groupStream{fmt.Sprint("shard=", shard), 0, reader.followShardRecords(shard)})
+	for index := range f.network.ShardCount {
+		streams = append(streams, f.newShardStream(index+1))
 	}
 	return streams
 }
@@ -121,13 +129,14 @@ func FindCompleteSinceMS(
 	if err != nil || !hasDays {
 		return math.MaxInt64, err
 	}
-	streams := listStreams(api, network)
+	reader := &Follower{api: api, network: network}
+	streams := reader.listStreams()
 	startsMS := make([]int64, len(streams))
 	searches, ctx := errgroup.WithContext(ctx)
 	for index, stream := range streams {
 		cutOff := findCutOff(closedDay, stream.ledger)
 		searches.Go(func() (err error) {
-			if startsMS[index], err = findHistoryStartMS(ctx, stream.follow, cutOff); err != nil {
+			if startsMS[index], err = reader.findHistoryStartMS(ctx, stream, cutOff); err != nil {
 				return fmt.Errorf("find the start of %s: %w", stream.name, err)
 			}
 			return nil
@@ -165,7 +174,10 @@ func findCutOff(day *pb.BusinessDay, ledger uint32) *pb.BusinessDayLedger {
 
 // findHistoryStartMS returns a time above that of every expired record of a stream, or 0 if none has expired.
 // cutOff, which may be nil, gives the time of one cursor of that stream.
-func findHistoryStartMS(ctx context.Context, follow followRecords, cutOff *pb.BusinessDayLedger) (int64, error) {
+func (f *Follower) findHistoryStartMS(
+	ctx context.Context, stream groupStream, cutOff *pb.BusinessDayLedger,
+) (int64, error) {
+	follow := stream.follow
 	expiredCursor, err := findCursorAtTime(ctx, follow, math.MinInt64)
 	if err != nil || expiredCursor == 0 {
 		return 0, err
@@ -179,24 +191,44 @@ func findHistoryStartMS(ctx context.Context, follow followRecords, cutOff *pb.Bu
 	if expiredCursor <= cutOff.GetCutOffCursor() {
 		return min(oldest.timeMS, cutOff.CutOffAtMs+1), err
 	}
-	return oldest.timeMS, err
+	if err != nil || stream.shard == 0 {
+		return oldest.timeMS, err
+	}
+	horizonMS, err := f.readRetainedHorizonMS(ctx, stream)
+	return min(oldest.timeMS, horizonMS), err
+}
+
+// readRetainedHorizonMS returns a shard's horizon, or math.MaxInt64 if it is unknown or advances with the clock.
+func (f *Follower) readRetainedHorizonMS(ctx context.Context, stream groupStream) (int64, error) {
+	tip, err := readRecord(ctx, stream.follow, 0, true, hasTime)
+	if err != nil {
+		return 0, err
+	}
+	status, err := f.api.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
+	for _, shard := range status.GetShards() {
+		if horizonMS := shard.Status.GetHistoryStartMs(); shard.Status.GetShard() == stream.shard &&
+			horizonMS > 0 && horizonMS < tip.timeMS-f.network.RetentionMs {
+			return horizonMS, nil
+		}
+	}
+	return math.MaxInt64, err
 }
 
 func hasTime(r record) bool { return r.timeMS != 0 }
 
-// checkHistoryStart fails if a stream's record of timeMS or later may have expired. ledger is 0 for a shard.
-func (f *Follower) checkHistoryStart(ctx context.Context, follow followRecords, ledger uint32, timeMS int64) error {
-	tip, err := readRecord(ctx, follow, 0, true, hasTime)
+// checkHistoryStart fails if a stream's record of timeMS or later may have expired.
+func (f *Follower) checkHistoryStart(ctx context.Context, stream groupStream, timeMS int64) error {
+	tip, err := readRecord(ctx, stream.follow, 0, true, hasTime)
 	if err != nil || timeMS >= tip.timeMS-f.network.RetentionMs {
 		return err
 	}
-	startMS, err := findHistoryStartMS(ctx, follow, nil)
-	if err == nil && startMS > timeMS && ledger != 0 {
+	startMS, err := f.findHistoryStartMS(ctx, stream, nil)
+	if err == nil && startMS > timeMS && stream.ledger != 0 {
 		listContext, cancel := context.WithTimeout(ctx, dayListTimeout)
 		defer cancel()
 		var closedDay *pb.BusinessDay
 		if closedDay, _, err = findLastClosedDay(listContext, f.api); err == nil {
-			startMS, err = findHistoryStartMS(ctx, follow, findCutOff(closedDay, ledger))
+			startMS, err = f.findHistoryStartMS(ctx, stream, findCutOff(closedDay, stream.ledger))
 		}
 	}
 	if err == nil && startMS > max(timeMS, 0) {

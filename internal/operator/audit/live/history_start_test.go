@@ -11,7 +11,6 @@ import (
 	"github.com/cervane/cervane/internal/operator/audit/live"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // shortLeadMS is the first timeout of startOpenDay and the clocks' spread.
@@ -103,7 +102,7 @@ func TestOpenDayIsAuditedUntilItsCloseExpiresIt(t *testing.T) {
 }
 
 // See journal/bug-audit-refuses-open-day.md.
-func TestKnownIssueAuditCoversAnOpenDayBeforeItsFirstOutcome(t *testing.T) {
+func TestAuditCoversAnOpenDayBeforeItsFirstOutcome(t *testing.T) {
 	t.Parallel()
 	api, network, _ := startOpenDay(t)
 	startMS := waitForLedgerTime(t, api)
@@ -117,9 +116,13 @@ func TestKnownIssueAuditCoversAnOpenDayBeforeItsFirstOutcome(t *testing.T) {
 		}
 		return err
 	})
-	var err error
-	if fromMS := waitForCompleteSince(t, api, network, 0) - shortLeadMS; fromMS > startMS {
-		err = fmt.Errorf("the history starts at time_ms=%d, expected at most %d", fromMS, startMS)
-	}
-	knownissue.ExpectFailure(t, "the history starts at", err)
+	// The shard's horizon advances until it reaches the open day.
+	clustertest.WaitUntil(t, func() error {
+		if sinceMS := waitForCompleteSince(t, api, network, 0); sinceMS-shortLeadMS > startMS {
+			return fmt.Errorf("the history starts at time_ms=%d, expected at most %d", sinceMS-shortLeadMS, startMS)
+		}
+		return nil
+	})
+	auditor := audit.New(audit.Config{LedgerCount: ledgerCount, Detached: true, SinceMS: startMS + shortLeadMS})
+	require.NoError(t, finishAudit(t, live.Follow(t.Context(), api, auditor, live.Options{})).Report.GetError())
 }

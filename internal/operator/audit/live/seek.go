@@ -57,19 +57,19 @@ func (f *Follower) followShardRecords(shard uint32) followRecords {
 	}
 }
 
-// findStartCursor skips the records that are too old to concern the audit. ledger is 0 for a shard.
-func (f *Follower) findStartCursor(ctx context.Context, follow followRecords, ledger uint32) (uint64, error) {
+// findStartCursor skips the records that are too old to concern the audit.
+func (f *Follower) findStartCursor(ctx context.Context, stream groupStream) (uint64, error) {
 	sinceMS := f.auditor.GetConfig().SinceMS
 	if sinceMS == 0 {
 		return 0, nil
 	}
 	timeMS := sinceMS - getLeadMS(f.network)
-	cursor, err := findCursorAtTime(ctx, follow, timeMS)
+	cursor, err := findCursorAtTime(ctx, stream.follow, timeMS)
 	if err != nil || cursor == 0 {
 		return 0, err
 	}
 	// The search also skips expired records. One that expires after this check fails the stream.
-	return cursor, f.checkHistoryStart(ctx, follow, ledger, timeMS)
+	return cursor, f.checkHistoryStart(ctx, stream, timeMS)
 }
 
 // findCursorAtTime returns the lowest cursor after which a stream has no record
