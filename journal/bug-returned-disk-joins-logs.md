@@ -1,18 +1,39 @@
-# A disk that no acceptance compares can join another history
+# A disk that no acceptance compared joined another history
 
-**Found by** a test of the limits of the [comparison before an acceptance](bug-accepted-loss-joins-logs.md), in the core's harness.
-It has not been run on processes, and is open.
+**Found by** a test of the limits of the [comparison before an acceptance](bug-accepted-loss-joins-logs.md), and then shown on processes.
 
-**Symptom.** A rolled-back group has served in the term of its lost commits, and has accepted the loss. A member then gets back a disk with
-those commits. It lifts its fence with another state than its peers. Only a later comparison of digests can quarantine it.
+**Symptom.** A rolled-back group had served in the term of its lost commits, and a member got back a disk with those commits.
 
-**Cause.** The leader's log has another entry with the disk's last term and index, so Raft appends to it. Only `cluster accept-loss` compares logs.
-From reading, the same holds for a disk that returns before the loss is reported, or that ends the report because it has the witnessed commit.
+| The disk returned | Before the fix | After it |
+|---|---|---|
+| After the acceptance (1 run) | Unfenced with another state for 31 ms, until the digests quarantined it | Quarantined while fenced |
+| Before the loss report (1 run) | The same, for 87 ms | Quarantined while fenced |
+| With the longest log, at a start of the group (2 runs) | It led for about 1 s, and the others joined its log, until a late witness stopped them. `accept-loss` then took the logs for equal, and the digests quarantined the only unmixed one | All stay fenced. `accept-loss` refuses until the operator has selected either history |
+
+**Cause.** The leader's log had another entry with the term and index before its append, and Raft compares only those two.
+
+**Fix.** Until a follower has acknowledged an append in its term, a leader sends the index, term and hash of the preceding entries, back
+to a timed one, whose entropy identifies the history. They travel in the append's unused `Context`, which earlier builds ignore.
+A member with other data at such a term and index ignores that leader, and refuses it further votes. One history never has such a pair.
+
+- If the leader lifts its fence, a quorum has continued its history. The member is quarantined, which keeps its files.
+  From reading, a returned disk and an empty member are such a quorum too.
+- Otherwise the leader may be the one with the returned disk. Running members elect another; fenced ones report lost data.
+
+**Cost.** After an election, the leader and each follower usually read and hash one entry for each probe. No message, wait or stored value is added.
 
 **Rejected, from reading.** A quarantine of every log from before the epoch would also hit a member that has only missed the acceptance.
-The leader could repeat entries for a comparison, but a follower of format 4 ignores an append that starts below its commit index.
+A `LogEnd` in the survey's questions misses logs that end in different terms, and a peer's log can change after its answer.
+A quarantine at the first conflict would let one returned disk displace the two members that have served.
 
-**Fix to try.** Put a fenced member's `LogEnd` into its questions, and let the answers say whether the peer's log contradicts it.
-That changes `MemberReport` and every restart, and has not been tried.
+**Tests.** `TestDiskThatReturnsAfterAnAcceptanceJoinsNoOtherHistory`, `TestDiskThatReturnsBeforeALossReportJoinsNoOtherHistory`,
+`TestElectedDiskOfAnotherHistoryWaitsForTheOperator`, `TestRunningMembersDeposeAnElectedDiskOfAnotherHistory`.
 
-**Test.** `TestKnownIssueDiskThatReturnsWithoutAnAcceptanceJoinsNoOtherHistory`.
+## Still open
+
+Nothing is compared if either member has compacted the entry, or is a build of state-machine version 4. If the leader's compaction index equals
+the disk's last index, the logs are joined as before. If it is higher, a snapshot replaces the disk's commits without a quarantine.
+`TestKnownIssueDiskThatReturnsAfterACompactionIsQuarantined` shows both in the core's harness.
+
+Such a disk looks like that of a healthy member that has been down for long, so a refusal without proof would stop or quarantine that member too.
+A proof needs a value for each term that outlasts compaction, such as the entropy of its first timed entry in the snapshot. That has not been tried.

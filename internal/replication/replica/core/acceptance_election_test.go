@@ -12,7 +12,6 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 const lostPayload = "lost command"
@@ -30,16 +29,8 @@ func (m *testMember) hasLostPayload() bool {
 // startDivergedGroup commits two commands at the same term and index. Member 3 has lostPayload and the entries of
 // extendLostLog. Members 1 and 2 have the other command and the entries of extendOtherLog. Every member reports a loss.
 func startDivergedGroup(t *testing.T, extendLostLog, extendOtherLog func(*testGroup)) *testGroup {
-	g := startRecordingGroup(t)
-	disks := g.copyDisks()
-	g.rebootOnDisks(g.listDisks())
-	g.commitPayload(lostPayload)
-	extendLostLog(g)
-	holderDisk := g.copyDisk(g.members[2])
-	g.rebootOnDisks(disks)
-	g.commitPayload("other command")
-	extendOtherLog(g)
-	g.members[2].disk, g.allowsFailures = holderDisk, true
+	g, holderDisk := startGroupWithLostDisk(t, extendLostLog, extendOtherLog)
+	g.members[2].disk = holderDisk
 	g.restartAfterLostCommit(1, 2, 3)
 	return g
 }
@@ -207,26 +198,4 @@ func TestDiskThatEndsALossReportIsElectedDespiteRecordsOfItsPrefix(t *testing.T)
 		g.runFor(2 * time.Second)
 		g.expectServing(2, g.members...)
 	}
-}
-
-// checkHistoriesAreNotJoined runs the group for 2 s, and fails if members 1 and 3 serve with and without lostPayload.
-func (g *testGroup) checkHistoriesAreNotJoined() error {
-	first, third := g.members[0], g.members[2]
-	for deadline := g.now + 2*time.Second; g.now < deadline; g.runFor(testStep) {
-		if !first.core.IsFenced() && !third.core.IsFenced() && first.hasLostPayload() != third.hasLostPayload() {
-			return errors.New("members 1 and 3 serve different histories")
-		}
-	}
-	return nil
-}
-
-// No command compares the disk, because it returns after the acceptance. See journal/bug-returned-disk-joins-logs.md.
-func TestKnownIssueDiskThatReturnsWithoutAnAcceptanceJoinsNoOtherHistory(t *testing.T) {
-	g := startDivergedGroup(t, keepLog, func(g *testGroup) { g.runFor(time.Second) })
-	holderDisk := g.copyDisk(g.members[2])
-	g.members[2].disk = vfs.NewMem()
-	g.restartAfterLostCommit(3)
-	g.acceptLossOn(g.members...)
-	g.startMember(3, holderDisk)
-	knownissue.ExpectFailure(t, "serve different histories", g.checkHistoriesAreNotJoined())
 }

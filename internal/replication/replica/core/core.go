@@ -98,6 +98,8 @@ type peer struct {
 	// maxVersion is the newest state-machine version that the peer supports, or 0 until it answers.
 	maxVersion uint8
 	digest     peerDigest
+	// conflict is nil unless an append of the peer has contradicted this member's log.
+	conflict *logConflict
 	// appliedTimeMS is the peer's applied time at its latest answer, or 0 if it was fenced.
 	appliedTimeMS int64
 	// confirmedAt is the time of the last question that the peer has answered after its survey, in this member's term.
@@ -205,7 +207,8 @@ func isPeerMessageType(messageType raftpb.MessageType) bool {
 }
 
 func (c *Core) receiveRaft(sender *peer, message *raftpb.Message) {
-	if !c.passesFence(message) || c.detectReplacedCommit(message) || c.isAcknowledgementBeyondLog(message) {
+	if !c.passesFence(message) || c.detectReplacedCommit(message) || c.detectLogConflict(sender, message) ||
+		c.isAcknowledgementBeyondLog(message) {
 		return
 	}
 	sender.lastHeardAt = c.now.Monotonic

@@ -123,6 +123,7 @@ func (c *Core) receiveReport(sender *peer, report *pb.MemberReport) {
 		c.observePeerClock(sender, report)
 		c.observeInitialSettings(sender, report.GetInitialSettings())
 		sender.maxVersion = uint8(report.GetMaxVersion())
+		c.resolveLogConflict(sender, report)
 		c.compareDigests(sender, report)
 		c.observeLeaderLog(sender, report)
 		c.observeLostCommit(report)

@@ -286,7 +286,7 @@ func (c *Core) getDataLoss() string {
 	if c.fence.isLifted {
 		return ""
 	}
-	return c.loss.description
+	return cmp.Or(c.loss.description, c.describeUnresolvedConflict())
 }
 
 // HasAcceptedDataLoss reports whether AcceptDataLoss has returned true. The member then reports no loss until it restarts.

@@ -132,6 +132,7 @@ func (c *Core) FinishWrites(now Instant, writes []Write) {
 
 func (c *Core) sendRaft(message *raftpb.Message) {
 	if !c.isWithheld(message) && !c.isRedundant(c.getPeer(message.GetTo()), message) {
+		c.attachFingerprints(message)
 		c.output.Messages = append(c.output.Messages,
 			Message{From: c.config.MemberID, To: message.GetTo(), Raft: message})
 	}

@@ -1,0 +1,137 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cervane/cervane/internal/replication/storage"
+	"github.com/cervane/cervane/test/knownissue"
+)
+
+// checkHistoriesAreNotJoined runs the group for 3 s, and fails if members 1 and 3 serve with and without lostPayload.
+func (g *testGroup) checkHistoriesAreNotJoined() error {
+	first, third := g.members[0], g.members[2]
+	for deadline := g.now + 3*time.Second; g.now < deadline; g.runFor(testStep) {
+		if !first.core.IsFenced() && !third.core.IsFenced() && first.hasLostPayload() != third.hasLostPayload() {
+			return errors.New("members 1 and 3 serve different histories")
+		}
+	}
+	return nil
+}
+
+// startGroupWithLostDisk returns a group that serves without lostPayload in the term of that command, and a disk of
+// member 3 with it. No member knows of the loss.
+func startGroupWithLostDisk(t *testing.T, extendLostLog, extendOtherLog func(*testGroup)) (*testGroup, vfs.FS) {
+	g := startRecordingGroup(t)
+	disks := g.copyDisks()
+	g.rebootOnDisks(g.listDisks())
+	g.commitPayload(lostPayload)
+	extendLostLog(g)
+	holderDisk := g.copyDisk(g.members[2])
+	g.rebootOnDisks(disks)
+	g.commitPayload("other command")
+	extendOtherLog(g)
+	g.allowsFailures = true
+	return g, holderDisk
+}
+
+func appendIdleEntries(g *testGroup) { g.runFor(3 * idleInterval) }
+
+// expectHolderQuarantine requires that member 3 stops while it is fenced, and that the others commit.
+func (g *testGroup) expectHolderQuarantine() {
+	g.t.Helper()
+	g.requireNoError(g.checkHistoriesAreNotJoined())
+	if holder := g.members[2]; !errors.Is(holder.err, storage.ErrCorrupt) || !holder.core.IsFenced() {
+		g.t.Fatalf("member 3 has error=%v and fenced=%t, expected ErrCorrupt and true", holder.err, holder.core.IsFenced())
+	}
+	g.expectNoFailure(g.members[:2]...)
+	g.commitPayload("later command")
+}
+
+func TestDiskThatReturnsAfterAnAcceptanceJoinsNoOtherHistory(t *testing.T) {
+	g := startDivergedGroup(t, keepLog, func(g *testGroup) { g.runFor(time.Second) })
+	holderDisk := g.copyDisk(g.members[2])
+	g.members[2].disk = vfs.NewMem()
+	g.restartAfterLostCommit(3)
+	g.acceptLossOn(g.members...)
+	g.startMember(3, holderDisk)
+	g.expectHolderQuarantine()
+}
+
+func TestDiskThatReturnsBeforeALossReportJoinsNoOtherHistory(t *testing.T) {
+	for _, restartsPeers := range []bool{false, true} {
+		g, holderDisk := startGroupWithLostDisk(t, keepLog, appendIdleEntries)
+		if restartsPeers {
+			g.restartMembers(1, 2)
+		}
+		g.startMember(3, holderDisk)
+		g.expectHolderQuarantine()
+	}
+}
+
+func TestElectedDiskOfAnotherHistoryWaitsForTheOperator(t *testing.T) {
+	for _, keepsHolder := range []bool{false, true} {
+		g, holderDisk := startGroupWithLostDisk(t, appendIdleEntries, keepLog)
+		g.members[2].disk = holderDisk
+		g.rebootOnDisks(g.listDisks())
+		g.requireNoError(g.checkHistoriesAreNotJoined())
+		g.requireNoError(errors.Join(g.members[0].err, g.members[1].err, g.members[2].err))
+		g.expectDataLoss("member 3 has another entry", g.members[:2]...)
+		g.expectComparison(ErrDivergedLogs)
+		if keepsHolder {
+			g.startMember(1, vfs.NewMem())
+			g.startMember(2, vfs.NewMem())
+			g.runFor(2 * time.Second)
+			g.acceptLossOn(g.members...)
+		} else {
+			g.startMember(3, vfs.NewMem())
+			g.runFor(2 * time.Second)
+		}
+		g.expectServing(2, g.members...)
+		for _, m := range g.members {
+			if m.hasLostPayload() != keepsHolder {
+				t.Errorf("member %d: hasLostPayload = %t, expected %t", m.getID(), !keepsHolder, keepsHolder)
+			}
+		}
+	}
+}
+
+func TestRunningMembersDeposeAnElectedDiskOfAnotherHistory(t *testing.T) {
+	g, holderDisk := startGroupWithLostDisk(t, func(g *testGroup) { g.runFor(4 * time.Second) }, keepLog)
+	holder := g.startMember(3, holderDisk)
+	// Members 1 and 2 exchange no Raft message until member 3 is elected.
+	wasElected := false
+	g.observe = func(message Message) bool {
+		wasElected = wasElected || holder.core.leadership.isLeading
+		return wasElected || message.Raft == nil || message.From == 3 || message.To == 3
+	}
+	g.expectHolderQuarantine()
+	if !wasElected {
+		t.Error("member 3 has not been elected")
+	}
+}
+
+// The leader has no entry to compare with the end of the disk's log. See journal/bug-returned-disk-joins-logs.md.
+func TestKnownIssueDiskThatReturnsAfterACompactionIsQuarantined(t *testing.T) {
+	// The compaction index is the last index of the disk plus extraEntryCount.
+	for extraEntryCount, expected := range []string{"serve different histories", "a snapshot has replaced"} {
+		t.Run(fmt.Sprint(extraEntryCount), func(t *testing.T) {
+			g, holderDisk := startGroupWithLostDisk(t, keepLog, appendIdleEntries)
+			holder := g.startMember(3, holderDisk)
+			for _, m := range g.members[:2] {
+				g.requireNoError(m.applier.BeginSnapshot()())
+				g.requireNoError(m.store.Log.Compact(holder.core.last.index + uint64(extraEntryCount)))
+			}
+			g.transfersSnapshots = true
+			err := g.checkHistoriesAreNotJoined()
+			if holder.store.GetSnapshotMetadata() != nil {
+				err = errors.New("a snapshot has replaced the disk's commits")
+			}
+			knownissue.ExpectFailure(t, expected, err)
+		})
+	}
+}
