@@ -44,12 +44,11 @@ type ApplierConfig struct {
 	StateMachine machine.StateMachine
 	// Migration may be nil.
 	Migration machine.Migration
-	// MaxVersion and FollowsClockSteps are those of the Config.
-	MaxVersion        uint8
-	FollowsClockSteps bool
-	OnApplied         func(entry *machine.Entry)
-	OnLeadership      func(isLeader bool)
-	OnSettings        func(settings *pb.GroupSettings) error
+	// MaxVersion is that of the Config.
+	MaxVersion   uint8
+	OnApplied    func(entry *machine.Entry)
+	OnLeadership func(isLeader bool)
+	OnSettings   func(settings *pb.GroupSettings) error
 	// SnapshotBytes is the size of the entries after which a snapshot of a state
 	// of up to baseStateBytes is due. It is scaled with a larger state.
 	SnapshotBytes int64
@@ -168,7 +167,7 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 		return nil, a.applyOldEntry(entry, logEntry.GetHorizonMs())
 	}
 	horizonMS := logEntry.GetHorizonMs()
-	if version >= timeGapVersion && !a.config.FollowsClockSteps {
+	if version >= timeGapVersion {
 		horizonMS -= a.position.Gaps.History.advance(previousTimeMS, entry.TimeMS, logEntry.GetTimeMs()-horizonMS)
 		a.position.Gaps.IDs.advance(previousTimeMS, entry.TimeMS, a.position.Settings.GetIdRetentionMs())
 	}

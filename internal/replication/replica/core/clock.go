@@ -120,7 +120,7 @@ func (c *Core) updateClock() {
 
 // getSteadyTime returns the reading of this member's clock that enters the median.
 func (c *Core) getSteadyTime() time.Duration {
-	if !c.isClockInitialized || c.config.FollowsClockSteps {
+	if !c.isClockInitialized {
 		return c.now.Wall
 	}
 	clock := c.clock

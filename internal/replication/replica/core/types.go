@@ -63,8 +63,6 @@ type Config struct {
 	ExclusionDelay time.Duration
 	// HasWitnesses is true if the driver answers Output.NeedsWitnessReport.
 	HasWitnesses bool
-	// FollowsClockSteps makes the member believe every step of Instant.Wall, by which a script sets the time.
-	FollowsClockSteps bool
 	// Entropy supplies the entries' entropy, the incarnation and election jitter.
 	// It must not fail.
 	Entropy io.Reader
