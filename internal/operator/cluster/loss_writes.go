@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -136,6 +137,10 @@ func (c *writeCollector) collectRecord(reader *journal.Reader, fallbackID string
 	}
 	if fallbackID == "" || isOwnRecord {
 		return nil, nil
+	}
+	// Format 1 logged no operator either. The admin becomes the write's actor, and so also its operator.
+	if change := event.GetObligation(); change != nil && reader.Actor == (journal.Actor{}) {
+		change.Operator = cmp.Or(change.Operator, reapplyActor.Subject)
 	}
 	return deriveCommands(event, fallbackID), nil
 }

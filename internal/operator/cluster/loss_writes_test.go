@@ -109,3 +109,33 @@ func TestCancellationWaitsForTheEndOfItsOpenLeg(t *testing.T) {
 		}
 	}
 }
+
+func TestFormat1ChangeOfSuspendedDebtorIsReapplied(t *testing.T) {
+	for _, action := range []pb.ObligationAction{
+		pb.ObligationAction_OBLIGATION_ACTION_CANCELLED, pb.ObligationAction_OBLIGATION_ACTION_AMENDED,
+	} {
+		t.Run(action.String(), func(t *testing.T) {
+			// The migration from format 1 writes a record without an actor or an operator.
+			writer := journal.NewWriter(1)
+			writer.BeginEntry(memory.NewHistory(), 1, 1000)
+			writer.AddAccountOpened("a")
+			writer.AddAccountOpened("b")
+			writer.AddObligation(&journal.ObligationChange{
+				Debtor: 1, Creditor: 2, Action: action,
+				Obligation: journal.Obligation{ID: "1", Amount: 40, PostedAmount: 100},
+			})
+			batch := writer.FinishBatch(0, 0)
+			commands := []*pb.LedgerCommand{
+				parseCommand(t, `post {debtor: "a" id: "1" creditor: "b" amount: 100}`),
+				parseCommand(t, `configure_account {request_id: "s" participant: "a" suspended: true}`),
+			}
+			collector := newWriteCollector(0, func(event LostEvent) { commands = append(commands, event.Write.Command) })
+			require.NoError(t, journal.NewNameCache(1, nil).PrepareRenderer(t.Context(), &collector.renderer, batch))
+			require.NoError(t, collector.collectBatch(1, batch))
+			if len(commands) != 3 {
+				t.Fatalf("commands = %v, expected 3", commands)
+			}
+			runCommands(t, machine.NewestVersion, commands)
+		})
+	}
+}

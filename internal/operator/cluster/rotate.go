@@ -2,8 +2,12 @@ package cluster
 
 import (
 	"context"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"slices"
 	"time"
 
@@ -72,6 +76,11 @@ func (a *Access) RotateCredentials(ctx context.Context, step AuthorityStep, repl
 	if err != nil {
 		return err
 	}
+	if !replaceTokenKey {
+		if err := checkTokenKeyPair(directory); err != nil {
+			return err
+		}
+	}
 	if err := a.advanceAuthority(ctx, authority, step); err != nil {
 		return err
 	}
@@ -95,6 +104,23 @@ func (a *Access) RotateCredentials(ctx context.Context, step AuthorityStep, repl
 	return nil
 }
 
+// checkTokenKeyPair fails if a replacement of the token keys in directory has written only one of the two files.
+func checkTokenKeyPair(directory string) error {
+	issuer, issuerErr := auth.LoadTokenIssuer(directory)
+	verifier, verifierErr := auth.LoadTokenVerifier(directory)
+	if err := errors.Join(issuerErr, verifierErr); err != nil {
+		return err
+	}
+	token, _, err := issuer.IssueToken(auth.ScopeOperator, auth.AdminID.String(), toolTokenLifetime)
+	if err != nil {
+		return err
+	}
+	if _, err := verifier.VerifySignature(token); err != nil {
+		return fmt.Errorf(`the token keys in %s do not match: %w; run "cervane cluster rotate --token-key"`, directory, err)
+	}
+	return nil
+}
+
 // waitForLocalReload lets the operator's next command find the new keys in use.
 // It ignores the nodes that do not answer, which load them when they start.
 func (a *Access) waitForLocalReload(ctx context.Context) {
@@ -111,7 +137,41 @@ func (a *Access) waitForLocalReload(ctx context.Context) {
 	}
 }
 
+// countAuthorities counts the certificates in the bundle at path.
+func countAuthorities(path string) (totalCount, unexpiredCount int, err error) {
+	bundle, err := os.ReadFile(path)
+	if err != nil {
+		return 0, 0, err
+	}
+	for block, rest := pem.Decode(bundle); block != nil; block, rest = pem.Decode(rest) {
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return 0, 0, fmt.Errorf("%s: %w", path, err)
+		}
+		totalCount++
+		if !time.Now().After(certificate.NotAfter) {
+			unexpiredCount++
+		}
+	}
+	return totalCount, unexpiredCount, nil
+}
+
+// advanceAuthority applies step to the operator's files. If they already reflect it, the step is a repetition. That
+// is equivalent to AuthorityKeep, so the nodes need not have loaded the files of the interrupted run.
 func (a *Access) advanceAuthority(ctx context.Context, authority *auth.Authority, step AuthorityStep) error {
+	totalCount, unexpiredCount, err := countAuthorities(a.GetCAFile())
+	if err != nil {
+		return err
+	}
+	successorErr := authority.CheckSuccessorTrusted(a.layout.getOperatorCredentials())
+	isOnlySignerValid := unexpiredCount == 1 && !authority.IsExpired()
+	if isOnlySignerValid && successorErr == nil {
+		// The successor is the signer: an interrupted switch has not deleted its key file, which AddSuccessor would reuse.
+		if err := authority.SwitchToSuccessor(); err != nil {
+			return err
+		}
+		successorErr = fs.ErrNotExist
+	}
 	var advance func() error
 	switch step {
 	case AuthorityKeep:
@@ -119,8 +179,15 @@ func (a *Access) advanceAuthority(ctx context.Context, authority *auth.Authority
 	case AuthorityAdd:
 		return authority.AddSuccessor()
 	case AuthoritySwitch:
+		// Without a successor, a second authority is the signer's predecessor.
+		if totalCount > 1 && errors.Is(successorErr, fs.ErrNotExist) {
+			return nil
+		}
 		advance = func() error { return a.switchToSuccessor(authority) }
 	case AuthorityRemove:
+		if isOnlySignerValid {
+			return authority.RemovePredecessors()
+		}
 		advance = func() error { return a.removePredecessors(authority) }
 	default:
 		return fmt.Errorf("authority step %q: expected %s, %s or %s",

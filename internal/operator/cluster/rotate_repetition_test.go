@@ -1,0 +1,89 @@
+package cluster_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/server/auth"
+)
+
+func TestInterruptedAuthorityStepIsRepeatable(t *testing.T) {
+	testCases := []struct {
+		completedSteps  []cluster.AuthorityStep
+		step            cluster.AuthorityStep
+		updateAuthority func(*auth.Authority) error
+	}{
+		{[]cluster.AuthorityStep{cluster.AuthorityAdd}, cluster.AuthoritySwitch, (*auth.Authority).SwitchToSuccessor},
+		{
+			[]cluster.AuthorityStep{cluster.AuthorityAdd, cluster.AuthoritySwitch},
+			cluster.AuthorityRemove, (*auth.Authority).RemovePredecessors,
+		},
+	}
+	for _, testCase := range testCases {
+		t.Run(string(testCase.step), func(t *testing.T) {
+			directory := t.TempDir()
+			started := clustertest.StartInDirectory(t, directory, singleLedgerProfile...)
+			checkLoaded := func() error { return started.CheckCredentialsLoaded(t.Context()) }
+			for _, step := range testCase.completedSteps {
+				requireNoError(t, started.RotateCredentials(t.Context(), step, false))
+				clustertest.WaitUntil(t, checkLoaded)
+			}
+			// The step ends before it has written any node's files.
+			authority, err := auth.LoadAuthority(filepath.Dir(started.GetCAFile()))
+			requireNoError(t, err)
+			requireNoError(t, testCase.updateAuthority(authority))
+			// A stopped node fails CheckCredentialsLoaded, like one whose files have not been distributed.
+			_, restartNode := started.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "gateway"})
+
+			requireNoError(t, started.RotateCredentials(t.Context(), testCase.step, false))
+			for _, node := range started.Config.Nodes {
+				requireNoError(t, authority.CheckIssued(filepath.Join(directory, "nodes", node.ID.String(), "credentials")))
+			}
+			restartNode()
+			clustertest.WaitUntil(t, checkLoaded)
+		})
+	}
+}
+
+func TestAdditionGeneratesAuthorityAfterInterruptedExpiryReplacement(t *testing.T) {
+	directory := t.TempDir()
+	started := clustertest.StartInDirectory(t, directory, singleLedgerProfile...)
+	setAuthorityExpiry(t, directory, time.Now().Add(-time.Minute))
+	credentialsDirectory := filepath.Dir(started.GetCAFile())
+	authority, err := auth.LoadAuthority(credentialsDirectory)
+	requireNoError(t, err)
+	requireNoError(t, authority.AddSuccessor())
+	// The replacement ends after it has written ca.key, before it deletes ca-next.key.
+	successorPath := filepath.Join(credentialsDirectory, "ca-next.key")
+	signerKey, err := os.ReadFile(successorPath)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(filepath.Join(credentialsDirectory, "ca.key"), signerKey, 0o600))
+
+	for _, step := range []cluster.AuthorityStep{cluster.AuthorityKeep, cluster.AuthorityAdd} {
+		requireNoError(t, started.RotateCredentials(t.Context(), step, false))
+	}
+	successorKey, err := os.ReadFile(successorPath)
+	requireNoError(t, err)
+	if bytes.Equal(successorKey, signerKey) {
+		t.Error("ca-next.key equals ca.key, expected a new authority")
+	}
+}
+
+func TestRotationRefusesMismatchedTokenKeys(t *testing.T) {
+	started := clustertest.Start(t, singleLedgerProfile...)
+	// The replacement ends after it has written token.key, before it writes token.pub.
+	keyDirectory := t.TempDir()
+	requireNoError(t, auth.CreateTokenKeys(keyDirectory))
+	requireNoError(t, os.Rename(filepath.Join(keyDirectory, "token.key"),
+		filepath.Join(filepath.Dir(started.GetCAFile()), "token.key")))
+
+	requireErrorContaining(t, started.RotateCredentials(t.Context(), cluster.AuthorityKeep, false), "rotate --token-key")
+	requireNoError(t, started.RotateCredentials(t.Context(), cluster.AuthorityKeep, true))
+	requireNoError(t, started.RotateCredentials(t.Context(), cluster.AuthorityKeep, false))
+}

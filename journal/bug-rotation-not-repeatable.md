@@ -1,0 +1,26 @@
+# An interrupted step of a rotation could not be repeated
+
+**Found by** an independent test of the operator's tools with one `ENOSPC`.
+
+**Symptom.** `rotate --authority switch` failed while it wrote the certificates. Its repetition said "no new authority has been added"
+and advised `add`, which generates a third authority that no client trusts.
+
+**Cause.** A step changes the operator's files before the nodes', and its checks did not recognize the state between. Reading the other
+writes showed three more cases:
+
+- A repeated `switch` or `remove` needed every node to have loaded the interrupted run's files, which on separate machines none has.
+- An interrupted replacement of an expired authority could leave `ca-next.key` equal to `ca.key`. The next `add` reused it, so the three
+  steps replaced nothing.
+- After `--token-key` had written only one key, a rotation without the flag copied the mismatched pair to the gateways.
+
+**Fix.** A step that the operator's files already reflect only issues the certificates again, as a plain `rotate` always could. For
+`switch`, that is a second authority in the bundle without a successor's key; for `remove`, a bundle in which only the signer is valid.
+A rotation deletes the stale `ca-next.key`, and refuses mismatched token keys unless it replaces them.
+
+**Rejected.** Deleting `ca-next.key` last leaves the false error for a command that is killed while it waits for the nodes to reload.
+
+**Cost.** Between `switch` and `remove`, another `switch` succeeds, with the same signer. An interrupted replacement of an expired
+authority is completed by the documented plain `rotate`, which names `ca.pem` but does not say again that the authority was replaced.
+
+**Tests.** `TestInterruptedAuthorityStepIsRepeatable`, `TestAdditionGeneratesAuthorityAfterInterruptedExpiryReplacement` and
+`TestRotationRefusesMismatchedTokenKeys`.
