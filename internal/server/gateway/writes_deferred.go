@@ -20,7 +20,7 @@ type deferredWrite struct {
 	routedCommand
 	index      uint64
 	references [2]memberReference
-	// rejection is set by checkDeposits or checkRemovedParties.
+	// rejection is set by checkDeposits, checkRemovedParties or checkEarlyReferences.
 	rejection *pb.Error
 }
 
@@ -51,6 +51,9 @@ func (p *writePlan) resolveDeferredWrites(ctx context.Context, queue *resultQueu
 	}
 	p.checkDeposits(ctx)
 	p.checkRemovedParties(ctx)
+	if p.isOrdered {
+		p.checkEarlyReferences(ctx)
+	}
 	references := make([]memberReference, 0, 2*len(p.deferred))
 	for index := range p.deferred {
 		references = append(references, p.deferred[index].references[:]...)

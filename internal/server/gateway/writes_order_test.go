@@ -1,0 +1,58 @@
+package gateway_test
+
+import (
+	"testing"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func TestDepositAddsNoMemberForEarlierWritesOfItsLedger(t *testing.T) {
+	f := startFixture(t, append([]string{"operator_posts_add_members=false"}, singleProcessGroups...)...)
+	ctx := newTestContext(t)
+	f.applyWrites(t, newDeposit(1, "payer", "funds", 100))
+	requireNoError(t, getError(f.operator.ConfigureParticipant(ctx,
+		&pb.ConfigureParticipantRequest{Participant: "removed", RequestId: "open"})))
+	requireNoError(t, getError(f.operator.RemoveMember(ctx, &pb.RemoveMemberRequest{Participant: "removed"})))
+	buildPost := func(ledger uint32, name string) *pb.Write { return newPost(ledger, "payer", name, name, 1) }
+	buildDeposit := func(ledger uint32, name string) *pb.Write { return newDeposit(ledger, name, name, 1) }
+	buildTransfer := func(requestID string) *pb.Write {
+		return &pb.Write{Kind: &pb.Write_Transfer{
+			Transfer: &pb.TransferRequest{Ledger: 1, Payer: "payer", Payee: "removed", Amount: 1, RequestId: requestID},
+		}}
+	}
+	type codesByIndex = map[int]pb.ErrorCode
+	const notFound = pb.ErrorCode_ERROR_CODE_NOT_FOUND
+	for name, testCase := range map[string]struct {
+		writes        []*pb.Write
+		expectedCodes codesByIndex
+	}{
+		"new name": {
+			[]*pb.Write{buildPost(1, "a"), buildDeposit(1, "a"), newPost(1, "payer", "later", "a", 1)},
+			codesByIndex{0: notFound},
+		},
+		"removed member": {
+			[]*pb.Write{buildTransfer("earlier"), buildDeposit(1, "removed"), buildTransfer("later")},
+			codesByIndex{0: notFound},
+		},
+		"post first on each ledger": {
+			[]*pb.Write{buildPost(1, "b"), buildDeposit(1, "b"), buildPost(2, "b"), buildDeposit(2, "b")},
+			codesByIndex{0: notFound},
+		},
+		"look-alike": {
+			[]*pb.Write{buildPost(1, "c"), buildDeposit(1, "C"), buildDeposit(1, "c")},
+			codesByIndex{0: notFound, 2: pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT},
+		},
+		"deposit on another ledger": {[]*pb.Write{buildPost(1, "d"), buildDeposit(2, "d")}, nil},
+	} {
+		for attempt := range 2 {
+			response, err := f.operator.WriteBatch(ctx, &pb.WriteBatchRequest{Writes: testCase.writes})
+			requireNoError(t, err)
+			for index, result := range response.Results {
+				if expectedCode := testCase.expectedCodes[index]; result.Error.GetCode() != expectedCode {
+					t.Errorf("%s: writes[%d] has error={%v} in attempt=%d, expected code=%s",
+						name, index, result.Error, attempt, expectedCode)
+				}
+			}
+		}
+	}
+}
