@@ -117,6 +117,10 @@ func (v *OperatorView) VisitEvents(position *Position, hasRoom func() bool, visi
 		goesOn, decodeErr = v.visitBatch(batch, position, hasRoom, visit)
 		return goesOn
 	})
+	// A batch that has expired during the read was skipped, so the start of the period is checked again.
+	if err == nil && v.fromMS > 0 && v.fromMS < v.history.GetHorizonMS() {
+		_, err = v.FindCursor(v.fromMS, 0)
+	}
 	return cmp.Or(err, decodeErr)
 }
 

@@ -3,7 +3,9 @@ package journal
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -19,6 +21,10 @@ type View struct {
 	lastTimeMS int64
 	// activity is the part of the index that has the view's account.
 	activity bucketView
+	// isFromGenesis is true if the read starts at the result of FindGenesisCursor.
+	isFromGenesis bool
+	// fromMS is the argument of the last call of FindCursor.
+	fromMS int64
 }
 
 // CaptureView takes constant time. account is the one whose activity will be read, or NoAccount.
@@ -39,6 +45,9 @@ func (v *View) SetHistory(history machine.HistoryReader) { v.history, v.Source =
 // IsBudgetSpent reports whether the view has done the work of one page.
 func (v *View) IsBudgetSpent() bool { return v.cost >= maxReadCost }
 
+// IsExtendedBudgetSpent is IsBudgetSpent for a page whose remainder is about to expire.
+func (v *View) IsExtendedBudgetSpent() bool { return v.cost >= 4*maxReadCost }
+
 // GetIndexedFromMS returns the time from which FindCursor finds every batch of history: the horizon, rounded up to a
 // second. The time index has one record for each second, which expires with the first batch of that second.
 func GetIndexedFromMS(history machine.HistoryReader) int64 {
@@ -49,6 +58,7 @@ func GetIndexedFromMS(history machine.HistoryReader) int64 {
 // fromMS = 0 these include all from GetIndexedFromMS on. It fails if a batch at or after a
 // bound that is not 0 has expired, because a balance at that bound is unknown.
 func (v *View) FindCursor(fromMS, untilMS int64) (uint64, error) {
+	v.fromMS = fromMS
 	record := &pb.TimeIndexRecord{PreviousCursor: &v.LastCursor, PreviousTimeMs: v.lastTimeMS}
 	var decodeErr error
 	err := v.history.Scan(buildTimeKey(fromMS), []byte{keyTime + 1}, func(_, value []byte) bool {
@@ -65,6 +75,36 @@ func (v *View) FindCursor(fromMS, untilMS int64) (uint64, error) {
 		return 0, fmt.Errorf("until_ms=%d, expected more than %d: %w", untilMS, expiredMS, machine.ErrCursorExpired)
 	}
 	return record.GetPreviousCursor(), nil
+}
+
+// ReadFromCursor calls read with the result of FindCursor, and again with a new budget if read fails because the
+// horizon has passed that cursor. Each call of read discards the results of the previous one.
+func (v *View) ReadFromCursor(fromMS, untilMS int64, read func(afterCursor uint64) error) error {
+	var readErr error
+	for previousCursor, initialCost := uint64(0), v.cost; ; v.cost = initialCost {
+		afterCursor, err := v.FindCursor(fromMS, untilMS)
+		if err != nil || readErr != nil && afterCursor <= previousCursor {
+			return cmp.Or(err, readErr)
+		}
+		previousCursor, readErr = afterCursor, read(afterCursor)
+		if !errors.Is(readErr, machine.ErrCursorExpired) {
+			return readErr
+		}
+	}
+}
+
+// checkRetained fails if a batch after afterCursor has expired, unless the read is from genesis and the account is newer.
+func (v *View) checkRetained(afterCursor uint64) error {
+	err := v.history.ReadRecords(machine.StreamEvents, afterCursor, func(uint64, []byte) bool { return false })
+	if err == nil {
+		return nil
+	}
+	if v.isFromGenesis && errors.Is(err, machine.ErrCursorExpired) {
+		if genesisCursor, err := v.FindGenesisCursor(); err != nil || genesisCursor > afterCursor {
+			return err
+		}
+	}
+	return fmt.Errorf("after_cursor=%d: %w", afterCursor, err)
 }
 
 // VisitActivity calls visit with the events of the view's account in each batch after afterCursor that
@@ -87,21 +127,18 @@ func (v *View) VisitActivityParts(
 func (v *View) visitEvents(
 	afterCursor uint64, position *pb.StreamPosition, hasRoom func(uint64) bool, visit func(*pb.LedgerEventBatch) bool,
 ) error {
-	// An expired index chunk leaves no trace, so expiry is checked on the stream.
-	stopReading := func(uint64, []byte) bool { return false }
-	if err := v.history.ReadRecords(machine.StreamEvents, afterCursor, stopReading); err != nil {
-		return fmt.Errorf("after_cursor=%d: %w", afterCursor, err)
-	}
+	// An expired index chunk leaves no trace, so expiry is checked on the stream, once the index scan has fixed its horizon.
+	checkRetained := sync.OnceValue(func() error { return v.checkRetained(afterCursor) })
 	var readErr error
 	err := v.activity.visitCursors(v.history, afterCursor, func(cursor uint64) bool {
-		if !hasRoom(cursor) {
+		if checkRetained() != nil || !hasRoom(cursor) {
 			return false
 		}
 		var events *pb.LedgerEventBatch
 		events, readErr = v.readEvents(cursor, position)
 		return readErr == nil && (len(events.Events) == 0 || visit(events))
 	})
-	return cmp.Or(err, readErr)
+	return cmp.Or(err, readErr, checkRetained())
 }
 
 // maxGatewayBytes exceeds what a gateway adds to an event: cycle_id, hidden_party and their lengths.

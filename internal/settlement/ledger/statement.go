@@ -12,6 +12,10 @@ import (
 // maxReferenceBytes bounds the two fields that a gateway adds to an entry.
 const maxReferenceBytes = wire.MaxReferenceBytes + swap.MaxIDBytes + 8
 
+// expiryMarginMS is the time that a client has to request the next page. A page exceeds its limit to include the
+// entries that expire sooner.
+const expiryMarginMS = 10_000
+
 // statementPage fills one page of a statement.
 type statementPage struct {
 	query  *pb.StatementQuery
@@ -20,6 +24,9 @@ type statementPage struct {
 	// The page starts skippedCount events into the first batch after afterCursor.
 	afterCursor, skippedCount uint64
 	byteCount                 int
+	history                   machine.HistoryReader
+	// isExpiring is true if the last batch that was read is within expiryMarginMS of the horizon.
+	isExpiring bool
 }
 
 func (l *Ledger) readStatement(query *pb.StatementQuery, result *pb.LedgerQueryResult) (historyStep, *pb.Error) {
@@ -31,20 +38,24 @@ func (l *Ledger) readStatement(query *pb.StatementQuery, result *pb.LedgerQueryR
 		return nil, err
 	}
 	// The current balance stands unless an entry follows the start of the page.
-	result.Statement = &pb.Statement{Ledger: l.config.ID, Participant: query.Participant}
+	ledger, balance := l.config.ID, int64(0)
 	if number := l.accounts.findNumber(query.Participant); number != compact.None {
-		source := l.accounts.records.Get(number)
-		result.Statement.OpeningBalance, result.Statement.ClosingBalance = source.balance, source.balance
+		balance = l.accounts.records.Get(number).balance
 	}
-	return func(history machine.HistoryReader) (err error) {
+	fillPage := func(afterCursor uint64) error {
+		page.afterCursor, page.byteCount, result.NextPageToken = afterCursor, 0, nil
+		result.Statement = &pb.Statement{
+			Ledger: ledger, Participant: query.Participant, OpeningBalance: balance, ClosingBalance: balance,
+		}
+		return page.view.VisitActivity(afterCursor, page.hasRoom, page.addEntries)
+	}
+	return func(history machine.HistoryReader) error {
+		page.history = history
 		page.view.SetHistory(history)
 		if len(query.PageToken) == 0 {
-			page.afterCursor, err = page.view.FindCursor(query.FromMs, query.UntilMs)
-			if err != nil {
-				return err
-			}
+			return page.view.ReadFromCursor(query.FromMs, query.UntilMs, fillPage)
 		}
-		return page.view.VisitActivity(page.afterCursor, page.hasRoom, page.addEntries)
+		return fillPage(page.afterCursor)
 	}, nil
 }
 
@@ -71,7 +82,8 @@ func (p *statementPage) endBefore(cursor uint64, eventIndex int) {
 }
 
 func (p *statementPage) hasRoom(cursor uint64) bool {
-	if len(p.result.Statement.Entries) >= pb.GetPageSize(p.query.Limit) || p.view.IsBudgetSpent() {
+	isFull := len(p.result.Statement.Entries) >= pb.GetPageSize(p.query.Limit) || p.view.IsBudgetSpent()
+	if isFull && (!p.isExpiring || p.view.IsExtendedBudgetSpent()) {
 		p.endBefore(cursor, 0)
 	}
 	return p.result.NextPageToken == nil
@@ -81,6 +93,7 @@ func (p *statementPage) hasRoom(cursor uint64) bool {
 // whether the page needs later batches.
 func (p *statementPage) addEntries(batch *pb.LedgerEventBatch) bool {
 	statement := p.result.Statement
+	p.isExpiring = batch.TimeMs < p.history.GetHorizonMS()+expiryMarginMS
 	for index, event := range batch.Events {
 		isAfterPeriod := event.TimeMs >= p.query.UntilMs
 		switch {
@@ -105,7 +118,10 @@ func (p *statementPage) addEntries(batch *pb.LedgerEventBatch) bool {
 				entry.Operator = event.Actor.Subject
 			}
 			statement.Entries, statement.ClosingBalance = append(statement.Entries, entry), entry.Balance
-			p.byteCount += pb.GetItemBytes(entry) + maxReferenceBytes
+			p.byteCount += pb.GetItemBytes(entry)
+			if entry.ObligationId != "" {
+				p.byteCount += maxReferenceBytes
+			}
 		}
 	}
 	return true
