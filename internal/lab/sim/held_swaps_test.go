@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 const (
@@ -157,6 +155,19 @@ func TestHeldEscrowIsRefundedOnTheEvidenceOfReachableLedgers(t *testing.T) {
 			c.RunFor(time.Duration(swap.RefundWaitMS) * time.Millisecond)
 			requireOutcomeAfterRecovery(c, testCase.expected)
 		})
+		t.Run(name+"/outcome from ledger 3 alone", func(t *testing.T) {
+			c := NewCluster(t)
+			testCase.prepare(c)
+			c.Shard.Kill()
+			c.GetLedger(1).IsDown, c.GetLedger(3).IsWatcherPaused = true, false
+			waitUntilReleased(c, 3)
+			c.GetLedger(2).IsDown, c.GetLedger(4).IsDown = true, true
+			cycle := c.DeriveCycle(heldID)
+			c.RunFor(time.Duration(int64(cycle.HopCount-1)*cycle.StaggerMs+swap.RefundWaitMS) * time.Millisecond)
+			if status := c.DeriveCycle(heldID).Status; status != testCase.expected {
+				t.Errorf("status=%s, expected %s", status, testCase.expected)
+			}
+		})
 	}
 }
 
@@ -234,7 +245,7 @@ func TestRepetitionDoesNotWaitForTheEscrowsOfItsLostAttempt(t *testing.T) {
 	c.RequireOutcome(heldID, releaseTimeout, pb.CycleStatus_CYCLE_STATUS_REFUNDED)
 }
 
-func TestKnownIssueRefundByInquiryProvesTheOutcome(t *testing.T) {
+func TestRefundByInquiryProvesTheOutcome(t *testing.T) {
 	deriveStatus := func(relayDelay time.Duration) pb.CycleStatus {
 		c := NewCluster(t)
 		loseCommands(c, wire.CommandClaim, 1, 2)
@@ -257,9 +268,7 @@ func TestKnownIssueRefundByInquiryProvesTheOutcome(t *testing.T) {
 	if status := deriveStatus(0); status != refunded {
 		t.Fatalf("status=%s after a refund by the guard, expected REFUNDED", status)
 	}
-	var err error
 	if status := deriveStatus(10 * time.Second); status != refunded {
-		err = fmt.Errorf("status=%s after a refund by an inquiry, expected REFUNDED", status)
+		t.Errorf("status=%s after a refund by an inquiry, expected REFUNDED", status)
 	}
-	knownissue.ExpectFailure(t, "status=CYCLE_STATUS_IN_DOUBT", err)
 }

@@ -166,10 +166,13 @@ func TestBoundsHoldThroughTheDocumentedOutage(t *testing.T) {
 
 func TestReachableLedgerProvesTheOutcome(t *testing.T) {
 	const length = 71 * time.Second
+	latestStart := measureLatestStart(t, 1)
 	for _, testCase := range []outageCase{
-		{ledger: 2, slowClock: 1, start: measureLatestStart(t, 1), length: length},
+		{ledger: 2, slowClock: 1, start: latestStart, length: length},
 		{ledger: 2, slowClock: 2, start: -time.Second, length: length, unlockedLedger: 1},
 		{ledger: 2, slowClock: 1, start: -time.Second, length: length, unlockedLedger: 2},
+		// An inquiry refunds on ledger 2 before the relay from ledger 1 commits.
+		{ledger: 1, slowClock: 1, start: latestStart, length: length},
 	} {
 		if release, outcome := testCase.measureLateness(t); release > 0 || outcome > 0 {
 			t.Errorf("%+v: the release is %s late and the outcome %s, expected neither to be late",

@@ -45,9 +45,11 @@ func (l *Ledger) releaseHeldSwaps(command *pb.ReleaseHeldCommand) *pb.LedgerResu
 			l.finishBatch()
 		}
 	}
-	for _, hashlock := range command.UnclaimableHashlocks {
+	for index, hashlock := range command.UnclaimableHashlocks {
 		if state := l.findHeldSwap(hashlock); state != nil && state.legsByState[pb.LegClaimed] == 0 {
-			// Unlike a refund by the guard, this one does not show that every lock report has arrived.
+			if index < len(command.Locks) {
+				l.storeLockEvidence(state, command.Locks[index])
+			}
 			for target := range l.swaps.listLegs(state) {
 				l.releaseLeg(state, target, noRefusal, pb.ReleaseCause_RELEASE_CAUSE_TIMEOUT)
 			}
@@ -56,6 +58,17 @@ func (l *Ledger) releaseHeldSwaps(command *pb.ReleaseHeldCommand) *pb.LedgerResu
 		}
 	}
 	return accepted
+}
+
+// storeLockEvidence lets this ledger alone prove the status and the reason that the asked ledgers prove.
+func (l *Ledger) storeLockEvidence(state *swapState, locks *pb.LockEvidence) {
+	state.lockedLegs |= uint8(locks.LockedLegs)
+	state.hasAllLockReports = state.hasAllLockReports || locks.HasMissingReport
+	if locks.Refusal != noRefusal {
+		l.abandonSubmission(&pb.AbandonCommand{
+			SubmissionId: l.swaps.getSubmissionID(state), Reason: locks.Refusal, FirstTimeoutMs: state.firstTimeoutMS,
+		})
+	}
 }
 
 // findHeldSwap returns nil unless hashlock is that of a guarded swap with an escrow past its first timeout.

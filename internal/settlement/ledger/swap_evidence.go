@@ -19,6 +19,8 @@ type evidenceBasis struct {
 	maxLeadMS                 int64
 	// completeFromMS is the earliest first timeout of a swap of which nothing has been lost.
 	completeFromMS int64
+	// lossAcceptedBeforeMS is this ledger's loss time, which lossTimesMS has only after a relay.
+	lossAcceptedBeforeMS int64
 }
 
 // readSwapEvidence answers a pb.HeldSwapsQuery. It discloses only the secrets of claimed legs (S4).
@@ -40,7 +42,8 @@ func (l *Ledger) readSwapEvidence(query *pb.HeldSwapsQuery, result *pb.LedgerQue
 	// A ledger that has lost its data has lost its maxLeadMS too.
 	basis := &evidenceBasis{
 		ledger: l.config.ID, timeMS: l.timeMS, maxLeadMS: l.retention.maxLeadMS,
-		completeFromMS: l.lossAcceptedBeforeMS + max(l.retention.maxLeadMS, query.MaxLeadMs),
+		completeFromMS:       l.lossAcceptedBeforeMS + max(l.retention.maxLeadMS, query.MaxLeadMs),
+		lossAcceptedBeforeMS: l.lossAcceptedBeforeMS,
 	}
 	for ledger := range l.peers {
 		basis.watermarksMS[ledger], basis.lossTimesMS[ledger] = l.peers[ledger].watermarkMS, l.peers[ledger].lossMS
@@ -57,6 +60,10 @@ func (l *Ledger) readSwapEvidence(query *pb.HeldSwapsQuery, result *pb.LedgerQue
 			} else if held.FirstTimeoutMs >= stored.CompleteFromMs && !record.Expired && !hasOtherCycle(record, held) {
 				evidence.ExcludedLedgers = uint64(basis.selectExcludedLedgers(held, record))
 				evidence.IsFenced = isFenced[index]
+				evidence.Locks = &pb.LockEvidence{LockedLegs: findSwapRecord(record, held.Hashlock).GetLockedLegs()}
+				if evidence.ExcludedLedgers != 0 && basis.hasMissingReport(held, record) {
+					evidence.Locks.HasMissingReport, evidence.Locks.Refusal = true, record.Refusal
+				}
 			}
 			answer.Evidence = append(answer.Evidence, evidence)
 		}
@@ -88,6 +95,30 @@ func (b *evidenceBasis) selectExcludedLedgers(held *pb.HeldSwap, record *pb.Subm
 		}
 	}
 	return excluded
+}
+
+// hasMissingReport requires a swap for which selectExcludedLedgers returns a ledger. A report that may be lost
+// is not missing, because swap.DeriveCycle counts a lost leg as locked.
+func (b *evidenceBasis) hasMissingReport(held *pb.HeldSwap, record *pb.SubmissionRecord) bool {
+	if mayHaveLostSwap(held.FirstTimeoutMs, b.completeFromMS-b.lossAcceptedBeforeMS, b.lossAcceptedBeforeMS) {
+		return false
+	}
+	cycle := swap.DeriveCycle(held.SubmissionId, map[uint32]swap.LedgerView{b.ledger: {TimeMS: b.timeMS, Record: record}})
+	if cycle == nil || cycle.Status == pb.CycleStatus_CYCLE_STATUS_REFUSED {
+		return true
+	}
+	if !b.hasEveryLegLocked(record, held.Hashlock) {
+		// A swap that has ended may have dropped a report ahead of a watermark.
+		return false
+	}
+	attempt, isMissing := findSwapRecord(record, held.Hashlock), false
+	for legIndex, ledger := range attempt.Terms.Ledgers {
+		if mayHaveLostSwap(held.FirstTimeoutMs, b.maxLeadMS, b.lossTimesMS[ledger]) {
+			return false
+		}
+		isMissing = isMissing || b.watermarksMS[ledger] >= held.FirstTimeoutMs && attempt.LockedLegs&(1<<legIndex) == 0
+	}
+	return isMissing
 }
 
 // hasOtherCycle reports whether record has an attempt of another cycle with the ID of held, as after a shard's loss of

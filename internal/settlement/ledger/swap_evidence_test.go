@@ -162,3 +162,47 @@ func TestMarkerOfAnotherCycleWithTheIDExcludesNothing(t *testing.T) {
 		}
 	}
 }
+
+func (f *fixture) expectMissingReport(terms *pb.SwapTerms, expected bool) {
+	f.t.Helper()
+	if evidence := f.readEvidence(terms)[0]; evidence.Locks.GetHasMissingReport() != expected {
+		f.t.Fatalf("evidence={%v}, expected has_missing_report=%t", evidence, expected)
+	}
+}
+
+func TestLockReportIsMissingOnlyOnceItsAbsenceIsFinal(t *testing.T) {
+	f, escrow, unseen := newFundedFixture(t), buildEscrow("s"), buildTerms("unseen", 10, 1, 2)
+	f.requireAccepted(escrow)
+	f.advanceTo(firstTimeoutMS - 1)
+	f.expectMissingReport(unseen, false)
+	f.advanceTo(firstTimeoutMS)
+	f.expectMissingReport(unseen, true)
+	f.requireAccepted(&pb.RelayCommand{SourceLedger: 2, ToMs: firstTimeoutMS - 1})
+	f.expectMissingReport(escrow.Terms, false)
+	f.requireAccepted(&pb.RelayCommand{SourceLedger: 2, ToMs: firstTimeoutMS})
+	f.expectMissingReport(escrow.Terms, true)
+}
+
+func TestLockReportThatAnEndedSwapMayHaveDroppedIsNotMissing(t *testing.T) {
+	f, escrow := newFundedFixture(t), buildEscrow("s")
+	f.requireAccepted(escrow)
+	f.advanceTo(firstTimeoutMS)
+	f.requireAccepted(&cancelCommand{Terms: escrow.Terms, Reason: pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED})
+	f.requireAccepted(&pb.RelayCommand{SourceLedger: 2, ToMs: firstTimeoutMS})
+	f.expectMissingReport(escrow.Terms, false)
+}
+
+func TestLockReportOfALedgerWithLostDataIsNotMissing(t *testing.T) {
+	f, escrow := newFundedFixture(t), buildEscrow("s")
+	f.requireAccepted(escrow)
+	f.advanceTo(firstTimeoutMS)
+	f.requireAccepted(&pb.RelayCommand{SourceLedger: 2, ToMs: firstTimeoutMS, SourceLossMs: startMS})
+	f.expectMissingReport(escrow.Terms, false)
+
+	f = newFixture(t)
+	f.history.Apply(f.ledger, &machine.Entry{
+		Version: machine.NewestVersion, Index: f.index + 1, TimeMS: firstTimeoutMS, LossAcceptedBeforeMS: startMS,
+	})
+	f.expectExcluded(escrow.Terms, 1, 2, 3)
+	f.expectMissingReport(escrow.Terms, false)
+}

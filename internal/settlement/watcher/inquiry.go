@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -43,6 +44,8 @@ type Inquiry struct {
 	uncertainLedgers []wire.LedgerSet
 	// fencedLedgers has those of each swap that have answered with is_fenced.
 	fencedLedgers []wire.LedgerSet
+	// locks has the union of the answers for each swap.
+	locks []pb.LockEvidence
 	// progress is indexed by the asked ledger.
 	progress [wire.MaxLedgers + 1]inquiryProgress
 }
@@ -59,9 +62,12 @@ func NewInquiry(held *pb.HeldSwapsQuery) *Inquiry {
 		return cmp.Or(cmp.Compare(left.FirstTimeoutMs, right.FirstTimeoutMs),
 			bytes.Compare(left.Hashlock, right.Hashlock))
 	})
-	inquiry := &Inquiry{maxLeadMS: held.MaxLeadMs, swaps: held.Swaps, fencedLedgers: make([]wire.LedgerSet, len(held.Swaps))}
-	for _, swap := range held.Swaps {
-		inquiry.uncertainLedgers = append(inquiry.uncertainLedgers, wire.LedgerSet(swap.Ledgers))
+	inquiry := &Inquiry{
+		maxLeadMS: held.MaxLeadMs, swaps: held.Swaps, fencedLedgers: make([]wire.LedgerSet, len(held.Swaps)),
+		locks: make([]pb.LockEvidence, len(held.Swaps)),
+	}
+	for _, heldSwap := range held.Swaps {
+		inquiry.uncertainLedgers = append(inquiry.uncertainLedgers, wire.LedgerSet(heldSwap.Ledgers))
 	}
 	return inquiry
 }
@@ -69,8 +75,8 @@ func NewInquiry(held *pb.HeldSwapsQuery) *Inquiry {
 // ListLedgers returns the ledgers to ask.
 func (i *Inquiry) ListLedgers() []uint32 {
 	var ledgers wire.LedgerSet
-	for _, swap := range i.swaps {
-		ledgers |= wire.LedgerSet(swap.Ledgers)
+	for _, heldSwap := range i.swaps {
+		ledgers |= wire.LedgerSet(heldSwap.Ledgers)
 	}
 	return ledgers.ListLedgers()
 }
@@ -118,6 +124,10 @@ func (i *Inquiry) BuildRelease(ledger uint32, answer []byte) ([]byte, error) {
 			continue
 		}
 		*uncertain &^= wire.LedgerSet(evidence[position].ExcludedLedgers)
+		locks := &i.locks[index]
+		locks.LockedLegs |= evidence[position].Locks.GetLockedLegs()
+		locks.HasMissingReport = locks.HasMissingReport || evidence[position].Locks.GetHasMissingReport()
+		locks.Refusal = swap.MergeRefusals(locks.Refusal, evidence[position].Locks.GetRefusal())
 		if evidence[position].IsFenced {
 			i.fencedLedgers[index] |= wire.NewLedgerSet(ledger)
 		}
@@ -128,6 +138,7 @@ func (i *Inquiry) BuildRelease(ledger uint32, answer []byte) ([]byte, error) {
 			command.Secrets, *uncertain = append(command.Secrets, secret), 0
 		} else if *uncertain == 0 {
 			command.UnclaimableHashlocks = append(command.UnclaimableHashlocks, i.swaps[index].Hashlock)
+			command.Locks = append(command.Locks, locks)
 		}
 	}
 	if len(command.Secrets)+len(command.UnclaimableHashlocks) == 0 {

@@ -2364,8 +2364,10 @@ type ReleaseHeldCommand struct {
 	Secrets [][]byte `protobuf:"bytes,1,rep,name=secrets,proto3" json:"secrets,omitempty"`
 	// No ledger has claimed a leg of these swaps, and none can.
 	UnclaimableHashlocks [][]byte `protobuf:"bytes,2,rep,name=unclaimable_hashlocks,json=unclaimableHashlocks,proto3" json:"unclaimable_hashlocks,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The union of the answers for the swap at the same index of unclaimable_hashlocks.
+	Locks         []*LockEvidence `protobuf:"bytes,3,rep,name=locks,proto3" json:"locks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReleaseHeldCommand) Reset() {
@@ -2412,6 +2414,77 @@ func (x *ReleaseHeldCommand) GetUnclaimableHashlocks() [][]byte {
 	return nil
 }
 
+func (x *ReleaseHeldCommand) GetLocks() []*LockEvidence {
+	if x != nil {
+		return x.Locks
+	}
+	return nil
+}
+
+// LockEvidence replaces the lock reports that a swap no longer takes once an inquiry has refunded it.
+type LockEvidence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in SwapRecord.
+	LockedLegs uint32 `protobuf:"varint,1,opt,name=locked_legs,json=lockedLegs,proto3" json:"locked_legs,omitempty"`
+	// A ledger of the cycle has sent no lock report and never will, so the cycle is REFUSED unless a leg is claimed.
+	HasMissingReport bool `protobuf:"varint,2,opt,name=has_missing_report,json=hasMissingReport,proto3" json:"has_missing_report,omitempty"`
+	// Only with has_missing_report: the reason of the refusal marker, if there is one.
+	Refusal       RefusalReason `protobuf:"varint,3,opt,name=refusal,proto3,enum=cervane.v1.RefusalReason" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockEvidence) Reset() {
+	*x = LockEvidence{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockEvidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockEvidence) ProtoMessage() {}
+
+func (x *LockEvidence) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockEvidence.ProtoReflect.Descriptor instead.
+func (*LockEvidence) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *LockEvidence) GetLockedLegs() uint32 {
+	if x != nil {
+		return x.LockedLegs
+	}
+	return 0
+}
+
+func (x *LockEvidence) GetHasMissingReport() bool {
+	if x != nil {
+		return x.HasMissingReport
+	}
+	return false
+}
+
+func (x *LockEvidence) GetRefusal() RefusalReason {
+	if x != nil {
+		return x.Refusal
+	}
+	return RefusalReason_REFUSAL_REASON_UNSPECIFIED
+}
+
 type LedgerQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -2446,7 +2519,7 @@ type LedgerQuery struct {
 
 func (x *LedgerQuery) Reset() {
 	*x = LedgerQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2531,7 @@ func (x *LedgerQuery) String() string {
 func (*LedgerQuery) ProtoMessage() {}
 
 func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2544,7 @@ func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQuery.ProtoReflect.Descriptor instead.
 func (*LedgerQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LedgerQuery) GetKind() isLedgerQuery_Kind {
@@ -2864,7 +2937,7 @@ type HeldSwapsQuery struct {
 
 func (x *HeldSwapsQuery) Reset() {
 	*x = HeldSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +2949,7 @@ func (x *HeldSwapsQuery) String() string {
 func (*HeldSwapsQuery) ProtoMessage() {}
 
 func (x *HeldSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +2962,7 @@ func (x *HeldSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwapsQuery.ProtoReflect.Descriptor instead.
 func (*HeldSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HeldSwapsQuery) GetSwaps() []*HeldSwap {
@@ -2919,7 +2992,7 @@ type HeldSwap struct {
 
 func (x *HeldSwap) Reset() {
 	*x = HeldSwap{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2931,7 +3004,7 @@ func (x *HeldSwap) String() string {
 func (*HeldSwap) ProtoMessage() {}
 
 func (x *HeldSwap) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2944,7 +3017,7 @@ func (x *HeldSwap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwap.ProtoReflect.Descriptor instead.
 func (*HeldSwap) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HeldSwap) GetHashlock() []byte {
@@ -2986,7 +3059,7 @@ type HeldSwapsAnswer struct {
 
 func (x *HeldSwapsAnswer) Reset() {
 	*x = HeldSwapsAnswer{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3071,7 @@ func (x *HeldSwapsAnswer) String() string {
 func (*HeldSwapsAnswer) ProtoMessage() {}
 
 func (x *HeldSwapsAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3084,7 @@ func (x *HeldSwapsAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwapsAnswer.ProtoReflect.Descriptor instead.
 func (*HeldSwapsAnswer) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HeldSwapsAnswer) GetLedger() uint32 {
@@ -3036,14 +3109,15 @@ type SwapEvidence struct {
 	// The wire.LedgerSet of those that have not made the swap's first claim, and no longer can.
 	ExcludedLedgers uint64 `protobuf:"varint,2,opt,name=excluded_ledgers,json=excludedLedgers,proto3" json:"excluded_ledgers,omitempty"`
 	// The ledger has claimed no leg, and from now on claims one only with the secret of another ledger's claim.
-	IsFenced      bool `protobuf:"varint,3,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	IsFenced      bool          `protobuf:"varint,3,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	Locks         *LockEvidence `protobuf:"bytes,4,opt,name=locks,proto3" json:"locks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SwapEvidence) Reset() {
 	*x = SwapEvidence{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3129,7 @@ func (x *SwapEvidence) String() string {
 func (*SwapEvidence) ProtoMessage() {}
 
 func (x *SwapEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3142,7 @@ func (x *SwapEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapEvidence.ProtoReflect.Descriptor instead.
 func (*SwapEvidence) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SwapEvidence) GetSecret() []byte {
@@ -3092,6 +3166,13 @@ func (x *SwapEvidence) GetIsFenced() bool {
 	return false
 }
 
+func (x *SwapEvidence) GetLocks() *LockEvidence {
+	if x != nil {
+		return x.Locks
+	}
+	return nil
+}
+
 // ForwardedQuery reaches a ledger through others, while the direct link fails.
 type ForwardedQuery struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3107,7 +3188,7 @@ type ForwardedQuery struct {
 
 func (x *ForwardedQuery) Reset() {
 	*x = ForwardedQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3119,7 +3200,7 @@ func (x *ForwardedQuery) String() string {
 func (*ForwardedQuery) ProtoMessage() {}
 
 func (x *ForwardedQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3132,7 +3213,7 @@ func (x *ForwardedQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedQuery.ProtoReflect.Descriptor instead.
 func (*ForwardedQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ForwardedQuery) GetLedger() uint32 {
@@ -3174,7 +3255,7 @@ type LegProgressQuery struct {
 
 func (x *LegProgressQuery) Reset() {
 	*x = LegProgressQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3186,7 +3267,7 @@ func (x *LegProgressQuery) String() string {
 func (*LegProgressQuery) ProtoMessage() {}
 
 func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3199,7 +3280,7 @@ func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegProgressQuery.ProtoReflect.Descriptor instead.
 func (*LegProgressQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LegProgressQuery) GetHashlocks() []byte {
@@ -3220,7 +3301,7 @@ type LedgerStatusQuery struct {
 
 func (x *LedgerStatusQuery) Reset() {
 	*x = LedgerStatusQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3232,7 +3313,7 @@ func (x *LedgerStatusQuery) String() string {
 func (*LedgerStatusQuery) ProtoMessage() {}
 
 func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3245,7 +3326,7 @@ func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatusQuery.ProtoReflect.Descriptor instead.
 func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LedgerStatusQuery) GetAfterRevocationSequence() uint64 {
@@ -3265,7 +3346,7 @@ type PostsQuery struct {
 
 func (x *PostsQuery) Reset() {
 	*x = PostsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3277,7 +3358,7 @@ func (x *PostsQuery) String() string {
 func (*PostsQuery) ProtoMessage() {}
 
 func (x *PostsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3290,7 +3371,7 @@ func (x *PostsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostsQuery.ProtoReflect.Descriptor instead.
 func (*PostsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PostsQuery) GetPosts() []*PostCommand {
@@ -3310,7 +3391,7 @@ type DepositsQuery struct {
 
 func (x *DepositsQuery) Reset() {
 	*x = DepositsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3322,7 +3403,7 @@ func (x *DepositsQuery) String() string {
 func (*DepositsQuery) ProtoMessage() {}
 
 func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3335,7 +3416,7 @@ func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositsQuery.ProtoReflect.Descriptor instead.
 func (*DepositsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DepositsQuery) GetDeposits() []*TransferCommand {
@@ -3355,7 +3436,7 @@ type OpenStateQuery struct {
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3367,7 +3448,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3380,7 +3461,7 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *OpenStateQuery) GetAsDebtGraph() bool {
@@ -3402,7 +3483,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3414,7 +3495,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3427,7 +3508,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -3476,7 +3557,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3569,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3582,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -3591,7 +3672,7 @@ type ObligationKey struct {
 
 func (x *ObligationKey) Reset() {
 	*x = ObligationKey{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3603,7 +3684,7 @@ func (x *ObligationKey) String() string {
 func (*ObligationKey) ProtoMessage() {}
 
 func (x *ObligationKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3616,7 +3697,7 @@ func (x *ObligationKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKey.ProtoReflect.Descriptor instead.
 func (*ObligationKey) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ObligationKey) GetDebtor() string {
@@ -3642,7 +3723,7 @@ type ObligationKeysQuery struct {
 
 func (x *ObligationKeysQuery) Reset() {
 	*x = ObligationKeysQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3654,7 +3735,7 @@ func (x *ObligationKeysQuery) String() string {
 func (*ObligationKeysQuery) ProtoMessage() {}
 
 func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3667,7 +3748,7 @@ func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKeysQuery.ProtoReflect.Descriptor instead.
 func (*ObligationKeysQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ObligationKeysQuery) GetKeys() []*ObligationKey {
@@ -3692,7 +3773,7 @@ type SubmissionsQuery struct {
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3704,7 +3785,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3717,7 +3798,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -3761,7 +3842,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3773,7 +3854,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3786,7 +3867,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -3829,7 +3910,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3841,7 +3922,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3854,7 +3935,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -3892,7 +3973,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3904,7 +3985,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3917,7 +3998,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -3958,7 +4039,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3970,7 +4051,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3983,7 +4064,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -4031,7 +4112,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4043,7 +4124,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4056,7 +4137,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -4080,7 +4161,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4092,7 +4173,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4105,7 +4186,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -4150,7 +4231,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4162,7 +4243,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4175,7 +4256,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -4252,7 +4333,7 @@ type LedgerQueryResult struct {
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4264,7 +4345,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4277,7 +4358,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -4515,7 +4596,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4527,7 +4608,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4540,7 +4621,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -4729,7 +4810,7 @@ type SubmissionRecord struct {
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4741,7 +4822,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4754,7 +4835,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -4828,6 +4909,7 @@ type SwapRecord struct {
 	// Bit i is set if leg i, on any ledger, is known to have been locked at the first timeout with no refusal marker.
 	LockedLegs uint32 `protobuf:"varint,4,opt,name=locked_legs,json=lockedLegs,proto3" json:"locked_legs,omitempty"`
 	// True once every ledger of the cycle has been heard, so that a clear bit of locked_legs means the opposite.
+	// Also true after LockEvidence.has_missing_report, because the other reports then cannot change the outcome.
 	HasAllLockReports bool `protobuf:"varint,5,opt,name=has_all_lock_reports,json=hasAllLockReports,proto3" json:"has_all_lock_reports,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -4835,7 +4917,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4847,7 +4929,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4860,7 +4942,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -4914,7 +4996,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4926,7 +5008,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4939,7 +5021,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -5186,10 +5268,16 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x05to_ms\x18\x04 \x01(\x03R\x04toMs\x12'\n" +
 	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\x12$\n" +
 	"\x0esource_loss_ms\x18\x06 \x01(\x03R\fsourceLossMs\x12.\n" +
-	"\x13destination_loss_ms\x18\a \x01(\x03R\x11destinationLossMs\"c\n" +
+	"\x13destination_loss_ms\x18\a \x01(\x03R\x11destinationLossMs\"\x93\x01\n" +
 	"\x12ReleaseHeldCommand\x12\x18\n" +
 	"\asecrets\x18\x01 \x03(\fR\asecrets\x123\n" +
-	"\x15unclaimable_hashlocks\x18\x02 \x03(\fR\x14unclaimableHashlocks\"\xad\v\n" +
+	"\x15unclaimable_hashlocks\x18\x02 \x03(\fR\x14unclaimableHashlocks\x12.\n" +
+	"\x05locks\x18\x03 \x03(\v2\x18.cervane.v1.LockEvidenceR\x05locks\"\x92\x01\n" +
+	"\fLockEvidence\x12\x1f\n" +
+	"\vlocked_legs\x18\x01 \x01(\rR\n" +
+	"lockedLegs\x12,\n" +
+	"\x12has_missing_report\x18\x02 \x01(\bR\x10hasMissingReport\x123\n" +
+	"\arefusal\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\"\xad\v\n" +
 	"\vLedgerQuery\x127\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.cervane.v1.LedgerStatusQueryH\x00R\x06status\x127\n" +
 	"\baccounts\x18\x02 \x01(\v2\x19.cervane.v1.AccountsQueryH\x00R\baccounts\x12@\n" +
@@ -5228,11 +5316,12 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\aledgers\x18\x04 \x01(\x04R\aledgers\"_\n" +
 	"\x0fHeldSwapsAnswer\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x124\n" +
-	"\bevidence\x18\x02 \x03(\v2\x18.cervane.v1.SwapEvidenceR\bevidence\"n\n" +
+	"\bevidence\x18\x02 \x03(\v2\x18.cervane.v1.SwapEvidenceR\bevidence\"\x9e\x01\n" +
 	"\fSwapEvidence\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12)\n" +
 	"\x10excluded_ledgers\x18\x02 \x01(\x04R\x0fexcludedLedgers\x12\x1b\n" +
-	"\tis_fenced\x18\x03 \x01(\bR\bisFenced\"\x86\x01\n" +
+	"\tis_fenced\x18\x03 \x01(\bR\bisFenced\x12.\n" +
+	"\x05locks\x18\x04 \x01(\v2\x18.cervane.v1.LockEvidenceR\x05locks\"\x86\x01\n" +
 	"\x0eForwardedQuery\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x14\n" +
 	"\x05query\x18\x02 \x01(\fR\x05query\x12'\n" +
@@ -5419,7 +5508,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -5448,56 +5537,57 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*ClaimCommand)(nil),            // 24: cervane.v1.ClaimCommand
 	(*RelayCommand)(nil),            // 25: cervane.v1.RelayCommand
 	(*ReleaseHeldCommand)(nil),      // 26: cervane.v1.ReleaseHeldCommand
-	(*LedgerQuery)(nil),             // 27: cervane.v1.LedgerQuery
-	(*HeldSwapsQuery)(nil),          // 28: cervane.v1.HeldSwapsQuery
-	(*HeldSwap)(nil),                // 29: cervane.v1.HeldSwap
-	(*HeldSwapsAnswer)(nil),         // 30: cervane.v1.HeldSwapsAnswer
-	(*SwapEvidence)(nil),            // 31: cervane.v1.SwapEvidence
-	(*ForwardedQuery)(nil),          // 32: cervane.v1.ForwardedQuery
-	(*LegProgressQuery)(nil),        // 33: cervane.v1.LegProgressQuery
-	(*LedgerStatusQuery)(nil),       // 34: cervane.v1.LedgerStatusQuery
-	(*PostsQuery)(nil),              // 35: cervane.v1.PostsQuery
-	(*DepositsQuery)(nil),           // 36: cervane.v1.DepositsQuery
-	(*OpenStateQuery)(nil),          // 37: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 38: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 39: cervane.v1.ObligationsQuery
-	(*ObligationKey)(nil),           // 40: cervane.v1.ObligationKey
-	(*ObligationKeysQuery)(nil),     // 41: cervane.v1.ObligationKeysQuery
-	(*SubmissionsQuery)(nil),        // 42: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 43: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 44: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 45: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 46: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 47: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 48: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),          // 49: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),       // 50: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 51: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 52: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 53: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 54: cervane.v1.LegRecord
-	nil,                             // 55: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*DayCommand)(nil),              // 56: cervane.v1.DayCommand
-	(*Error)(nil),                   // 57: cervane.v1.Error
-	(*Actor)(nil),                   // 58: cervane.v1.Actor
-	(*Obligation)(nil),              // 59: cervane.v1.Obligation
-	(*Account)(nil),                 // 60: cervane.v1.Account
-	(*LegStatus)(nil),               // 61: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 62: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 63: cervane.v1.ObligationState
-	(*DayResult)(nil),               // 64: cervane.v1.DayResult
-	(*OperatorAction)(nil),          // 65: cervane.v1.OperatorAction
-	(*CycleSubmission)(nil),         // 66: cervane.v1.CycleSubmission
-	(*OperatorActionsQuery)(nil),    // 67: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                // 68: cervane.v1.DayQuery
-	(ObligationEligibility)(0),      // 69: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),        // 70: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 71: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 72: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 73: cervane.v1.Position
-	(*DerivedRefusal)(nil),          // 74: cervane.v1.DerivedRefusal
-	(*SwapTerms)(nil),               // 75: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 76: cervane.v1.Leg
+	(*LockEvidence)(nil),            // 27: cervane.v1.LockEvidence
+	(*LedgerQuery)(nil),             // 28: cervane.v1.LedgerQuery
+	(*HeldSwapsQuery)(nil),          // 29: cervane.v1.HeldSwapsQuery
+	(*HeldSwap)(nil),                // 30: cervane.v1.HeldSwap
+	(*HeldSwapsAnswer)(nil),         // 31: cervane.v1.HeldSwapsAnswer
+	(*SwapEvidence)(nil),            // 32: cervane.v1.SwapEvidence
+	(*ForwardedQuery)(nil),          // 33: cervane.v1.ForwardedQuery
+	(*LegProgressQuery)(nil),        // 34: cervane.v1.LegProgressQuery
+	(*LedgerStatusQuery)(nil),       // 35: cervane.v1.LedgerStatusQuery
+	(*PostsQuery)(nil),              // 36: cervane.v1.PostsQuery
+	(*DepositsQuery)(nil),           // 37: cervane.v1.DepositsQuery
+	(*OpenStateQuery)(nil),          // 38: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),           // 39: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),        // 40: cervane.v1.ObligationsQuery
+	(*ObligationKey)(nil),           // 41: cervane.v1.ObligationKey
+	(*ObligationKeysQuery)(nil),     // 42: cervane.v1.ObligationKeysQuery
+	(*SubmissionsQuery)(nil),        // 43: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 44: cervane.v1.OpenSwapsQuery
+	(*RevealsQuery)(nil),            // 45: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 46: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 47: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 48: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 49: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),          // 50: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),       // 51: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 52: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 53: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 54: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 55: cervane.v1.LegRecord
+	nil,                             // 56: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*DayCommand)(nil),              // 57: cervane.v1.DayCommand
+	(*Error)(nil),                   // 58: cervane.v1.Error
+	(*Actor)(nil),                   // 59: cervane.v1.Actor
+	(*Obligation)(nil),              // 60: cervane.v1.Obligation
+	(*Account)(nil),                 // 61: cervane.v1.Account
+	(*LegStatus)(nil),               // 62: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 63: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 64: cervane.v1.ObligationState
+	(*DayResult)(nil),               // 65: cervane.v1.DayResult
+	(*OperatorAction)(nil),          // 66: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),         // 67: cervane.v1.CycleSubmission
+	(*OperatorActionsQuery)(nil),    // 68: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                // 69: cervane.v1.DayQuery
+	(ObligationEligibility)(0),      // 70: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),        // 71: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 72: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 73: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 74: cervane.v1.Position
+	(*DerivedRefusal)(nil),          // 75: cervane.v1.DerivedRefusal
+	(*SwapTerms)(nil),               // 76: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 77: cervane.v1.Leg
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -5514,7 +5604,7 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	9,  // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
 	12, // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
 	13, // 13: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
-	56, // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	57, // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
 	20, // 15: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
 	17, // 16: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
 	23, // 17: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
@@ -5523,83 +5613,86 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	26, // 20: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
 	22, // 21: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
 	19, // 22: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
-	57, // 23: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	58, // 23: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
 	3,  // 24: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
-	58, // 25: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
+	59, // 25: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
 	2,  // 26: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
-	57, // 27: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	59, // 28: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	60, // 29: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	61, // 30: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	62, // 31: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	63, // 32: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	64, // 33: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	57, // 34: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	60, // 35: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	65, // 36: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
-	62, // 37: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	66, // 38: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	58, // 27: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	60, // 28: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	61, // 29: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	62, // 30: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	63, // 31: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	64, // 32: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	65, // 33: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	58, // 34: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	61, // 35: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	66, // 36: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	63, // 37: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	67, // 38: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
 	18, // 39: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
-	34, // 40: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	38, // 41: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	39, // 42: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	42, // 43: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	43, // 44: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	44, // 45: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	37, // 46: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	45, // 47: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	46, // 48: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	47, // 49: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	48, // 50: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	49, // 51: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	35, // 52: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	36, // 53: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	67, // 54: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	41, // 55: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	68, // 56: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	33, // 57: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	11, // 58: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
-	13, // 59: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
-	28, // 60: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
-	32, // 61: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
-	29, // 62: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
-	31, // 63: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
-	5,  // 64: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10, // 65: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	63, // 66: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	69, // 67: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	40, // 68: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	57, // 69: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	51, // 70: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	60, // 71: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	59, // 72: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	52, // 73: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	25, // 74: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	70, // 75: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	71, // 76: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	72, // 77: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	73, // 78: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	73, // 79: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,  // 80: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	65, // 81: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13, // 82: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	64, // 83: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	74, // 84: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	20, // 85: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	30, // 86: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
-	55, // 87: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	15, // 88: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	53, // 89: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	62, // 90: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	75, // 91: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	54, // 92: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	76, // 93: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	61, // 94: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	95, // [95:95] is the sub-list for method output_type
-	95, // [95:95] is the sub-list for method input_type
-	95, // [95:95] is the sub-list for extension type_name
-	95, // [95:95] is the sub-list for extension extendee
-	0,  // [0:95] is the sub-list for field type_name
+	27, // 40: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
+	63, // 41: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
+	35, // 42: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	39, // 43: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	40, // 44: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	43, // 45: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	44, // 46: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	45, // 47: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	38, // 48: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	46, // 49: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	47, // 50: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	48, // 51: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	49, // 52: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	50, // 53: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	36, // 54: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	37, // 55: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	68, // 56: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	42, // 57: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	69, // 58: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	34, // 59: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	11, // 60: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	13, // 61: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
+	29, // 62: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
+	33, // 63: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
+	30, // 64: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
+	32, // 65: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
+	27, // 66: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
+	5,  // 67: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10, // 68: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	64, // 69: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	70, // 70: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	41, // 71: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	58, // 72: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	52, // 73: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	61, // 74: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	60, // 75: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	53, // 76: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	25, // 77: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	71, // 78: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	72, // 79: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	73, // 80: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	74, // 81: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	74, // 82: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,  // 83: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	66, // 84: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13, // 85: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	65, // 86: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	75, // 87: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	20, // 88: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	31, // 89: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
+	56, // 90: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	15, // 91: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	54, // 92: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	63, // 93: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	76, // 94: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	55, // 95: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	77, // 96: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	62, // 97: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	98, // [98:98] is the sub-list for method output_type
+	98, // [98:98] is the sub-list for method input_type
+	98, // [98:98] is the sub-list for extension type_name
+	98, // [98:98] is the sub-list for extension extendee
+	0,  // [0:98] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -5638,7 +5731,7 @@ func file_cervane_v1_ledger_proto_init() {
 	}
 	file_cervane_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	file_cervane_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{
+	file_cervane_v1_ledger_proto_msgTypes[28].OneofWrappers = []any{
 		(*LedgerQuery_Status)(nil),
 		(*LedgerQuery_Accounts)(nil),
 		(*LedgerQuery_Obligations)(nil),
@@ -5663,14 +5756,14 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_HeldSwaps)(nil),
 		(*LedgerQuery_Forwarded)(nil),
 	}
-	file_cervane_v1_ledger_proto_msgTypes[34].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   56,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
