@@ -41,8 +41,10 @@ type Cluster struct {
 	ledgers []*Ledger
 	// requestCount makes request IDs unique.
 	requestCount uint64
-	// admissionReasons has, by submission ID, each reason that Submit has returned and the shard has yet to log.
+	// admissionReasons has, by submission ID, each reason that Submit has returned before the shard's outcome.
 	admissionReasons map[string]pb.RefusalReason
+	// unloggedRefusalIDs has the keys of admissionReasons whose outcome the shard has yet to log.
+	unloggedRefusalIDs map[string]bool
 }
 
 // NewCluster starts four ledgers and a shard with the standard settings, changed by overrides.
@@ -63,7 +65,7 @@ func NewCluster(t testing.TB, overrides ...string) *Cluster {
 		}
 	}
 	c.Shard = &Shard{groupControl: newGroupControl(c, w.shards[0], 0)}
-	c.admissionReasons = map[string]pb.RefusalReason{}
+	c.admissionReasons, c.unloggedRefusalIDs = map[string]pb.RefusalReason{}, map[string]bool{}
 	w.onLoggedOutcome = func(cycle *pb.Cycle) {
 		c.checkAdmissionReason(cycle)
 		if c.Shard.OnOutcome != nil {

@@ -106,12 +106,12 @@ func (c *Cluster) Submit(submissions ...*pb.CycleSubmission) []*pb.SubmissionRes
 // expectAdmissionOutcome fails the test unless the shard logs a refusal with reason within admissionOutcomeTimeout,
 // or withdraws the cycle because a gateway has refused its ID.
 func (c *Cluster) expectAdmissionOutcome(submissionID string, reason pb.RefusalReason) {
-	c.admissionReasons[submissionID] = reason
+	c.admissionReasons[submissionID], c.unloggedRefusalIDs[submissionID] = reason, true
 	c.world.scheduleEvent(admissionOutcomeTimeout, func() {
-		if _, isPending := c.admissionReasons[submissionID]; !isPending {
+		if !c.unloggedRefusalIDs[submissionID] {
 			return
 		}
-		delete(c.admissionReasons, submissionID)
+		delete(c.unloggedRefusalIDs, submissionID)
 		isRetired := c.Shard.GetRecord(submissionID).GetPhase() == pb.CyclePhase_CYCLE_PHASE_RETIRED
 		if !isRetired || !c.hasGatewayMarker(submissionID) {
 			c.world.failRun("liveness", "submission_id=%s has no logged outcome %s after its refusal with reason=%s",
@@ -122,7 +122,7 @@ func (c *Cluster) expectAdmissionOutcome(submissionID string, reason pb.RefusalR
 
 // awaitAdmissionOutcomes completes the checks of expectAdmissionOutcome that the end of a test has left pending.
 func (c *Cluster) awaitAdmissionOutcomes() {
-	for len(c.admissionReasons) > 0 && !c.t.Failed() {
+	for len(c.unloggedRefusalIDs) > 0 && !c.t.Failed() {
 		c.Step()
 	}
 }
@@ -135,7 +135,7 @@ func (c *Cluster) checkAdmissionReason(cycle *pb.Cycle) {
 			(cycle.Reason != swap.ReasonAbandoned || !c.hasGatewayMarker(cycle.SubmissionId))) {
 		c.t.Fatalf("cycle={%v}, expected REFUSED with reason=%s", cycle, expected)
 	}
-	delete(c.admissionReasons, cycle.SubmissionId)
+	delete(c.unloggedRefusalIDs, cycle.SubmissionId)
 }
 
 func (c *Cluster) hasGatewayMarker(submissionID string) bool {

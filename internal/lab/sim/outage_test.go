@@ -173,6 +173,11 @@ func TestReachableLedgerProvesTheOutcome(t *testing.T) {
 		{ledger: 2, slowClock: 1, start: -time.Second, length: length, unlockedLedger: 2},
 		// An inquiry refunds on ledger 2 before the relay from ledger 1 commits.
 		{ledger: 1, slowClock: 1, start: latestStart, length: length},
+		// These begin 1 s and 20 s before the final timeout on the isolated ledger's clock.
+		{ledger: 2, slowClock: 1, start: 25 * time.Second, length: 35 * time.Second, mayFollowRefunds: true},
+		{ledger: 2, slowClock: 1, start: 25 * time.Second, length: 35 * time.Second, mayFollowRefunds: true, unlockedLedger: 1},
+		{ledger: 2, slowClock: 1, start: 6 * time.Second, length: time.Minute, mayFollowRefunds: true, unlockedLedger: 2},
+		{ledger: 1, slowClock: 1, start: 10 * time.Second, length: time.Minute, mayFollowRefunds: true},
 	} {
 		if release, outcome := testCase.measureLateness(t); release > 0 || outcome > 0 {
 			t.Errorf("%+v: the release is %s late and the outcome %s, expected neither to be late",
