@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 const (
@@ -271,4 +273,23 @@ func TestRefundByInquiryProvesTheOutcome(t *testing.T) {
 	if status := deriveStatus(10 * time.Second); status != refunded {
 		t.Errorf("status=%s after a refund by an inquiry, expected REFUNDED", status)
 	}
+}
+
+func TestKnownIssueRefundByTheShardProvesTheOutcome(t *testing.T) {
+	c := NewCluster(t)
+	lockWithoutReveal(c, Hop{"alice", 2}, Hop{"bob", 1})
+	c.GetLedger(2).IsWatcherPaused = true
+	c.RunUntilLegs(heldID, 1, pb.LegRefunded, releaseTimeout)
+	c.Intercept = nil
+	c.Shard.Restart()
+	c.RunUntilLegs(heldID, 2, pb.LegRefunded, releaseTimeout)
+	c.Shard.Kill()
+	c.GetLedger(2).IsWatcherPaused = false
+	c.RunFor(45 * time.Second)
+	c.GetLedger(1).IsDown = true
+	var err error
+	if status := c.DeriveCycle(heldID).GetStatus(); status != refunded {
+		err = fmt.Errorf("status=%s after a refund by the shard, expected REFUNDED", status)
+	}
+	knownissue.ExpectFailure(t, "status=CYCLE_STATUS_IN_DOUBT", err)
 }
