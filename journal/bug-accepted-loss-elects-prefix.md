@@ -29,4 +29,5 @@ that has completed a survey.
 
 **Cost.** At a start of the whole group, a quarantine by digests waits for a peer's survey.
 
-**Tests.** `TestMostCompleteLogSurvivesTheDigestsOfAnotherHistory`, `TestDigestsQuarantineNoMemberBeforeTheOperatorsSelection`.
+**Tests.** `TestMostCompleteLogSurvivesTheDigestsOfAnotherHistory`, `TestDigestsQuarantineNoMemberBeforeTheOperatorsSelection`,
+`TestDigestsOfServingPeersQuarantineNoMemberThatReportsALoss`.

@@ -17,7 +17,7 @@ to a timed one, whose entropy identifies the history. They travel in the append'
 A member with other data at such a term and index ignores that leader, and refuses it further votes. One history never has such a pair.
 
 - If the leader lifts its fence, a quorum has continued its history. The member is quarantined, which keeps its files.
-  From reading, a returned disk and an empty member are such a quorum too.
+  A returned disk and an empty member [were such a quorum too](bug-returned-disk-is-elected.md).
 - Otherwise the leader may be the one with the returned disk. Running members elect another; fenced ones report lost data.
 
 **Cost.** After an election, the leader and each follower usually read and hash one entry for each probe. No message, wait or stored value is added.

@@ -74,8 +74,9 @@ func (c *Client) compareLogs(ctx context.Context) (string, error) {
 	incarnations, err := core.CompareLogs(func(ends []core.LogEnd) ([]core.LogReport, error) { return c.fetchLogReports(ctx, ends) })
 	switch {
 	case errors.Is(err, core.ErrDivergedLogs):
-		return "", fmt.Errorf("%s cannot continue, because %w. Select the log to keep. Stop each member whose log differs from it or "+
-			"cannot be compared, move its replica/ directory out of its data_directory, start it, and repeat the command",
+		return "", fmt.Errorf("%s cannot continue, because %w. Select the log to keep. Stop all members whose logs differ from it or "+
+			"cannot be compared, move each replica/ directory out of its data_directory, and start them. "+
+			"Repeat the command if cluster status still reports the loss",
 			c.config.Group, err)
 	case errors.Is(err, core.ErrStaleComparison):
 		return "", convertComparisonError(err)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -15,15 +17,31 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// recordHistory returns a stopped group that has committed key.
-func recordHistory(t *testing.T, key string) *testGroup {
-	g := startGroup(t, nil)
+// recordHistory returns a stopped group that has committed key, and its term.
+func recordHistory(t *testing.T, key string) (g *testGroup, term uint64) {
+	g = startGroup(t, nil)
 	g.addKey(key)
 	g.expectOrdinals(key, map[string]uint64{key: 1})
+	term = g.members[0].node.GetStatus().Term
 	for _, member := range g.members {
 		g.killMember(member)
 	}
-	return g
+	return g, term
+}
+
+// recordHistoriesInOneTerm returns groups that have committed "kept" and "discarded". The number of elections varies,
+// so it records histories until two have the same term.
+func recordHistoriesInOneTerm(t *testing.T) (kept, discarded *testGroup) {
+	groups := map[string]map[uint64]*testGroup{"kept": {}, "discarded": {}}
+	for {
+		for key, groupsByTerm := range groups {
+			g, term := recordHistory(t, key)
+			groupsByTerm[term] = g
+			if kept, discarded = groups["kept"][term], groups["discarded"][term]; kept != nil && discarded != nil {
+				return kept, discarded
+			}
+		}
+	}
 }
 
 // expectOrdinals compares each member's state with expected, once the member has applied lastKey.
@@ -41,15 +59,6 @@ func (g *testGroup) expectOrdinals(lastKey string, expected map[string]uint64) {
 	}
 }
 
-// startDivergedGroup returns a fenced group. Member 3 has committed "kept", and the others "discarded".
-func startDivergedGroup(t *testing.T) *testGroup {
-	returned, g := recordHistory(t, "kept"), recordHistory(t, "discarded")
-	requireNoError(t, os.RemoveAll(g.members[2].directory))
-	requireNoError(t, os.Rename(returned.members[2].directory, g.members[2].directory))
-	g.startAfterLostCommit()
-	return g
-}
-
 // acceptLossOnceReachable repeats AcceptDataLoss while a status call fails before any acceptance is sent.
 func acceptLossOnceReachable(t *testing.T, admin *Client) (err error) {
 	waitUntil(t, "a status from every member", func() bool {
@@ -60,23 +69,45 @@ func acceptLossOnceReachable(t *testing.T, admin *Client) (err error) {
 	return err
 }
 
-func TestAcceptanceIsRefusedUntilADivergedHistoryIsDiscarded(t *testing.T) {
-	g := startDivergedGroup(t)
-	admin := g.newClient(Caller{Role: machine.RoleAdmin})
-	if err := acceptLossOnceReachable(t, admin); !errors.Is(err, core.ErrDivergedLogs) {
-		t.Fatalf("AcceptDataLoss = %v, expected ErrDivergedLogs", err)
-	}
-	// A command of format 4 calls the members without a comparison.
+// expectMemberRefusals repeats each call while a member is unreachable or its survey is incomplete.
+func expectMemberRefusals(ctx context.Context, t *testing.T, admin *Client, code codes.Code, cause error) {
+	t.Helper()
+	expected := status.Error(code, cause.Error())
 	for index, member := range admin.members {
 		var err error
 		waitUntil(t, "a complete survey", func() bool {
-			_, err = member.AcceptDataLoss(t.Context(), &pb.GroupEmpty{})
-			return status.Code(err) != codes.Unavailable
+			_, err = member.AcceptDataLoss(ctx, &pb.GroupEmpty{})
+			return errors.Is(err, expected) || status.Code(err) != codes.Unavailable
 		})
-		if status.Code(err) != codes.FailedPrecondition {
-			t.Fatalf("AcceptDataLoss on member %d = %v, expected FailedPrecondition", index+1, err)
+		if !errors.Is(err, expected) {
+			t.Fatalf("AcceptDataLoss on member %d = %v, expected %v", index+1, err, expected)
 		}
 	}
+}
+
+func TestAcceptanceIsRefusedUntilADivergedHistoryIsDiscarded(t *testing.T) {
+	returned, g := recordHistoriesInOneTerm(t)
+	g.startAfterLostCommit()
+	admin := g.newClient(Caller{Role: machine.RoleAdmin})
+	var earlierComparison string
+	waitUntil(t, "a successful comparison of the logs of one history", func() bool {
+		var err error
+		earlierComparison, err = admin.compareLogs(t.Context())
+		return err == nil
+	})
+
+	g.killMember(g.members[2])
+	requireNoError(t, os.RemoveAll(g.members[2].directory))
+	requireNoError(t, os.Rename(returned.members[2].directory, g.members[2].directory))
+	g.startAfterLostCommit()
+	if err := acceptLossOnceReachable(t, admin); !errors.Is(err, core.ErrDivergedLogs) {
+		t.Fatalf("AcceptDataLoss = %v, expected ErrDivergedLogs", err)
+	}
+	// A member compares no logs itself. It refuses a command of format 4, and a comparison from before the disk's return.
+	expectMemberRefusals(t.Context(), t, admin, codes.FailedPrecondition, core.ErrMissingComparison)
+	staleCtx := metadata.AppendToOutgoingContext(t.Context(), incarnationsHeader, earlierComparison)
+	expectMemberRefusals(staleCtx, t, admin, codes.Unavailable, core.ErrStaleComparison)
+	g.expectLossReports(g.members...)
 
 	for _, member := range g.members {
 		g.killMember(member)

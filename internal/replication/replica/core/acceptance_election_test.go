@@ -39,6 +39,13 @@ func keepLog(*testGroup) {}
 
 func startNextTerm(g *testGroup) { g.rebootOnDisks(g.listDisks()) }
 
+// startThreeTerms keeps a log the latest in Raft's order, even if the other history has an election.
+func startThreeTerms(g *testGroup) {
+	for range 3 {
+		startNextTerm(g)
+	}
+}
+
 func appendUncommittedEntry(g *testGroup) {
 	g.observe = func(message Message) bool { return message.Raft.GetType() != raftpb.MsgAppResp }
 	g.runFor(idleInterval)
@@ -91,7 +98,38 @@ func startGroupWithLaterTerm(t *testing.T, extraEntryCount int) *testGroup {
 
 func TestMostCompleteLogSurvivesTheDigestsOfAnotherHistory(t *testing.T) {
 	// With 5 more entries, both histories have a checkpoint after their divergence.
-	startGroupWithLaterTerm(t, 5).expectRefusalUntilDiscard()
+	g := startGroupWithLaterTerm(t, 5)
+	g.expectOnlyMismatches()
+	// No member reports a loss while it waits for its witnesses.
+	g.config.HasWitnesses = true
+	g.rebootOnDisks(g.listDisks())
+	g.expectOnlyMismatches()
+	g.config.HasWitnesses = false
+	g.restartAfterLostCommit(1, 2, 3)
+	g.expectRefusalUntilDiscard()
+}
+
+// expectOnlyMismatches requires that member 3 runs although its digests differ from a peer's.
+func (g *testGroup) expectOnlyMismatches() {
+	g.t.Helper()
+	if holder := g.members[2]; holder.err != nil || holder.core.digests.mismatchCount == 0 {
+		g.t.Fatalf("member 3 has error=%v and mismatch_count=%d, expected only mismatches", holder.err, holder.core.digests.mismatchCount)
+	}
+}
+
+func TestDigestsOfServingPeersQuarantineNoMemberThatReportsALoss(t *testing.T) {
+	const checkpointDuration = checkpointInterval * idleInterval
+	g, holderDisk := startGroupWithLostDisk(t, func(g *testGroup) {
+		// The digests cover the number of commands, but not their payloads.
+		g.commitCommand()
+		g.runFor(checkpointDuration)
+		startThreeTerms(g)
+	}, keepLog)
+	holder := g.startMember(3, holderDisk)
+	g.runFor(3 * checkpointDuration)
+	g.expectDataLoss(latestLogEvidence, holder)
+	g.expectNoFailure(g.members[:2]...)
+	g.expectOnlyMismatches()
 }
 
 func TestCommitThatALaterTermReplacesQuarantinesItsHolders(t *testing.T) {
@@ -175,9 +213,7 @@ func TestDigestsQuarantineNoMemberBeforeTheOperatorsSelection(t *testing.T) {
 	g := startGroupWithLaterTerm(t, 5)
 	g.config.SavedCommit = &pb.SavedCommit{Term: 1000}
 	g.rebootOnDisks(g.listDisks())
-	if holder := g.members[2]; holder.err != nil || holder.core.digests.mismatchCount == 0 {
-		t.Fatalf("the holder has error=%v and mismatch_count=%d, expected only mismatches", holder.err, holder.core.digests.mismatchCount)
-	}
+	g.expectOnlyMismatches()
 	g.expectRefusalUntilDiscard()
 }
 

@@ -146,8 +146,11 @@ func CompareLogs(fetchReports func(ends []LogEnd) ([]LogReport, error)) (incarna
 	if err != nil {
 		return nil, err
 	}
-	var changed memberSet
+	var changed, unreported memberSet
 	for index, report := range reports {
+		if report.Incarnation == 0 && report.End.Index != 0 {
+			unreported |= selectMember(uint64(index + 1))
+		}
 		if report.IsWriting || report.Incarnation != incarnations[index] || report.End.getPosition() != ends[index].getPosition() {
 			changed |= selectMember(uint64(index + 1))
 		}
@@ -157,6 +160,9 @@ func CompareLogs(fetchReports func(ends []LogEnd) ([]LogReport, error)) (incarna
 		return incarnations, nil
 	case changed != 0:
 		return nil, ErrStaleComparison
+	case unreported != 0:
+		// Without their last terms, electedID need not have the latest log.
+		return nil, fmt.Errorf("%w: the builds of members %v cannot compare logs (%s)", ErrDivergedLogs, unreported.listIDs(), describeLogs(reports))
 	default:
 		return nil, fmt.Errorf("%w: the logs of members %v are not proved to be prefixes of that of member %d (%s)",
 			ErrDivergedLogs, unproved.listIDs(), electedID, describeLogs(reports))

@@ -3,6 +3,7 @@ package core
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -120,6 +121,20 @@ func TestLogOfAFormat4MemberIsAcceptedOnlyAsTheOnlyLog(t *testing.T) {
 			t.Fatalf("CompareLogs = %v, expected %v", err, expected)
 		}
 		g.members[0].disk, g.members[1].disk = vfs.NewMem(), vfs.NewMem()
+	}
+}
+
+func TestRefusalNamesNoReferenceLogIfATermIsUnknown(t *testing.T) {
+	_, err := CompareLogs(func([]LogEnd) ([]LogReport, error) {
+		return []LogReport{
+			{Incarnation: 1, End: LogEnd{Term: 2, Index: 10}, IsFenced: true},
+			{End: LogEnd{Index: 20}, IsFenced: true},
+			{IsFenced: true},
+		}, nil
+	})
+	const expected = "the builds of members [2] cannot compare logs (member 1 ends at index=10"
+	if !errors.Is(err, ErrDivergedLogs) || !strings.Contains(err.Error(), expected) {
+		t.Errorf("CompareLogs = %v, expected ErrDivergedLogs with %q", err, expected)
 	}
 }
 

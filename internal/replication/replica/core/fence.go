@@ -36,6 +36,9 @@ type fence struct {
 	// requiredTerm is 0 until the first survey is complete.
 	requiredTerm uint64
 	requiredLog  logPosition
+	// requiredCommit is the bound that the member's own log must reach before it campaigns, because a log of another
+	// history can cover requiredLog. An accepted loss overrides it.
+	requiredCommit CommitBound
 	// A survey counts the answers to questions that were sent after surveyStartedAt.
 	surveyStartedAt  time.Duration
 	isSurveyComplete bool
@@ -76,7 +79,8 @@ func (c *Core) passesFence(message *raftpb.Message) bool {
 }
 
 func (c *Core) fenceAllowsCampaign() bool {
-	return c.fence.isLifted || c.fence.requiredTerm != 0 && c.last.coversLog(c.fence.requiredLog)
+	return c.fence.isLifted || c.fence.requiredTerm != 0 && c.last.coversLog(c.fence.requiredLog) &&
+		(c.loss.isAccepted || c.fence.requiredCommit.isReachedBy(c.last.term, c.getLoggedTimeMS()))
 }
 
 func (c *Core) liftFenceIfCaughtUp() {
@@ -229,12 +233,14 @@ func (c *Core) evaluateSurvey() {
 		if c.maySkipSilentPeers() && !c.requestWitnessReport() {
 			required, _ := c.getRecordedLog()
 			c.loss.description = ""
+			c.fence.requiredCommit = c.getRequiredCommit()
 			c.requireLog(required)
 		}
 	case c.fence.isSurveyComplete:
 		c.requireLog(selectEarlierLog(c.fence.requiredLog, c.getSurveyedLog()))
 	case !c.requestWitnessReport() && !c.detectDataLoss():
 		c.fence.isSurveyComplete = true
+		c.fence.requiredCommit = c.getRequiredCommit()
 		c.requireLog(c.getSurveyedLog())
 	}
 }

@@ -41,6 +41,17 @@ func startGroupWithLostDisk(t *testing.T, extendLostLog, extendOtherLog func(*te
 
 func appendIdleEntries(g *testGroup) { g.runFor(3 * idleInterval) }
 
+// slowClockError makes a lost disk reach the time of each commit after the rollback, so that no survey shows the divergence.
+const slowClockError = -time.Minute
+
+// startGroupWithLongerLostDisk extends the disk's log by lostDuration. After the rollback, each wall clock has clockError.
+func startGroupWithLongerLostDisk(t *testing.T, lostDuration, clockError time.Duration) (*testGroup, vfs.FS) {
+	return startGroupWithLostDisk(t, func(g *testGroup) {
+		g.runFor(lostDuration)
+		g.wallErrors = [3]time.Duration{clockError, clockError, clockError}
+	}, keepLog)
+}
+
 // expectHolderQuarantine requires that member 3 stops while it is fenced, and that the others commit.
 func (g *testGroup) expectHolderQuarantine() {
 	g.t.Helper()
@@ -74,22 +85,32 @@ func TestDiskThatReturnsBeforeALossReportJoinsNoOtherHistory(t *testing.T) {
 }
 
 func TestElectedDiskOfAnotherHistoryWaitsForTheOperator(t *testing.T) {
+	testOperatorSelection(t, slowClockError, "member 3 has another entry")
+}
+
+func TestLatestDiskOfAnotherHistoryWaitsForTheOperator(t *testing.T) {
+	testOperatorSelection(t, 0, latestLogEvidence)
+}
+
+func testOperatorSelection(t *testing.T, clockError time.Duration, evidence string) {
 	for _, keepsHolder := range []bool{false, true} {
-		g, holderDisk := startGroupWithLostDisk(t, appendIdleEntries, keepLog)
+		g, holderDisk := startGroupWithLongerLostDisk(t, 3*idleInterval, clockError)
 		g.members[2].disk = holderDisk
 		g.rebootOnDisks(g.listDisks())
 		g.requireNoError(g.checkHistoriesAreNotJoined())
 		g.requireNoError(errors.Join(g.members[0].err, g.members[1].err, g.members[2].err))
-		g.expectDataLoss("member 3 has another entry", g.members[:2]...)
+		g.expectDataLoss(evidence, g.members[:2]...)
 		g.expectComparison(ErrDivergedLogs)
 		if keepsHolder {
 			g.startMember(1, vfs.NewMem())
 			g.startMember(2, vfs.NewMem())
-			g.runFor(2 * time.Second)
-			g.acceptLossOn(g.members...)
 		} else {
 			g.startMember(3, vfs.NewMem())
-			g.runFor(2 * time.Second)
+		}
+		g.runFor(2 * time.Second)
+		// With slow clocks, no remaining log reaches the time that member 3 has reported.
+		if keepsHolder || clockError != 0 {
+			g.acceptLossOn(g.members...)
 		}
 		g.expectServing(2, g.members...)
 		for _, m := range g.members {
@@ -101,7 +122,7 @@ func TestElectedDiskOfAnotherHistoryWaitsForTheOperator(t *testing.T) {
 }
 
 func TestRunningMembersDeposeAnElectedDiskOfAnotherHistory(t *testing.T) {
-	g, holderDisk := startGroupWithLostDisk(t, func(g *testGroup) { g.runFor(4 * time.Second) }, keepLog)
+	g, holderDisk := startGroupWithLongerLostDisk(t, 4*time.Second, slowClockError)
 	holder := g.startMember(3, holderDisk)
 	// Members 1 and 2 exchange no Raft message until member 3 is elected.
 	wasElected := false

@@ -36,6 +36,11 @@ func (b CommitBound) Merge(other CommitBound) CommitBound {
 	return CommitBound{TimeMS: max(b.TimeMS, other.TimeMS), Term: max(b.Term, other.Term)}
 }
 
+// isReachedBy also compares the term, because the last entries of a deposed leader can be later than a commit of its successor.
+func (b CommitBound) isReachedBy(lastTerm uint64, loggedTimeMS int64) bool {
+	return lastTerm >= b.Term && loggedTimeMS >= b.TimeMS
+}
+
 // BuildReport returns a report without a reading of a clock.
 func (b CommitBound) BuildReport() *pb.WitnessReport {
 	return &pb.WitnessReport{CommittedTimeMs: b.TimeMS, CommittedTerm: b.Term}
@@ -195,7 +200,8 @@ func (c *Core) describeDataLoss() string {
 	hasServed := c.config.HasServedBefore || committed.TimeMS != 0
 	logs := c.listSurveyedLogs()
 	excluded := selectCurrentlyExcluded(logs)
-	emptyCount, hasCommit := 0, committed == CommitBound{}
+	var latest, latestWithCommit logPosition
+	emptyCount, latestID := 0, 0
 	for index, log := range logs {
 		if log.GetLastTerm() == 0 {
 			// An excluded member has no commit of its own to lose.
@@ -209,8 +215,13 @@ func (c *Core) describeDataLoss() string {
 		// An entry with a time follows a commit, so a majority has had a log. Release 0.3.0 reports no time.
 		isUnknown := log.LoggedTimeMs == nil
 		hasServed = hasServed || isUnknown || log.GetLoggedTimeMs() != 0
-		// The last entries of a deposed leader can be later than a commit of its successor, but have an earlier term.
-		hasCommit = hasCommit || log.LastTerm >= committed.Term && (isUnknown || *log.LoggedTimeMs >= committed.TimeMS)
+		position := getAnsweredLog(log)
+		if !latest.coversLog(position) {
+			latest, latestID = position, index+1
+		}
+		if isUnknown && log.LastTerm >= committed.Term || committed.isReachedBy(log.LastTerm, log.GetLoggedTimeMs()) {
+			latestWithCommit = selectLaterLog(latestWithCommit, position)
+		}
 	}
 	switch {
 	case hasServed && 2*emptyCount > c.config.MemberCount:
@@ -218,9 +229,13 @@ func (c *Core) describeDataLoss() string {
 			emptyCount, c.config.MemberCount)
 	case committed.TimeMS == LostCommitBound.TimeMS:
 		return ErrLostCommit.Error()
-	case !hasCommit:
+	case latestWithCommit.term == 0 && committed != CommitBound{}:
 		return fmt.Sprintf("no log reaches time_ms=%d and term=%d, but the group has committed them",
 			committed.TimeMS, committed.Term)
+	case latestWithCommit != latest:
+		// Within one history, the latest log in Raft's order has every commit. See journal/bug-returned-disk-is-elected.md.
+		return fmt.Sprintf("member %d has the latest log, which does not reach the committed time_ms=%d and term=%d",
+			latestID, committed.TimeMS, committed.Term)
 	default:
 		return ""
 	}

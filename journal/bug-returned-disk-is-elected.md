@@ -1,0 +1,25 @@
+# A returned disk and an empty member replaced the served history
+
+**Found by** an independent test of returned disks, on real processes.
+
+**Symptom.** A rolled-back group had served in the term of its lost commits. One member got back its longer disk, and another was wiped.
+Those two elected the disk, and the third member was quarantined. A confirmed deposit and a leg of a settled cycle were undone in 8 of 8 runs,
+in some without any loss report. An operator who discarded logs one at a time after a refused acceptance formed the same quorum.
+
+**Cause.** A survey was complete if any log reached the committed time and term. It then required the latest log in Raft's order, which was another one.
+
+**Fix.** The latest log must reach that bound. Within one history it has every commit, so no healthy group fails the check. Two histories can end
+at the same position, so a fenced member also campaigns only if its own log reaches the bound of its survey.
+
+**Cost.** Beside two serving members, a longer returned disk now reports lost data and stays fenced, until their log passes it or the operator
+discards it. Before, it was quarantined after one election. No message or stored value changes.
+
+**Tests.** `TestReturnedDiskAndEmptyMemberDoNotReplaceTheServedHistory`, `TestSequentialDiscardsServeNothingBeforeTheAcceptance`,
+`TestReturnedDiskWithTheSameLastPositionDoesNotCampaign`,
+`TestLatestDiskOfAnotherHistoryWaitsForTheOperator`. The two earlier tests of an elected disk now use slow clocks, which that election needs.
+
+## Still open
+
+If the group's clock has been behind the disk's last entry ever since the rollback, the disk reaches every bound, and is elected as before:
+`TestKnownIssueReturnedDiskWithALaterTimeDoesNotReplaceTheServedHistory`. Times cannot tell that disk from a longer log of the same history.
+The empty member would have to withhold its vote until the two logs' hashes are compared. That has not been tried.
