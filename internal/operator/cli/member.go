@@ -39,14 +39,38 @@ and a name that looks like it can be added. Its empty accounts and its history s
 	command.RunE = connection.withSession(func(s *session) error {
 		participant := s.arguments[0]
 		request := &pb.RemoveMemberRequest{Participant: participant, RequestId: requestID.getValue()}
-		if _, err := s.api.RemoveMember(s.ctx, request); err != nil {
+		response, err := s.api.RemoveMember(s.ctx, request)
+		if err != nil {
 			return requestID.explainError(err)
 		}
 		return reportAppliedWrite(requestID.getCondition(), func() error {
+			if kind := requestID.classifyDuplicate(response.Duplicate, response.Resent); kind != notDuplicate {
+				return printRepeatedRemoval(s, participant, kind)
+			}
 			return printResult(command, map[string]string{"removed": participant}, func(writer io.Writer) {
 				fmt.Fprintf(writer, "Removed %q.\n", participant)
 			})
 		})
 	})
 	return command
+}
+
+// printRepeatedRemoval prints the present membership of participant, which may have been added again.
+func printRepeatedRemoval(s *session, participant string, kind duplicateKind) error {
+	listed, err := s.api.ListMembers(s.ctx, &pb.ListMembersRequest{Participant: participant})
+	if err != nil {
+		return err
+	}
+	isMember := len(listed.Members) > 0
+	result := map[string]any{
+		"duplicate": true, "resent": kind == possibleDuplicate, "participant": participant, "is_member": isMember,
+	}
+	return printResult(s.command, result, func(writer io.Writer) {
+		fmt.Fprintln(writer, kind.getNotice())
+		if isMember {
+			fmt.Fprintf(writer, "%q is a member again; a new removal needs another --request-id.\n", participant)
+		} else {
+			fmt.Fprintf(writer, "%q is not a member.\n", participant)
+		}
+	})
 }

@@ -243,7 +243,12 @@ func newTokenRevokeCommand() *cobra.Command {
 		if err != nil {
 			return explainWriteError(err, condition)
 		}
-		return reportAppliedWrite(condition, func() error { return printRevocation(s, request, response) })
+		return reportAppliedWrite(condition, func() error {
+			if kind := requestID.classifyDuplicate(response.Duplicate, response.Resent); kind == notDuplicate {
+				response.Duplicate, response.Resent = false, false
+			}
+			return printRevocation(s, request, response)
+		})
 	})
 	return command
 }
@@ -256,12 +261,18 @@ func printRevocation(s *session, request *pb.RevokeTokenRequest, response *pb.Re
 			if response.Unchecked {
 				fmt.Fprintln(writer, "Coordinator shard 1 did not answer, so only the ID's checksum was checked.")
 			}
+		case response.Duplicate:
+			fmt.Fprintln(writer, classifyDuplicate(true, response.Resent).getNotice())
+			fmt.Fprintf(writer, "It covers no token of %s that was issued since; a new revocation needs another --request-id.\n",
+				request.Participant)
 		case response.Unchecked:
 			fmt.Fprintf(writer, "Revoked the tokens of %s that are dated up to now.\n", request.Participant)
-			fmt.Fprintln(writer, "Coordinator shard 1 did not answer, so a token from a clock that is ahead may stay "+
-				"valid until that shard is back.")
 		default:
 			fmt.Fprintf(writer, "Revoked every token of %s.\n", request.Participant)
+		}
+		if response.Unchecked && request.Participant != "" {
+			fmt.Fprintln(writer, "Coordinator shard 1 did not answer, so a token from a clock that is ahead may stay "+
+				"valid until that shard is back.")
 		}
 		if len(response.UnreachableLedgers) > 0 {
 			fmt.Fprintf(writer, "Ledgers %v did not record it; repeat the command when they are back.\n",

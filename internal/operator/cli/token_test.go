@@ -93,3 +93,26 @@ func TestExpiredTextRestartsAgentAndRevokesSuccessor(t *testing.T) {
 		t.Errorf("the agent ended with %v and printed %q, expected a revoked token", err, remainingLog)
 	}
 }
+
+func TestRepeatedMemberCommandPrintsADuplicate(t *testing.T) {
+	cluster := clustertest.Start(t, "replica_count=1", "finder_count=0", "ledger_count=1")
+	const revoke = "token revoke --participant alice --request-id first"
+	const remove = "participant remove alice --request-id first"
+	for _, step := range []struct{ commandLine, expected string }{
+		{"token issue --participant alice", "token_id="},
+		{revoke, "Revoked every token"},
+		{revoke, "Already applied"},
+		{revoke + " a.b.c", "exactly one"},
+		{remove, `Removed "alice"`},
+		{remove, `changed nothing.` + "\n" + `"alice" is not a member`},
+		{"token issue --participant alice", "token_id="},
+		{"account deposit alice --ledger 1 --amount 987", "987"},
+		{remove, `"alice" is a member again`},
+	} {
+		output, err := exec.CommandContext(t.Context(), "cervane",
+			append(strings.Fields(step.commandLine), "--cluster", cluster.ClusterFile)...).CombinedOutput()
+		if !strings.Contains(string(output), step.expected) {
+			t.Errorf("%s: error=%v and output=%q, expected %q", step.commandLine, err, output, step.expected)
+		}
+	}
+}

@@ -61,6 +61,7 @@ func (g *Gateway) repeatFinishedRevocation(ctx context.Context, participant stri
 	if err != nil {
 		return nil, err
 	}
+	response.Duplicate = true
 	response.Unchecked = slices.ContainsFunc(g.tokens.listCutoffs(), func(cutoff revocationCutoff) bool {
 		return cutoff.memberRevocationID == revocation.TokenId
 	})

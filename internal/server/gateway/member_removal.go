@@ -26,9 +26,14 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 		return nil, err
 	}
 	// This read comes first, because the client may repeat the call elsewhere and add the name again during any wait.
-	totals, err := g.members.readTotals(ctx)
+	totals, err := g.members.executeQuery(ctx, &pb.RegistryQuery{
+		Kind: &pb.RegistryQuery_FindMembers{FindMembers: &pb.MemberNames{}}, CallKey: callKey,
+	})
 	if err != nil {
 		return nil, err
+	}
+	if totals.IsCallFinished {
+		return &pb.RemoveMemberResponse{Duplicate: true}, nil
 	}
 	matches, err := g.members.matchNames(ctx, []string{name}, nil)
 	if err != nil {
@@ -53,7 +58,7 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 	}
 	removalSequence, err := g.publishRemoval(ctx, name, totals.RemovalSequence, callKey)
 	if err == nil && removalSequence == 0 {
-		return &pb.RemoveMemberResponse{}, nil
+		return &pb.RemoveMemberResponse{Duplicate: true}, nil
 	}
 	if err == nil {
 		time.Sleep(removalPropagationDelay)

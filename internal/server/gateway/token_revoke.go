@@ -24,7 +24,7 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 	// a new token.
 	var revocations []*pb.RevokedToken
 	startedAt, isListed, finishedCallID := time.Now(), true, ""
-	if name := request.Participant; swap.ValidateParticipant("participant", name) == nil {
+	if name := request.Participant; request.Token+request.TokenId == "" && swap.ValidateParticipant("participant", name) == nil {
 		revocations, isListed = g.buildRevocations(ctx, getMemberRevocationID(name), name, tokenListTimeout)
 		finishedCallID = getFinishedCallID(callKey)
 	}

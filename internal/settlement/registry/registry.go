@@ -104,6 +104,11 @@ func (s *state) prepareQuery(request machine.Request) machine.Continuation {
 		if result.Error == nil && query.GetActions() != nil {
 			err = listActions(history, query.GetActions(), result)
 		}
+		if err == nil && result.Error == nil && query.CallKey != "" {
+			var value []byte
+			value, err = history.Get([]byte(finishedCallKeyPrefix + query.CallKey))
+			result.IsCallFinished = value != nil
+		}
 		return pb.Encode(result), err
 	}
 }

@@ -4796,7 +4796,11 @@ func (x *RemoveMemberRequest) GetRequestId() string {
 }
 
 type RemoveMemberResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// True if a call with the same fields had succeeded, so that this one changed nothing. The name may be a member again.
+	Duplicate bool `protobuf:"varint,1,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	// As WriteResult.resent.
+	Resent        bool `protobuf:"varint,2,opt,name=resent,proto3" json:"resent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4829,6 +4833,20 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
 	return file_cervane_v1_api_proto_rawDescGZIP(), []int{68}
+}
+
+func (x *RemoveMemberResponse) GetDuplicate() bool {
+	if x != nil {
+		return x.Duplicate
+	}
+	return false
+}
+
+func (x *RemoveMemberResponse) GetResent() bool {
+	if x != nil {
+		return x.Resent
+	}
+	return false
 }
 
 type ListMembersRequest struct {
@@ -5703,7 +5721,11 @@ type RevokeTokenResponse struct {
 	UnreachableLedgers []uint32 `protobuf:"varint,2,rep,packed,name=unreachable_ledgers,json=unreachableLedgers,proto3" json:"unreachable_ledgers,omitempty"`
 	// True if the registry did not answer, so that only the checksum of token_id was checked. For a participant,
 	// a token that is dated after the gateway's clock can then stay valid until the registry answers again.
-	Unchecked     bool `protobuf:"varint,3,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	Unchecked bool `protobuf:"varint,3,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	// True if a call with the same participant and request_id had succeeded. The tokens issued since stay valid.
+	Duplicate bool `protobuf:"varint,4,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	// As WriteResult.resent.
+	Resent        bool `protobuf:"varint,5,opt,name=resent,proto3" json:"resent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5755,6 +5777,20 @@ func (x *RevokeTokenResponse) GetUnreachableLedgers() []uint32 {
 func (x *RevokeTokenResponse) GetUnchecked() bool {
 	if x != nil {
 		return x.Unchecked
+	}
+	return false
+}
+
+func (x *RevokeTokenResponse) GetDuplicate() bool {
+	if x != nil {
+		return x.Duplicate
+	}
+	return false
+}
+
+func (x *RevokeTokenResponse) GetResent() bool {
+	if x != nil {
+		return x.Resent
 	}
 	return false
 }
@@ -6249,8 +6285,10 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x13RemoveMemberRequest\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"\x16\n" +
-	"\x14RemoveMemberResponse\"k\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"L\n" +
+	"\x14RemoveMemberResponse\x12\x1c\n" +
+	"\tduplicate\x18\x01 \x01(\bR\tduplicate\x12\x16\n" +
+	"\x06resent\x18\x02 \x01(\bR\x06resent\"k\n" +
 	"\x12ListMembersRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
@@ -6320,11 +6358,13 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12 \n" +
 	"\vparticipant\x18\x03 \x01(\tR\vparticipant\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\tR\trequestId\"\x7f\n" +
+	"request_id\x18\x04 \x01(\tR\trequestId\"\xb5\x01\n" +
 	"\x13RevokeTokenResponse\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12/\n" +
 	"\x13unreachable_ledgers\x18\x02 \x03(\rR\x12unreachableLedgers\x12\x1c\n" +
-	"\tunchecked\x18\x03 \x01(\bR\tunchecked\"\xb9\x01\n" +
+	"\tunchecked\x18\x03 \x01(\bR\tunchecked\x12\x1c\n" +
+	"\tduplicate\x18\x04 \x01(\bR\tduplicate\x12\x16\n" +
+	"\x06resent\x18\x05 \x01(\bR\x06resent\"\xb9\x01\n" +
 	"\x12InjectFaultRequest\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x1f\n" +

@@ -720,7 +720,9 @@ type RegistryQuery struct {
 	//	*RegistryQuery_FindMembers
 	//	*RegistryQuery_Tokens
 	//	*RegistryQuery_Actions
-	Kind          isRegistryQuery_Kind `protobuf_oneof:"kind"`
+	Kind isRegistryQuery_Kind `protobuf_oneof:"kind"`
+	// The answer also has is_call_finished after finish_call with this key.
+	CallKey       string `protobuf:"bytes,30,opt,name=call_key,json=callKey,proto3" json:"call_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -798,6 +800,13 @@ func (x *RegistryQuery) GetActions() *OperatorActionsQuery {
 	return nil
 }
 
+func (x *RegistryQuery) GetCallKey() string {
+	if x != nil {
+		return x.CallKey
+	}
+	return ""
+}
+
 type isRegistryQuery_Kind interface {
 	isRegistryQuery_Kind()
 }
@@ -849,7 +858,7 @@ type RegistryResult struct {
 	RemovedNames []string `protobuf:"bytes,8,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`
 	// Those names of register_members whose request_key has just added another name.
 	ContendedNames []string `protobuf:"bytes,9,rep,name=contended_names,json=contendedNames,proto3" json:"contended_names,omitempty"`
-	// See RegistryCommand.call_key. No other field is then set.
+	// See RegistryCommand.call_key. A command's result then has no other field.
 	IsCallFinished bool `protobuf:"varint,10,opt,name=is_call_finished,json=isCallFinished,proto3" json:"is_call_finished,omitempty"`
 	// The argument of the latest finish_import.
 	ImportedClusterId string            `protobuf:"bytes,5,opt,name=imported_cluster_id,json=importedClusterId,proto3" json:"imported_cluster_id,omitempty"`
@@ -1147,12 +1156,13 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\vvalid_at_ms\x18\x04 \x01(\x03R\tvalidAtMs\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vancestor_id\x18\x06 \x01(\tR\n" +
-	"ancestorId\"\xf6\x01\n" +
+	"ancestorId\"\x91\x02\n" +
 	"\rRegistryQuery\x12.\n" +
 	"\x12members_from_index\x18\x01 \x01(\rH\x00R\x10membersFromIndex\x12<\n" +
 	"\ffind_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\vfindMembers\x121\n" +
 	"\x06tokens\x18\x14 \x01(\v2\x17.cervane.v1.TokensQueryH\x00R\x06tokens\x12<\n" +
-	"\aactions\x18\x15 \x01(\v2 .cervane.v1.OperatorActionsQueryH\x00R\aactionsB\x06\n" +
+	"\aactions\x18\x15 \x01(\v2 .cervane.v1.OperatorActionsQueryH\x00R\aactions\x12\x19\n" +
+	"\bcall_key\x18\x1e \x01(\tR\acallKeyB\x06\n" +
 	"\x04kind\"\x97\x04\n" +
 	"\x0eRegistryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x18\n" +
