@@ -25,5 +25,6 @@ An attempt dates its revocation and then reads the ledgers. If the hash is absen
 
 **Cost.** One more read and one more write of each ledger, and 1 s while a ledger is down. A gateway that reaches no ledger with the hash
 cannot know it. If it reaches none at all, its provisional revocation refuses the later token on that gateway until a ledger answers.
+It cannot tell the repetition from a new revocation, which must act without the ledgers. `TestKnownIssueRepeatedRevocationWithoutItsLedgersEndsNoLaterToken` shows it.
 
 **Tests.** `TestRevocationThatIsDelayedBeforeItsGatewayEndsNoLaterToken` and `TestFinishedRevocationEndsNoLaterToken`.

@@ -16,20 +16,15 @@ because it has revoked every token from a correct clock, and `UNAVAILABLE` would
 
 **Cause.** Nothing read the list after the call had returned, and a token's date cannot show whether it preceded the call.
 
-**Fix.** The call stores a cutoff among the ledgers' revocations: the median of their times 3 s after its start. It answers another
-3 s later at the earliest. Each gateway that reads the cutoff revokes by ID the member's tokens that it had verified by then and, once
-shard 1 answers, those that the registry had recorded by then. From version 5, a record has that time. No gateway's wall clock is involved.
+**Fix.** The call stores a cutoff among the ledgers' revocations, which every gateway applies to the tokens that it has seen and to the
+registry's list. It was first a time, which [depended on the clocks](bug-revocation-cutoff-clocks.md).
 
 **Attempts.** Revoking only the called gateway's verified tokens missed those of other gateways. A cutoff 1 s after the start missed
 a token in a test whose ledger was 2 s behind the shard. A design without times, in which a gateway completes the revocation before it
 records another token, was rejected: after a partition it would revoke a token that the other side had issued since.
 
-**Cost.** The call takes 6 s without shard 1, and also revokes a token that is first used in its first 3 s. The ledgers' median time must be within
-2 s of the shard's, or else tokens within the excess of the call are misjudged. A gateway that starts reads one list for each stored cutoff.
-
 **Tests.** `TestMemberRevocationWithoutTheRegistryCoversUsedTokenOfFastClock`,
-`TestMemberRevocationWithoutTheRegistryIsCompletedByARestartedGateway`, `TestCutoffCoversOnlyEarlierTokensOfFastClock` and
-`TestRecordTimeIsSetFromVersion5AndSurvivesARenewal`.
+`TestMemberRevocationWithoutTheRegistryIsCompletedByARestartedGateway` and `TestCutoffCoversOnlyEarlierTokensOfFastClock`.
 
 ## A slow link counted as an outage
 

@@ -61,8 +61,9 @@ func (g *Gateway) repeatFinishedRevocation(ctx context.Context, participant stri
 	if err != nil {
 		return nil, err
 	}
+	_, listError := g.findTokens(ctx, &pb.TokensQuery{Subject: participant, Limit: 1})
 	response.Duplicate = true
-	response.Unchecked = slices.ContainsFunc(g.tokens.listCutoffs(), func(cutoff revocationCutoff) bool {
+	response.Unchecked = listError != nil && slices.ContainsFunc(g.tokens.listCutoffs(), func(cutoff revocationCutoff) bool {
 		return cutoff.memberRevocationID == revocation.TokenId
 	})
 	return response, nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/require"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 // issueMemberClient has the second gateway issue a token of alice, and returns a client of the first gateway with it.
@@ -76,4 +77,18 @@ func TestFinishedRevocationEndsNoLaterToken(t *testing.T) {
 			expectCode(t, err, connect.CodeUnauthenticated)
 		})
 	}
+}
+
+func TestKnownIssueRepeatedRevocationWithoutItsLedgersEndsNoLaterToken(t *testing.T) {
+	t.Parallel()
+	ctx, p := startGatewayPair(t)
+	request := &pb.RevokeTokenRequest{Participant: "alice", RequestId: "first"}
+	_, err := p.operators[1].RevokeToken(ctx, request)
+	require.NoError(t, err)
+	alice := p.issueMemberClient(ctx, t)
+	p.ledgerFilter.isBlocked.Store(new(func([]byte) bool { return true }))
+	_, err = p.operators[0].RevokeToken(ctx, request)
+	expectCode(t, err, connect.CodeUnavailable)
+	_, err = alice.GetIdentity(ctx, &pb.GetIdentityRequest{})
+	knownissue.ExpectFailure(t, "the token is revoked", err)
 }

@@ -93,10 +93,7 @@ func (g *Gateway) revokeRemovedMember(ctx context.Context, name string, earlierT
 	switch {
 	case err != nil:
 	case matches[name].isRemoved:
-		revocations, isListed := g.buildRevocations(ctx, getMemberRevocationID(name), name, removalTimeout)
-		if _, err = g.revokeTokens(ctx, revocations, name); err == nil && !isListed {
-			err = newUnlistedTokensError(name)
-		}
+		err = g.revokePresentTokens(ctx, name)
 	default:
 		g.addRevocations(0, earlierTokens...)
 		err = getFirstError(mapConcurrently(g.ledgers, func(ledger *ledgerGroup) *pb.Error {
@@ -104,6 +101,23 @@ func (g *Gateway) revokeRemovedMember(ctx context.Context, name string, earlierT
 		})...)
 	}
 	return err
+}
+
+// revokePresentTokens revokes the tokens of the removed member name. It stores no cutoff if the name has been added
+// again, because a new token may then precede the revocation on the ledgers.
+func (g *Gateway) revokePresentTokens(ctx context.Context, name string) *pb.Error {
+	revocations, isListed := g.buildRevocations(ctx, getMemberRevocationID(name), name, removalTimeout)
+	response, err := g.revokeTokens(ctx, revocations, name)
+	if err != nil {
+		return err
+	}
+	if !isListed {
+		return newUnlistedTokensError(name)
+	}
+	if matches, err := g.members.matchNames(ctx, []string{name}, nil); err != nil || !matches[name].isRemoved {
+		return err
+	}
+	return g.storeCutoff(revocations[0], "", response.UnreachableLedgers)
 }
 
 // newUnlistedTokensError reports that a token of participant from a clock that is ahead may still be valid.

@@ -5,118 +5,131 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
-	"github.com/cervane/cervane/internal/base/wait"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cervane/cervane/internal/server/auth"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const (
-	// cutoffSeparator separates the fields of a revocationCutoff in the ID of its entry.
-	cutoffSeparator = "/cutoff/"
-	// cutoffMargin separates a revocationCutoff from both the start and the answer of its call. It covers the default
-	// clock_skew_margin and the interval between an idle ledger's entries.
-	cutoffMargin = 3 * time.Second
-)
+// The date of a token from a clock that is ahead cannot show whether the token preceded a member's revocation. A
+// ledger's log can: a gateway reads the ledgers after it first sees a token, and a revocation that a ledger then lacks,
+// but stores before its call answers, follows the token.
 
-// revocationCutoff accompanies a member's revocation that was made without the registry's list. Each gateway that
-// reads it revokes by ID the member's postdated tokens that it had verified, or the registry had recorded, by timeMS.
+// cutoffSeparator separates the fields of a revocationCutoff in the ID of its entry.
+const cutoffSeparator = "/ledgers/"
+
+// revocationCutoff names the ledgers that stored a member's revocation before any attempt of its call succeeded.
 type revocationCutoff struct {
 	// entry has the expiry of the member's revocation.
 	entry              *pb.RevokedToken
 	memberRevocationID string
-	// timeMS is a time of the replicated groups, so that no gateway's clock affects the result.
-	timeMS int64
+	ledgerMask         uint64
 }
 
 func parseRevocationCutoff(entry *pb.RevokedToken) (_ revocationCutoff, isCutoff bool) {
-	id, timeText, _ := strings.Cut(entry.TokenId, cutoffSeparator)
-	timeMS, err := strconv.ParseInt(timeText, 10, 64)
-	return revocationCutoff{entry: entry, memberRevocationID: id, timeMS: timeMS}, err == nil
+	id, maskText, _ := strings.Cut(entry.TokenId, cutoffSeparator)
+	ledgerMask, err := strconv.ParseUint(maskText, 16, 64)
+	return revocationCutoff{entry: entry, memberRevocationID: id, ledgerMask: ledgerMask},
+		err == nil && !isRevocationExpired(entry, time.Now())
 }
 
-// ledgerClocks converts between the monotonic clock and the median of the ledgers' times. The latency of a sample makes
-// the result of either direction earlier, so that a cutoff covers no later token.
-type ledgerClocks struct {
-	mutex sync.Mutex
-	// samples is keyed by ledger number.
-	samples map[uint32]ledgerClockSample
+// coversToken reports whether the token with claims is dated after the revocation, but observation precedes it.
+func (c revocationCutoff) coversToken(claims auth.Claims, observation *pb.TokenObservation) bool {
+	return observation.GetLedgerMask()&c.ledgerMask != 0 && observation.RevocationExpiresAtMs < c.entry.ExpiresAtMs &&
+		isPostdated(claims, claims.Subject, c.entry) && getMemberRevocationID(claims.Subject) == c.memberRevocationID
 }
 
-// ledgerClockSample is a ledger's timeMS at an instant between sentAt and receivedAt.
-type ledgerClockSample struct {
-	timeMS             int64
-	sentAt, receivedAt time.Time
+// getMaskBit returns the bit of l in pb.TokenObservation.ledger_mask.
+func (l *ledgerGroup) getMaskBit() uint64 { return 1 << (l.number - 1) }
+
+// observedToken has a token's first observation on this gateway, which is replaced, never modified.
+type observedToken struct {
+	claims      auth.Claims
+	observation *pb.TokenObservation
 }
 
-func (c *ledgerClocks) setSample(ledger uint32, timeMS int64, sentAt time.Time) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.samples == nil {
-		c.samples = map[uint32]ledgerClockSample{}
-	}
-	c.samples[ledger] = ledgerClockSample{timeMS: timeMS, sentAt: sentAt, receivedAt: time.Now()}
-}
-
-// computeMedian returns the median of convert over the samples, or 0 without a sample.
-func (c *ledgerClocks) computeMedian(convert func(ledgerClockSample) int64) int64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var values []int64
-	for _, sample := range c.samples {
-		values = append(values, convert(sample))
-	}
-	if len(values) == 0 {
-		return 0
-	}
-	slices.Sort(values)
-	return (values[(len(values)-1)/2] + values[len(values)/2]) / 2
-}
-
-func (c *ledgerClocks) convertToLedgerTime(localTime time.Time) (timeMS int64) {
-	return c.computeMedian(func(sample ledgerClockSample) int64 {
-		return sample.timeMS + localTime.Sub(sample.receivedAt).Milliseconds()
+// observeTokens reads the ledgers if records has a participant's token without an observation. It returns copies of
+// records with their observations.
+func (g *Gateway) observeTokens(records []*pb.TokenRecord) []*pb.TokenRecord {
+	unobserved := slices.DeleteFunc(g.tokens.attachObservations(records), func(record *pb.TokenRecord) bool {
+		return record.Observation != nil || auth.Scope(record.Scope) != auth.ScopeParticipant
 	})
+	if len(unobserved) > 0 {
+		mapConcurrently(g.listLedgers(), func(ledger *ledgerGroup) bool {
+			isRead := g.readRevocations(context.Background(), ledger, probeTimeout)
+			if isRead {
+				g.tokens.addObservations(unobserved, ledger.getMaskBit())
+			}
+			return isRead
+		})
+	}
+	return g.tokens.attachObservations(records)
 }
 
-func (c *ledgerClocks) convertToLocalTime(timeMS int64) time.Time {
-	now := time.Now()
-	offsetMS := c.computeMedian(func(sample ledgerClockSample) int64 {
-		return timeMS - sample.timeMS + sample.sentAt.Sub(now).Milliseconds()
-	})
-	return now.Add(time.Duration(offsetMS) * time.Millisecond)
+func (r *tokenRegistry) attachObservations(records []*pb.TokenRecord) []*pb.TokenRecord {
+	copies := make([]*pb.TokenRecord, len(records))
+	for index, record := range records {
+		copies[index] = proto.CloneOf(record)
+		r.mutex.Lock()
+		copies[index].Observation = r.observed[record.TokenId].observation
+		r.mutex.Unlock()
+	}
+	return copies
 }
 
-// storeCutoff stores the cutoff of the member's revocation whose call began at startedAt. It stores none if the
-// client has left or another attempt has finished the call, because new tokens may then precede the cutoff.
-func (g *Gateway) storeCutoff(
-	ctx context.Context, revocation *pb.RevokedToken, startedAt time.Time, finishedCallID string,
-	unreachableLedgers []uint32,
-) *pb.Error {
-	if !wait.SleepUnlessDone(ctx, 2*cutoffMargin-time.Since(startedAt)) {
-		return getFirstError(getTokenEnd(ctx), g.members.host.convertError(ctx.Err()))
+// addObservations notes that the ledger with maskBit has been read since the tokens of records existed.
+func (r *tokenRegistry) addObservations(records []*pb.TokenRecord, maskBit uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.observed) >= maxCachedTokens {
+		clear(r.observed)
 	}
-	if err := g.refreshRevocations(ctx); err != nil || g.tokens.getRevocation(finishedCallID) != nil {
-		return err
+	for _, record := range records {
+		expiresAtMS := r.revoked[getMemberRevocationID(record.Subject)].GetExpiresAtMs()
+		if first := r.observed[record.TokenId].observation; first == nil || first.RevocationExpiresAtMs == expiresAtMS {
+			r.observed[record.TokenId] = observedToken{
+				claims:      convertTokenRecord(record),
+				observation: &pb.TokenObservation{LedgerMask: first.GetLedgerMask() | maskBit, RevocationExpiresAtMs: expiresAtMS},
+			}
+		}
 	}
-	timeMS := g.tokens.ledgerClocks.convertToLedgerTime(startedAt.Add(cutoffMargin))
+}
+
+// storeCutoff stores the cutoff of a member's revocation that all ledgers but unreachableLedgers have stored. It stores
+// none if another attempt has finished the call, because a new token may then precede the revocation on the ledgers.
+func (g *Gateway) storeCutoff(revocation *pb.RevokedToken, finishedCallID string, unreachableLedgers []uint32) *pb.Error {
+	ledgers := g.listReachableLedgers(unreachableLedgers)
+	if finishedCallID != "" {
+		isRead := mapConcurrently(ledgers, func(ledger *ledgerGroup) bool {
+			return g.readRevocations(context.Background(), ledger, revocationDelay)
+		})
+		if !slices.Contains(isRead, true) {
+			return errRevocationsUnknown
+		}
+		if g.tokens.getRevocation(finishedCallID) != nil {
+			return nil
+		}
+	}
+	var ledgerMask uint64
+	for _, ledger := range ledgers {
+		ledgerMask |= ledger.getMaskBit()
+	}
 	entry := &pb.RevokedToken{
-		TokenId: revocation.TokenId + cutoffSeparator + strconv.FormatInt(timeMS, 10), ExpiresAtMs: revocation.ExpiresAtMs,
+		TokenId: revocation.TokenId + cutoffSeparator + strconv.FormatUint(ledgerMask, 16), ExpiresAtMs: revocation.ExpiresAtMs,
 	}
 	g.addRevocations(0, entry)
 	return g.storeOnReachableLedgers(entry, unreachableLedgers)
 }
 
-// addCutoff applies cutoff to the verified tokens, and queues it for completeRevocations.
+// addCutoff applies cutoff to the observed tokens, and queues it for completeRevocations.
 func (r *tokenRegistry) addCutoff(cutoff revocationCutoff) {
-	cutoffTime := r.ledgerClocks.convertToLocalTime(cutoff.timeMS)
 	var further []*pb.RevokedToken
 	r.mutex.Lock()
 	r.cutoffs = append(r.cutoffs, cutoff)
-	for _, token := range r.verified {
-		if subject := token.claims.Subject; token.verifiedAt.Before(cutoffTime) &&
-			isPostdated(token.claims, subject, cutoff.entry) && getMemberRevocationID(subject) == cutoff.memberRevocationID {
+	for _, token := range r.observed {
+		if cutoff.coversToken(token.claims, token.observation) {
 			further = append(further, newFurtherRevocation(token.claims, cutoff.entry))
 		}
 	}
@@ -146,9 +159,7 @@ func (g *Gateway) completeRevocations(ctx context.Context) {
 			continue
 		}
 		err := g.visitTokenRecords(ctx, &pb.TokensQuery{Subject: participant}, func(record *pb.TokenRecord) {
-			// RecordedAtMs is 0 before version 5.
-			isEarlier := record.RecordedAtMs != 0 && record.RecordedAtMs <= cutoff.timeMS
-			if claims := convertTokenRecord(record); isEarlier && isPostdated(claims, participant, cutoff.entry) {
+			if claims := convertTokenRecord(record); cutoff.coversToken(claims, record.Observation) {
 				g.addRevocations(0, newFurtherRevocation(claims, cutoff.entry))
 			}
 		})

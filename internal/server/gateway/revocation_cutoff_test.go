@@ -2,6 +2,9 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"maps"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +15,7 @@ import (
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/server/auth"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 func TestCutoffCoversOnlyEarlierTokensOfFastClock(t *testing.T) {
@@ -23,7 +27,7 @@ func TestCutoffCoversOnlyEarlierTokensOfFastClock(t *testing.T) {
 			g, earlierClient := p.gateways[0], p.newPostdatedClient(ctx, t)
 			if !isVerified {
 				g.tokens.mutex.Lock()
-				clear(g.tokens.verified)
+				clear(g.tokens.observed)
 				g.tokens.mutex.Unlock()
 			}
 			p.registryFilter.isBlocked.Store(new(func([]byte) bool { return true }))
@@ -48,18 +52,70 @@ func TestCutoffCoversOnlyEarlierTokensOfFastClock(t *testing.T) {
 	}
 }
 
-func TestLedgerClocksIgnoreAMinorityOfWrongTimes(t *testing.T) {
+// usePostdatedToken uses a token of alice from a clock that is 1 hour ahead on the first gateway, without a listing.
+func (p *gatewayPair) usePostdatedToken(ctx context.Context, t *testing.T) (alice serviceClient) {
+	issueTime := time.Now().Add(time.Hour)
 	synctest.Test(t, func(t *testing.T) {
-		var clocks ledgerClocks
-		now := time.Now()
-		for index, timeMS := range []int64{1, 8_000, 12_000, 3_600_000} {
-			clocks.setSample(uint32(index+1), timeMS, now)
-		}
-		timeMS := clocks.convertToLedgerTime(now.Add(time.Second))
-		if offset := clocks.convertToLocalTime(timeMS).Sub(now); timeMS != 11_000 || offset != time.Second {
-			t.Errorf("time_ms=%d and offset=%s, expected 11000 and 1s", timeMS, offset)
-		}
+		time.Sleep(time.Until(issueTime))
+		alice = p.newClient(t, 0, auth.ScopeParticipant, "alice")
 	})
+	_, err := alice.GetIdentity(ctx, &pb.GetIdentityRequest{})
+	require.NoError(t, err)
+	return alice
+}
+
+func TestCheckedRevocationCoversUnrecordedTokenOfAnotherGateway(t *testing.T) {
+	t.Parallel()
+	for name, isRemoval := range map[string]bool{"RevokeToken": false, "RemoveMember": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, p := startGatewayPair(t)
+			g, alice := p.gateways[0], p.usePostdatedToken(ctx, t)
+			// This is all that recordTokens achieves without the registry.
+			g.observeTokens(slices.Collect(maps.Values(g.tokens.unrecorded)))
+			var err error
+			if isRemoval {
+				_, err = p.operators[1].RemoveMember(ctx, &pb.RemoveMemberRequest{Participant: "alice"})
+			} else {
+				_, err = p.operators[1].RevokeToken(ctx, &pb.RevokeTokenRequest{Participant: "alice"})
+			}
+			require.NoError(t, err)
+			g.pollLedgers(ctx, g.ledgers, time.Minute)
+			_, err = alice.GetIdentity(ctx, &pb.GetIdentityRequest{})
+			expectCode(t, err, connect.CodeUnauthenticated)
+		})
+	}
+}
+
+func TestKnownIssueMemberRevocationCoversUsedTokenWithoutAnObservation(t *testing.T) {
+	t.Parallel()
+	ctx, p := startGatewayPair(t)
+	g, alice := p.gateways[0], p.usePostdatedToken(ctx, t)
+	_, err := p.operators[1].RevokeToken(ctx, &pb.RevokeTokenRequest{Participant: "alice"})
+	require.NoError(t, err)
+	g.pollLedgers(ctx, g.ledgers, time.Minute)
+	if _, err = alice.GetIdentity(ctx, &pb.GetIdentityRequest{}); err == nil {
+		err = errors.New("the token is still valid")
+	} else if connect.CodeOf(err) == connect.CodeUnauthenticated {
+		err = nil
+	}
+	knownissue.ExpectFailure(t, "still valid", err)
+}
+
+func TestCutoffNeedsAnEarlierObservationOfOneOfItsLedgers(t *testing.T) {
+	expiresAtMS := time.Now().Add(auth.MaxTokenLifetime).UnixMilli()
+	cutoff, _ := parseRevocationCutoff(
+		&pb.RevokedToken{TokenId: getMemberRevocationID("alice") + cutoffSeparator + "6", ExpiresAtMs: expiresAtMS})
+	claims := auth.Claims{Scope: auth.ScopeParticipant, Subject: "alice", IssuedAtMS: time.Now().Add(time.Hour).UnixMilli()}
+	for observation, isCovered := range map[*pb.TokenObservation]bool{
+		nil: false, {LedgerMask: 1}: false, {LedgerMask: 3}: true,
+		{LedgerMask: 7, RevocationExpiresAtMs: expiresAtMS}:     false,
+		{LedgerMask: 7, RevocationExpiresAtMs: expiresAtMS - 1}: true,
+	} {
+		if cutoff.coversToken(claims, observation) != isCovered {
+			t.Errorf("coversToken = %t for observation={%v}", !isCovered, observation)
+		}
+	}
 }
 
 // slowRegistryLink is a slowLink whose answers are an empty pb.RegistryResult.

@@ -274,14 +274,13 @@ func (g *Gateway) readRevocations(ctx context.Context, ledger *ledgerGroup, time
 		readSequence := ledger.revocationSequence.Load()
 		pageCtx, cancel := context.WithTimeout(ctx, timeout)
 		// executeQuery would call recheckReader, and so this function.
-		sentAt, result := time.Now(), &pb.LedgerQueryResult{}
+		result := &pb.LedgerQueryResult{}
 		err := ledger.runLimitedQuery(pageCtx, pageCtx, newStatusQuery(readSequence), result)
 		cancel()
 		status := result.Status
 		if err != nil || status == nil {
 			return false
 		}
-		g.tokens.ledgerClocks.setSample(ledger.number, status.TimeMs, sentAt)
 		if status.RevocationSequence < readSequence {
 			// The ledger has been restored to an earlier state.
 			ledger.revocationSequence.Store(0)

@@ -29,11 +29,12 @@ type tokenRegistry struct {
 	// lastPoll is the last finished poll of the revocations, and lastAnswer the last one that a ledger has answered.
 	lastPoll, lastAnswer pollTime
 	// createdAt is the origin of the intervals of readSharedRevocations on the monotonic clock.
-	createdAt    time.Time
-	ledgerClocks ledgerClocks
+	createdAt time.Time
 
 	mutex    sync.Mutex
 	verified map[string]verifiedToken
+	// observed is keyed by token ID.
+	observed map[string]observedToken
 	// unrecorded holds the tokens that the registry has yet to confirm, by ID.
 	unrecorded map[string]*pb.TokenRecord
 	// revoked is keyed by a token ID, or a result of getMemberRevocationID. A revocation
@@ -56,7 +57,6 @@ type tokenRegistry struct {
 type verifiedToken struct {
 	claims     auth.Claims
 	keyContext context.Context
-	verifiedAt time.Time
 }
 
 // session is one call in progress.
@@ -71,6 +71,7 @@ func newTokenRegistry(verifier *auth.TokenVerifier) *tokenRegistry {
 		createdAt:  time.Now(),
 		loaded:     make(chan struct{}),
 		verified:   map[string]verifiedToken{},
+		observed:   map[string]observedToken{},
 		unrecorded: map[string]*pb.TokenRecord{},
 		revoked:    map[string]*pb.RevokedToken{},
 		missing:    map[uint32]map[string]*pb.RevokedToken{},
@@ -122,7 +123,7 @@ func (r *tokenRegistry) verifyToken(token string) (verifiedToken, *pb.Error) {
 		}
 		return verified, nil
 	}
-	verified.keyContext, verified.verifiedAt = r.verifier.GetKeyContext(), time.Now()
+	verified.keyContext = r.verifier.GetKeyContext()
 	var err error
 	verified.claims, err = r.verifier.VerifyToken(token)
 	if err != nil {

@@ -47,9 +47,10 @@ func convertTokenRecord(record *pb.TokenRecord) auth.Claims {
 
 // recordIssue lists a new token and the caller's action. Until then, the token must not leave the gateway.
 func (g *Gateway) recordIssue(ctx context.Context, claims auth.Claims) *pb.Error {
+	observed := g.observeTokens([]*pb.TokenRecord{buildTokenRecord(claims)})
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
-	records := &pb.TokenRecords{Tokens: []*pb.TokenRecord{buildTokenRecord(claims)}, SentAtMs: time.Now().UnixMilli()}
+	records := &pb.TokenRecords{Tokens: observed, SentAtMs: time.Now().UnixMilli()}
 	_, err := g.members.executeCommand(ctx, &pb.RegistryCommand{
 		Kind: &pb.RegistryCommand_RecordTokens{RecordTokens: records}, Action: newActionTemplate(ctx),
 	})
@@ -61,6 +62,7 @@ func (g *Gateway) recordTokens(ctx context.Context) *pb.Error {
 	g.tokens.mutex.Lock()
 	records := slices.Collect(maps.Values(g.tokens.unrecorded))
 	g.tokens.mutex.Unlock()
+	records = g.observeTokens(records)
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
 	for batch := range slices.Chunk(records, maxRecordedTokens) {

@@ -23,7 +23,7 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 	// A member's revocation is built before any wait, during which the client may repeat the call elsewhere and issue
 	// a new token.
 	var revocations []*pb.RevokedToken
-	startedAt, isListed, finishedCallID := time.Now(), true, ""
+	isListed, finishedCallID := true, ""
 	if name := request.Participant; request.Token+request.TokenId == "" && swap.ValidateParticipant("participant", name) == nil {
 		revocations, isListed = g.buildRevocations(ctx, getMemberRevocationID(name), name, tokenListTimeout)
 		finishedCallID = getFinishedCallID(callKey)
@@ -63,8 +63,8 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 				"participant=%q with a later date, which the registry has listed too late", request.Participant)
 		}
 	}
-	if !isListed {
-		if err := g.storeCutoff(ctx, revocations[0], startedAt, finishedCallID, response.UnreachableLedgers); err != nil {
+	if request.Participant != "" {
+		if err := g.storeCutoff(revocations[0], finishedCallID, response.UnreachableLedgers); err != nil {
 			return nil, newUnfinishedCallError(err)
 		}
 	}
@@ -83,13 +83,16 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 	return response, nil
 }
 
+func (g *Gateway) listReachableLedgers(unreachableLedgers []uint32) []*ledgerGroup {
+	return slices.DeleteFunc(slices.Clone(g.ledgers), func(ledger *ledgerGroup) bool {
+		return slices.Contains(unreachableLedgers, ledger.number)
+	})
+}
+
 // storeOnReachableLedgers sends entry to the ledgers that are not in unreachableLedgers, of which there must be one.
 // It fails if none stores it.
 func (g *Gateway) storeOnReachableLedgers(entry *pb.RevokedToken, unreachableLedgers []uint32) *pb.Error {
-	ledgers := slices.DeleteFunc(slices.Clone(g.ledgers), func(ledger *ledgerGroup) bool {
-		return slices.Contains(unreachableLedgers, ledger.number)
-	})
-	errs := mapConcurrently(ledgers, func(ledger *ledgerGroup) *pb.Error {
+	errs := mapConcurrently(g.listReachableLedgers(unreachableLedgers), func(ledger *ledgerGroup) *pb.Error {
 		return ledger.storeRevocations([]*pb.RevokedToken{entry})
 	})
 	if slices.Contains(errs, nil) {

@@ -75,7 +75,7 @@ func (s *state) applyCommand(
 		if sentAtMS := kind.RecordTokens.GetSentAtMs(); sentAtMS != 0 && entry.Version >= 4 {
 			timeMS = min(timeMS, sentAtMS)
 		}
-		s.tokens.setRecordTimes(kind.RecordTokens.GetTokens(), entry, timeMS)
+		s.tokens.prepareRecords(kind.RecordTokens.GetTokens(), entry, timeMS)
 		s.tokens.recordTokens(kind.RecordTokens.GetTokens(), timeMS)
 	case *pb.RegistryCommand_RecordActions:
 		if entry.Version < 3 {

@@ -31,31 +31,33 @@ type tokenTable struct {
 // advanceTime runs before each entry.
 func (t *tokenTable) advanceTime(entry *machine.Entry) {
 	if entry.Version >= timeGapVersion {
-		if t.entryTimeMS == 0 {
-			t.dateEarlierRecords(entry.TimeMS)
-		}
 		t.skippedMS += machine.GetTimeGapMS(t.entryTimeMS, entry.TimeMS)
 		t.entryTimeMS = entry.TimeMS
 	}
 }
 
-// dateEarlierRecords sets RecordedAtMs of the records that predate timeGapVersion to timeMS.
-func (t *tokenTable) dateEarlierRecords(timeMS int64) {
-	for _, record := range t.listRecords() {
-		dated := proto.CloneOf(record)
-		dated.RecordedAtMs = timeMS
-		t.byID.ReplaceOrInsert(dated)
-		t.bySubject.ReplaceOrInsert(dated)
-	}
-}
-
-// setRecordTimes prepares the records of a command for recordTokens with timeMS.
-func (t *tokenTable) setRecordTimes(records []*pb.TokenRecord, entry *machine.Entry, timeMS int64) {
+// prepareRecords prepares the records of a command for recordTokens with timeMS.
+func (t *tokenTable) prepareRecords(records []*pb.TokenRecord, entry *machine.Entry, timeMS int64) {
 	if entry.Version >= timeGapVersion {
 		for _, record := range records {
 			record.SkippedBeforeMs = t.skippedMS - (entry.TimeMS - timeMS)
-			record.RecordedAtMs = entry.TimeMS
+			t.keepFirstObservation(record)
 		}
+	}
+}
+
+// keepFirstObservation gives record and the stored record of its token the first of their observations.
+func (t *tokenTable) keepFirstObservation(record *pb.TokenRecord) {
+	if t.byID == nil {
+		return
+	}
+	previous, isStored := t.byID.Get(record)
+	record.Observation = cmp.Or(previous.GetObservation(), record.Observation)
+	if isStored && previous.Observation != record.Observation {
+		observed := proto.CloneOf(previous)
+		observed.Observation = record.Observation
+		t.byID.ReplaceOrInsert(observed)
+		t.bySubject.ReplaceOrInsert(observed)
 	}
 }
 
@@ -94,7 +96,6 @@ func (t *tokenTable) recordTokens(records []*pb.TokenRecord, timeMS int64) {
 				// A renewal by a gateway of release 0.3.0 has neither field.
 				record.AncestorIds, record.RenewableUntilMs = previous.AncestorIds, previous.RenewableUntilMs
 			}
-			record.RecordedAtMs = cmp.Or(previous.GetRecordedAtMs(), record.RecordedAtMs)
 			t.byID.ReplaceOrInsert(record)
 			t.bySubject.ReplaceOrInsert(record)
 		}

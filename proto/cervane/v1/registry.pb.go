@@ -467,8 +467,8 @@ type TokenRecord struct {
 	// Set by the registry, from version 5: RegistrySnapshot.skipped_ms when it stored the record, less the lead of its
 	// time over the gateway's. The record expires later by the present skipped_ms less this value.
 	SkippedBeforeMs int64 `protobuf:"varint,9,opt,name=skipped_before_ms,json=skippedBeforeMs,proto3" json:"skipped_before_ms,omitempty"`
-	// Set by the registry, from version 5: the time of the first entry of that version at which it held the token.
-	RecordedAtMs  int64 `protobuf:"varint,10,opt,name=recorded_at_ms,json=recordedAtMs,proto3" json:"recorded_at_ms,omitempty"`
+	// Set for a participant's token if a ledger answered its gateway. From version 5, the registry keeps the first.
+	Observation   *TokenObservation `protobuf:"bytes,11,opt,name=observation,proto3" json:"observation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,9 +566,64 @@ func (x *TokenRecord) GetSkippedBeforeMs() int64 {
 	return 0
 }
 
-func (x *TokenRecord) GetRecordedAtMs() int64 {
+func (x *TokenRecord) GetObservation() *TokenObservation {
 	if x != nil {
-		return x.RecordedAtMs
+		return x.Observation
+	}
+	return nil
+}
+
+// TokenObservation is the result of a read of the ledgers that began after a token existed.
+type TokenObservation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Bit N-1 is set if ledger N answered.
+	LedgerMask uint64 `protobuf:"varint,1,opt,name=ledger_mask,json=ledgerMask,proto3" json:"ledger_mask,omitempty"`
+	// No revocation of the token's member on those ledgers had a later expiry.
+	RevocationExpiresAtMs int64 `protobuf:"varint,2,opt,name=revocation_expires_at_ms,json=revocationExpiresAtMs,proto3" json:"revocation_expires_at_ms,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *TokenObservation) Reset() {
+	*x = TokenObservation{}
+	mi := &file_cervane_v1_registry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenObservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenObservation) ProtoMessage() {}
+
+func (x *TokenObservation) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_registry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenObservation.ProtoReflect.Descriptor instead.
+func (*TokenObservation) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TokenObservation) GetLedgerMask() uint64 {
+	if x != nil {
+		return x.LedgerMask
+	}
+	return 0
+}
+
+func (x *TokenObservation) GetRevocationExpiresAtMs() int64 {
+	if x != nil {
+		return x.RevocationExpiresAtMs
 	}
 	return 0
 }
@@ -584,7 +639,7 @@ type TokenRecords struct {
 
 func (x *TokenRecords) Reset() {
 	*x = TokenRecords{}
-	mi := &file_cervane_v1_registry_proto_msgTypes[5]
+	mi := &file_cervane_v1_registry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +651,7 @@ func (x *TokenRecords) String() string {
 func (*TokenRecords) ProtoMessage() {}
 
 func (x *TokenRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_registry_proto_msgTypes[5]
+	mi := &file_cervane_v1_registry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +664,7 @@ func (x *TokenRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecords.ProtoReflect.Descriptor instead.
 func (*TokenRecords) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TokenRecords) GetTokens() []*TokenRecord {
@@ -642,7 +697,7 @@ type TokensQuery struct {
 
 func (x *TokensQuery) Reset() {
 	*x = TokensQuery{}
-	mi := &file_cervane_v1_registry_proto_msgTypes[6]
+	mi := &file_cervane_v1_registry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +709,7 @@ func (x *TokensQuery) String() string {
 func (*TokensQuery) ProtoMessage() {}
 
 func (x *TokensQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_registry_proto_msgTypes[6]
+	mi := &file_cervane_v1_registry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +722,7 @@ func (x *TokensQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokensQuery.ProtoReflect.Descriptor instead.
 func (*TokensQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TokensQuery) GetTokenId() string {
@@ -729,7 +784,7 @@ type RegistryQuery struct {
 
 func (x *RegistryQuery) Reset() {
 	*x = RegistryQuery{}
-	mi := &file_cervane_v1_registry_proto_msgTypes[7]
+	mi := &file_cervane_v1_registry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +796,7 @@ func (x *RegistryQuery) String() string {
 func (*RegistryQuery) ProtoMessage() {}
 
 func (x *RegistryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_registry_proto_msgTypes[7]
+	mi := &file_cervane_v1_registry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +809,7 @@ func (x *RegistryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryQuery.ProtoReflect.Descriptor instead.
 func (*RegistryQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegistryQuery) GetKind() isRegistryQuery_Kind {
@@ -871,7 +926,7 @@ type RegistryResult struct {
 
 func (x *RegistryResult) Reset() {
 	*x = RegistryResult{}
-	mi := &file_cervane_v1_registry_proto_msgTypes[8]
+	mi := &file_cervane_v1_registry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +938,7 @@ func (x *RegistryResult) String() string {
 func (*RegistryResult) ProtoMessage() {}
 
 func (x *RegistryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_registry_proto_msgTypes[8]
+	mi := &file_cervane_v1_registry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +951,7 @@ func (x *RegistryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryResult.ProtoReflect.Descriptor instead.
 func (*RegistryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RegistryResult) GetError() *Error {
@@ -1009,7 +1064,7 @@ type RegistrySnapshot struct {
 
 func (x *RegistrySnapshot) Reset() {
 	*x = RegistrySnapshot{}
-	mi := &file_cervane_v1_registry_proto_msgTypes[9]
+	mi := &file_cervane_v1_registry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1076,7 @@ func (x *RegistrySnapshot) String() string {
 func (*RegistrySnapshot) ProtoMessage() {}
 
 func (x *RegistrySnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_registry_proto_msgTypes[9]
+	mi := &file_cervane_v1_registry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1089,7 @@ func (x *RegistrySnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrySnapshot.ProtoReflect.Descriptor instead.
 func (*RegistrySnapshot) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegistrySnapshot) GetFormatVersion() uint32 {
@@ -1131,7 +1186,7 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\rActionBatches\x121\n" +
 	"\abatches\x18\x01 \x03(\v2\x17.cervane.v1.ActionBatchR\abatches\";\n" +
 	"\vMemberNames\x12,\n" +
-	"\x05names\x18\x01 \x03(\v2\x16.cervane.v1.MemberNameR\x05names\"\xd9\x02\n" +
+	"\x05names\x18\x01 \x03(\v2\x16.cervane.v1.MemberNameR\x05names\"\xf9\x02\n" +
 	"\vTokenRecord\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x18\n" +
@@ -1142,9 +1197,13 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\x06issuer\x18\x06 \x01(\tR\x06issuer\x12!\n" +
 	"\fancestor_ids\x18\a \x03(\tR\vancestorIds\x12,\n" +
 	"\x12renewable_until_ms\x18\b \x01(\x03R\x10renewableUntilMs\x12*\n" +
-	"\x11skipped_before_ms\x18\t \x01(\x03R\x0fskippedBeforeMs\x12$\n" +
-	"\x0erecorded_at_ms\x18\n" +
-	" \x01(\x03R\frecordedAtMs\"]\n" +
+	"\x11skipped_before_ms\x18\t \x01(\x03R\x0fskippedBeforeMs\x12>\n" +
+	"\vobservation\x18\v \x01(\v2\x1c.cervane.v1.TokenObservationR\vobservationJ\x04\b\n" +
+	"\x10\v\"l\n" +
+	"\x10TokenObservation\x12\x1f\n" +
+	"\vledger_mask\x18\x01 \x01(\x04R\n" +
+	"ledgerMask\x127\n" +
+	"\x18revocation_expires_at_ms\x18\x02 \x01(\x03R\x15revocationExpiresAtMs\"]\n" +
 	"\fTokenRecords\x12/\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\x12\x1c\n" +
 	"\n" +
@@ -1205,46 +1264,48 @@ func file_cervane_v1_registry_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_registry_proto_rawDescData
 }
 
-var file_cervane_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_cervane_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_cervane_v1_registry_proto_goTypes = []any{
 	(*MemberName)(nil),           // 0: cervane.v1.MemberName
 	(*RegistryCommand)(nil),      // 1: cervane.v1.RegistryCommand
 	(*ActionBatches)(nil),        // 2: cervane.v1.ActionBatches
 	(*MemberNames)(nil),          // 3: cervane.v1.MemberNames
 	(*TokenRecord)(nil),          // 4: cervane.v1.TokenRecord
-	(*TokenRecords)(nil),         // 5: cervane.v1.TokenRecords
-	(*TokensQuery)(nil),          // 6: cervane.v1.TokensQuery
-	(*RegistryQuery)(nil),        // 7: cervane.v1.RegistryQuery
-	(*RegistryResult)(nil),       // 8: cervane.v1.RegistryResult
-	(*RegistrySnapshot)(nil),     // 9: cervane.v1.RegistrySnapshot
-	(*ActionBatch)(nil),          // 10: cervane.v1.ActionBatch
-	(*OperatorAction)(nil),       // 11: cervane.v1.OperatorAction
-	(*OperatorActionsQuery)(nil), // 12: cervane.v1.OperatorActionsQuery
-	(*Error)(nil),                // 13: cervane.v1.Error
+	(*TokenObservation)(nil),     // 5: cervane.v1.TokenObservation
+	(*TokenRecords)(nil),         // 6: cervane.v1.TokenRecords
+	(*TokensQuery)(nil),          // 7: cervane.v1.TokensQuery
+	(*RegistryQuery)(nil),        // 8: cervane.v1.RegistryQuery
+	(*RegistryResult)(nil),       // 9: cervane.v1.RegistryResult
+	(*RegistrySnapshot)(nil),     // 10: cervane.v1.RegistrySnapshot
+	(*ActionBatch)(nil),          // 11: cervane.v1.ActionBatch
+	(*OperatorAction)(nil),       // 12: cervane.v1.OperatorAction
+	(*OperatorActionsQuery)(nil), // 13: cervane.v1.OperatorActionsQuery
+	(*Error)(nil),                // 14: cervane.v1.Error
 }
 var file_cervane_v1_registry_proto_depIdxs = []int32{
 	3,  // 0: cervane.v1.RegistryCommand.register_members:type_name -> cervane.v1.MemberNames
 	3,  // 1: cervane.v1.RegistryCommand.import_members:type_name -> cervane.v1.MemberNames
-	5,  // 2: cervane.v1.RegistryCommand.record_tokens:type_name -> cervane.v1.TokenRecords
-	10, // 3: cervane.v1.RegistryCommand.record_actions:type_name -> cervane.v1.ActionBatch
+	6,  // 2: cervane.v1.RegistryCommand.record_tokens:type_name -> cervane.v1.TokenRecords
+	11, // 3: cervane.v1.RegistryCommand.record_actions:type_name -> cervane.v1.ActionBatch
 	2,  // 4: cervane.v1.RegistryCommand.record_action_batches:type_name -> cervane.v1.ActionBatches
-	11, // 5: cervane.v1.RegistryCommand.action:type_name -> cervane.v1.OperatorAction
-	10, // 6: cervane.v1.ActionBatches.batches:type_name -> cervane.v1.ActionBatch
+	12, // 5: cervane.v1.RegistryCommand.action:type_name -> cervane.v1.OperatorAction
+	11, // 6: cervane.v1.ActionBatches.batches:type_name -> cervane.v1.ActionBatch
 	0,  // 7: cervane.v1.MemberNames.names:type_name -> cervane.v1.MemberName
-	4,  // 8: cervane.v1.TokenRecords.tokens:type_name -> cervane.v1.TokenRecord
-	3,  // 9: cervane.v1.RegistryQuery.find_members:type_name -> cervane.v1.MemberNames
-	6,  // 10: cervane.v1.RegistryQuery.tokens:type_name -> cervane.v1.TokensQuery
-	12, // 11: cervane.v1.RegistryQuery.actions:type_name -> cervane.v1.OperatorActionsQuery
-	13, // 12: cervane.v1.RegistryResult.error:type_name -> cervane.v1.Error
-	4,  // 13: cervane.v1.RegistryResult.tokens:type_name -> cervane.v1.TokenRecord
-	11, // 14: cervane.v1.RegistryResult.actions:type_name -> cervane.v1.OperatorAction
-	0,  // 15: cervane.v1.RegistrySnapshot.members:type_name -> cervane.v1.MemberName
-	4,  // 16: cervane.v1.RegistrySnapshot.tokens:type_name -> cervane.v1.TokenRecord
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	5,  // 8: cervane.v1.TokenRecord.observation:type_name -> cervane.v1.TokenObservation
+	4,  // 9: cervane.v1.TokenRecords.tokens:type_name -> cervane.v1.TokenRecord
+	3,  // 10: cervane.v1.RegistryQuery.find_members:type_name -> cervane.v1.MemberNames
+	7,  // 11: cervane.v1.RegistryQuery.tokens:type_name -> cervane.v1.TokensQuery
+	13, // 12: cervane.v1.RegistryQuery.actions:type_name -> cervane.v1.OperatorActionsQuery
+	14, // 13: cervane.v1.RegistryResult.error:type_name -> cervane.v1.Error
+	4,  // 14: cervane.v1.RegistryResult.tokens:type_name -> cervane.v1.TokenRecord
+	12, // 15: cervane.v1.RegistryResult.actions:type_name -> cervane.v1.OperatorAction
+	0,  // 16: cervane.v1.RegistrySnapshot.members:type_name -> cervane.v1.MemberName
+	4,  // 17: cervane.v1.RegistrySnapshot.tokens:type_name -> cervane.v1.TokenRecord
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_registry_proto_init() }
@@ -1266,7 +1327,7 @@ func file_cervane_v1_registry_proto_init() {
 		(*RegistryCommand_RecordActions)(nil),
 		(*RegistryCommand_RecordActionBatches)(nil),
 	}
-	file_cervane_v1_registry_proto_msgTypes[7].OneofWrappers = []any{
+	file_cervane_v1_registry_proto_msgTypes[8].OneofWrappers = []any{
 		(*RegistryQuery_MembersFromIndex)(nil),
 		(*RegistryQuery_FindMembers)(nil),
 		(*RegistryQuery_Tokens)(nil),
@@ -1278,7 +1339,7 @@ func file_cervane_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_registry_proto_rawDesc), len(file_cervane_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
