@@ -24,8 +24,18 @@ Only its oldest retained outcome dated a shard's expired ones, so the period sta
 horizon, which the audit uses unless it advances with the clock. Assuming that a shard holds the whole open day was rejected: a shard of release 0.3.0
 did not, so after an upgrade the audit could pass outcomes that it has not read. Test: `TestAuditCoversAnOpenDayBeforeItsFirstOutcome`.
 
-## Still open
+## The statements of a long day
 
-The statements of a day that is longer than `history_retention` are not compared with its events. The close that writes them also
-lets those events expire: `TestKnownIssueEventsOfTheLastClosedDayAreRetained`. A prototype sealed each day with its own start as
-`next_from_ms`, and the audit then compared it. That retains two such days instead of one: up to 16 days with only automatic closes.
+The close that wrote the statements of a day longer than `history_retention` also let its events expire, so no audit compared them.
+A seal's `next_from_ms` is only a lower bound, so the closer now sets it to the day's own start, and no replicated rule changes. The default
+period includes that day. The cluster's first day is excepted, because its first events may have expired before its close.
+
+**Cost.** Ledgers and shards retain two such days instead of one: up to 16 days with only automatic closes. A daily close with the default retention costs nothing.
+The default audit reads both days, so during a ledger's outage it needs `--since` once they together exceed `history_retention`.
+An audit whose `--since` is within the last closed day reads all of that day's events.
+
+**Review.** The first version retained from the day's first batch. The audit starts at the previous cut-off, so a shard's earlier outcome
+could expire within its period; the seal now has that cut-off. Three tests expected the expiry at the day's own close. They expect the
+same expiry at the next close, with the same limits, which an independent review has checked.
+
+**Tests.** `TestEventsOfTheLastClosedDayAreRetained` and `TestOpenDayIsAuditedUntilItsCloseExpiresIt`.

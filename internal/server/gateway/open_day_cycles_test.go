@@ -18,5 +18,7 @@ func TestFinishedCycleIsKeptUntilItsDayIsClosed(t *testing.T) {
 		t.Fatalf("cycles=%v after history_retention, expected the one of the open day", listed.Cycles)
 	}
 	f.closeDay(t, "2020-01-02", false)
+	// The last closed day is retained for the audit.
+	f.closeDay(t, "2020-01-03", false)
 	f.waitForExpiry(t, "open-day")
 }

@@ -200,7 +200,10 @@ func TestHistoryExpiresAfterASingleClose(t *testing.T) {
 	for _, step := range []struct {
 		elapsedMS    int64
 		expectedDate uint32
-	}{{8*swap.DayMS - 1, monday}, {8 * swap.DayMS, monday + 6}, {15 * swap.DayMS, monday + 6}} {
+	}{
+		{8*swap.DayMS - 1, monday}, {8 * swap.DayMS, monday + 6}, {15 * swap.DayMS, monday + 6},
+		{16 * swap.DayMS, monday + 14},
+	} {
 		f.timeMS = startTimeMS + step.elapsedMS
 		f.applyText(1, fmt.Sprintf(`transfer {request_id: "%d" payer: "$issuer" payee: "alice" amount: 1}`, f.timeMS))
 		f.advanceCloses()
@@ -215,6 +218,19 @@ func TestHistoryExpiresAfterASingleClose(t *testing.T) {
 	}}))
 	if actual, expected := f.ledgers[0].GetRetainedFromMS(), startTimeMS+8*swap.DayMS; actual != expected {
 		t.Errorf("GetRetainedFromMS() = %d, expected %d", actual, expected)
+	}
+}
+
+// The audit compares a day's statements with these events. See journal/bug-audit-refuses-open-day.md.
+func TestEventsOfTheLastClosedDayAreRetained(t *testing.T) {
+	f := newFixture(t)
+	f.closeDay(monday)
+	f.depositFunds(0, 1)
+	f.timeMS += 8 * swap.DayMS
+	f.depositFunds(0, 1)
+	f.closeDay(monday + 8)
+	if retainedFromMS := f.getRetainedFromMS(); retainedFromMS != startTimeMS {
+		t.Errorf("the history is retained from time_ms=%d, expected %d", retainedFromMS, startTimeMS)
 	}
 }
 

@@ -22,21 +22,6 @@ func TestKnownIssueHistoryIsBoundedWhileLedgerIsDown(t *testing.T) {
 	knownissue.ExpectFailure(t, "retains 30 days", err)
 }
 
-// The audit compares a day's statements with these events. See journal/bug-audit-refuses-open-day.md.
-func TestKnownIssueEventsOfTheLastClosedDayAreRetained(t *testing.T) {
-	f := newFixture(t)
-	f.closeDay(monday)
-	f.depositFunds(0, 1)
-	f.timeMS += 8 * swap.DayMS
-	f.depositFunds(0, 1)
-	f.closeDay(monday + 8)
-	var err error
-	if retainedFromMS := f.getRetainedFromMS(); retainedFromMS != startTimeMS {
-		err = fmt.Errorf("the history is retained from time_ms=%d, expected %d", retainedFromMS, startTimeMS)
-	}
-	knownissue.ExpectFailure(t, "is retained from", err)
-}
-
 // getRetainedFromMS returns the start of the history that ledger 1 retains if no cycle is unfinished.
 func (f *fixture) getRetainedFromMS() int64 {
 	retain := &pb.RetainCommand{Shard: 1, ShardCount: 1, FirstTimeoutMs: f.timeMS}

@@ -72,9 +72,11 @@ type dayCollector struct {
 	paidAmount money.Total
 	// postedCount is day.PostedCount with the posts that followed the cut-off in its log entry.
 	postedCount uint64
-	// nextAfterCursor and nextFromMS are the fields of pb.DaySeal.
+	// Every record of a later day has a cursor above nextAfterCursor, and a time of at least nextFromMS.
 	nextAfterCursor uint64
 	nextFromMS      int64
+	// startMS is the time of the first batch, or of the cut-off if that is earlier.
+	startMS int64
 
 	// lastCursor is that of the last batch that has been collected.
 	lastCursor uint64
@@ -89,6 +91,7 @@ func newDayCollector(day, previous *pb.LedgerDay, accountCount int, debtsCursor 
 		changes: make([]int64, accountCount), laterChanges: make([]int64, accountCount),
 		laterPayments: map[obligationKey]*laterPayments{}, references: map[obligationKey]debtReferences{},
 		nextAfterCursor: day.CutOffCursor, nextFromMS: day.CutOffAtMs, postedCount: day.PostedCount,
+		startMS: day.CutOffAtMs,
 	}
 }
 
@@ -107,7 +110,7 @@ func (c *dayCollector) collectBatch(cursor uint64, batch []byte) error {
 			c.collectChange(cursor)
 		}
 	}
-	c.lastCursor = cursor
+	c.lastCursor, c.startMS = cursor, min(c.startMS, c.reader.TimeMS)
 	return c.reader.GetError()
 }
 

@@ -76,6 +76,15 @@ func (c *Closer) writeStatements(ctx context.Context, ledger uint32, day, previo
 		NextFromMs: collector.nextFromMS,
 		LastCursor: collector.lastCursor,
 	}
+	// The day's own events stay until the next close, so that the audit can compare them with the statements.
+	// Only the cluster's first day has CompleteFromMs, and its first events may have expired already.
+	if day.CompleteFromMs == 0 {
+		seal.NextFromMs = collector.startMS
+	}
+	// The audit's default period starts at the previous cut-off, and a shard's outcome can precede every ledger's batch.
+	if previous != nil {
+		seal.NextFromMs = min(seal.NextFromMs, previous.CutOffAtMs)
+	}
 	// The writer's only error is that of the store, which is in err.
 	_ = writer.FinishDay(seal)
 	if err != nil {

@@ -1408,6 +1408,7 @@ type DaySeal struct {
 	IndexSha256 []byte           `protobuf:"bytes,3,opt,name=index_sha256,json=indexSha256,proto3" json:"index_sha256,omitempty"`
 	Totals      *DayTotals       `protobuf:"bytes,4,opt,name=totals,proto3" json:"totals,omitempty"`
 	// Every record of a later day has a cursor above next_after_cursor, and a time of at least next_from_ms.
+	// History is retained from next_from_ms, which is therefore the start of this day unless it is the first.
 	NextAfterCursor uint64 `protobuf:"varint,5,opt,name=next_after_cursor,json=nextAfterCursor,proto3" json:"next_after_cursor,omitempty"`
 	NextFromMs      int64  `protobuf:"varint,6,opt,name=next_from_ms,json=nextFromMs,proto3" json:"next_from_ms,omitempty"`
 	// The last batch that was read for the statements.

@@ -37,13 +37,16 @@ func (s *paymentSum) addPayment(seed maphash.Seed, paid payment, amount int64) {
 
 // AuditDays runs VerifyDays on closedDays, which are consecutive. It also checks that the statements hold exactly the
 // payments of the ledgers' events, and the right unpaid amount of each debt that those events post, for each day whose
-// events are retained and start at sinceMS or later.
+// events are retained and start at sinceMS or later. The last of several days is compared whatever sinceMS is.
 func AuditDays(
 	ctx context.Context, source archive.Source, events EventSource, closedDays []*pb.BusinessDay, sinceMS int64,
 ) (audit.DayReport, error) {
 	v := newDayVerifier(source)
 	var previous *pb.BusinessDay
-	for _, day := range closedDays {
+	for index, day := range closedDays {
+		if previous != nil && index == len(closedDays)-1 {
+			sinceMS = 0
+		}
 		err := v.verifyDay(ctx, day.Date)
 		if err == nil && (previous != nil || day.PreviousDate == "") {
 			err = v.compareDay(ctx, events, day, previous, sinceMS)

@@ -30,7 +30,7 @@ func FindDefaultSinceMS(
 	retentionSinceMS := GetEarliestSinceMS(network, nowMS)
 	listContext, cancel := context.WithTimeout(ctx, dayListTimeout)
 	defer cancel()
-	closedDay, hasDays, err := findLastClosedDay(listContext, api)
+	closedDay, hasDays, err := findExpirableDay(listContext, api)
 	var openDaySinceMS int64
 	for _, ledger := range closedDay.GetLedgers() {
 		openDaySinceMS = max(openDaySinceMS, ledger.CutOffAtMs+1+getLeadMS(network))
@@ -125,7 +125,7 @@ func FindCompleteSinceMS(
 ) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(timeout, DefaultUnreachableTimeout))
 	defer cancel()
-	closedDay, hasDays, err := findLastClosedDay(ctx, api)
+	closedDay, hasDays, err := findExpirableDay(ctx, api)
 	if err != nil || !hasDays {
 		return math.MaxInt64, err
 	}
@@ -148,18 +148,36 @@ func FindCompleteSinceMS(
 	return slices.Max(startsMS) + getLeadMS(network), nil
 }
 
-// findLastClosedDay returns nil if no day is closed. hasDays is true from the first cut-off on.
-func findLastClosedDay(ctx context.Context, api *client.Client) (closedDay *pb.BusinessDay, hasDays bool, err error) {
+// findExpirableDay returns the latest closed day whose events may expire, or nil. That is the last closed day only if it
+// is the first, or an earlier release has closed it. hasDays is true from the first cut-off on.
+func findExpirableDay(ctx context.Context, api *client.Client) (closedDay *pb.BusinessDay, hasDays bool, err error) {
+	var previousDay *pb.BusinessDay
 	for day, err := range api.IterateDays(ctx, "") {
 		if err != nil {
 			return nil, false, fmt.Errorf("list the days: %w", err)
 		}
 		hasDays = true
 		if day.Phase == pb.DayClosed {
-			closedDay = day
+			previousDay, closedDay = closedDay, day
 		}
 	}
-	return closedDay, hasDays, nil
+	reader := &Follower{api: api}
+	reads, ctx := errgroup.WithContext(ctx)
+	for _, ledger := range previousDay.GetLedgers() {
+		reads.Go(func() error {
+			_, err := readRecord(ctx, reader.followLedgerRecords(ledger.Ledger), ledger.NextAfterCursor, false, hasTime)
+			if err != nil {
+				return fmt.Errorf("read the events of ledger=%d: %w", ledger.Ledger, err)
+			}
+			return nil
+		})
+	}
+	if err := reads.Wait(); client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED {
+		return closedDay, true, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	return cmp.Or(previousDay, closedDay), hasDays, nil
 }
 
 // findCutOff returns nil if day is nil or lacks ledger.
@@ -227,7 +245,7 @@ func (f *Follower) checkHistoryStart(ctx context.Context, stream groupStream, ti
 		listContext, cancel := context.WithTimeout(ctx, dayListTimeout)
 		defer cancel()
 		var closedDay *pb.BusinessDay
-		if closedDay, _, err = findLastClosedDay(listContext, f.api); err == nil {
+		if closedDay, _, err = findExpirableDay(listContext, f.api); err == nil {
 			startMS, err = f.findHistoryStartMS(ctx, stream, findCutOff(closedDay, stream.ledger))
 		}
 	}

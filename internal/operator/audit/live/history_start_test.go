@@ -8,6 +8,7 @@ import (
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/operator/audit"
+	"github.com/cervane/cervane/internal/operator/audit/days"
 	"github.com/cervane/cervane/internal/operator/audit/live"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -97,6 +98,17 @@ func TestOpenDayIsAuditedUntilItsCloseExpiresIt(t *testing.T) {
 	}
 
 	closeDay(t, api, 2)
+	waitForLedgerTime(t, api)
+	sinceMS, _ = live.FindDefaultSinceMS(t.Context(), api, network, time.Now().UnixMilli(), 0)
+	listed, err := api.ListDays(t.Context(), &pb.ListDaysRequest{})
+	require.NoError(t, err)
+	dayReport, err := days.AuditDays(t.Context(), api.ReadArchive, api.FollowLedger, listed.Days, sinceMS)
+	if fromMS := sinceMS - shortLeadMS; err != nil || dayReport.ComparedDayCount != 1 || fromMS > startMS {
+		t.Errorf("report=%+v with error=%v from time_ms=%d, expected 1 compared day from at most %d",
+			dayReport, err, fromMS, startMS)
+	}
+
+	closeDay(t, api, 1)
 	waitForExpiry(t, api, startMS)
 	waitForCompleteSince(t, api, network, startMS+shortLeadMS)
 }
