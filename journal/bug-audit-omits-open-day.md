@@ -14,3 +14,9 @@ to mean that no open day retains history.
 **Cost.** While a day is that long and a ledger is down, an audit passes only with `--since`.
 
 **Test.** `TestAuditWithoutALedgerFailsIfItOmitsHistoryOfAnOpenDay`.
+
+## A shard that answers late
+
+An independent test of this fix paused a shard for 3 s, and 4 of 80 audits passed without the open day. `GetClusterStatus` succeeds without the
+status of a shard that misses its 1 s probe, which the audit took for a release that reports no horizon. It now retries until
+its timeout, which is a fallback as above. Test: `TestHorizonReadWaitsForTheShardStatus`.

@@ -216,20 +216,35 @@ func (f *Follower) findHistoryStartMS(
 	return min(oldest.timeMS, horizonMS), err
 }
 
-// readRetainedHorizonMS returns a shard's horizon, or math.MaxInt64 if it is unknown or advances with the clock.
+// readRetainedHorizonMS returns a shard's horizon, or math.MaxInt64 if it reports none or it advances with the clock.
 func (f *Follower) readRetainedHorizonMS(ctx context.Context, stream groupStream) (int64, error) {
 	tip, err := readRecord(ctx, stream.follow, 0, true, hasTime)
 	if err != nil {
 		return 0, err
 	}
-	status, err := f.api.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
-	for _, shard := range status.GetShards() {
-		if horizonMS := shard.Status.GetHistoryStartMs(); shard.Status.GetShard() == stream.shard &&
-			horizonMS > 0 && horizonMS < tip.timeMS-f.network.RetentionMs {
-			return horizonMS, nil
-		}
+	status, err := f.waitForShardStatus(ctx, stream.shard)
+	if horizonMS := status.GetHistoryStartMs(); horizonMS > 0 && horizonMS < tip.timeMS-f.network.RetentionMs {
+		return horizonMS, nil
 	}
 	return math.MaxInt64, err
+}
+
+// waitForShardStatus retries, because GetClusterStatus succeeds without the status of a shard that answers late.
+func (f *Follower) waitForShardStatus(ctx context.Context, shard uint32) (*pb.CoordinatorStatus, error) {
+	for {
+		cluster, err := f.api.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
+		if err != nil {
+			return nil, err
+		}
+		for _, group := range cluster.Shards {
+			if group.Status.GetShard() == shard {
+				return group.Status, nil
+			}
+		}
+		if err := sleepFor(ctx, statusRetryInterval); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func hasTime(r record) bool { return r.timeMS != 0 }
