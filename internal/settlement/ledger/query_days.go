@@ -62,23 +62,24 @@ func (l *Ledger) findOpenLegs(date uint32, result *pb.DayResult) historyStep {
 // readJournal returns one page of the batches in a range.
 func (l *Ledger) readJournal(query *pb.JournalRange, result *pb.DayResult) historyStep {
 	view := l.captureView("")
-	return func(history machine.HistoryReader) (err error) {
-		afterCursor, byteCount := query.AfterCursor, 0
-		view.SetHistory(history)
-		if afterCursor == 0 {
-			afterCursor, err = view.FindCursor(0, 0)
-			if err != nil {
-				return err
-			}
+	return func(history machine.HistoryReader) error {
+		fillPage := func(afterCursor uint64) error {
+			byteCount := 0
+			result.Cursors, result.Batches = nil, nil
+			return history.ReadRecords(machine.StreamEvents, afterCursor, func(cursor uint64, batch []byte) bool {
+				if cursor > query.LastCursor {
+					return false
+				}
+				result.Cursors, result.Batches = append(result.Cursors, cursor), append(result.Batches, bytes.Clone(batch))
+				byteCount += len(batch)
+				return byteCount < pb.MaxPageBytes
+			})
 		}
-		return history.ReadRecords(machine.StreamEvents, afterCursor, func(cursor uint64, batch []byte) bool {
-			if cursor > query.LastCursor {
-				return false
-			}
-			result.Cursors, result.Batches = append(result.Cursors, cursor), append(result.Batches, bytes.Clone(batch))
-			byteCount += len(batch)
-			return byteCount < pb.MaxPageBytes
-		})
+		if query.AfterCursor != 0 {
+			return fillPage(query.AfterCursor)
+		}
+		view.SetHistory(history)
+		return view.ReadFromCursor(0, 0, fillPage)
 	}
 }
 
