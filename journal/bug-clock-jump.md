@@ -34,6 +34,25 @@ from an outage. It could not tell it from a restart by which the operator adopts
 same clocks step by the same amount in both. Refusing both would leave a corrected cluster wrong for ten times the correction, or until
 every machine reboots. `TestKnownIssueStartWithEveryClockAheadKeepsTheTime` shows the limit.
 
+### The close cannot be withheld either
+
+Take any interval G. In execution A the cluster is down for G and starts with right clocks. In execution B it restarts at once, with
+every clock G ahead. The machines reboot in both, and no client calls. Disks, clocks and messages are then equal, so the closer does the same in both.
+In A the manual promises that a schedule closes the latest due date, with its `--pay-due`, and that a date closes by itself after 8 days.
+So B closes that date and pays those debts too. G can be as short as the time to the next cut-off.
+
+**Attempt.** A prototype suspended scheduled and automatic closes after a gap in ledger 1's time, until an operator's `day close`. It ran on
+the closer's fixture with a daily schedule:
+
+| Suspended from a gap of | Gaps of 14 h and 64 h | Gaps of 5, 9 and 401 days |
+|---|---|---|
+| 1 h | No close, so a night's or a weekend's outage stops the schedule | No close |
+| 96 h | Closes, so clocks that far ahead still close a future date | No close |
+
+Both fail `TestHistoryExpiresAfterASingleClose` and `TestUnreadableScheduleIsAnErrorAndBoundsTheOpenDay`. After a true outage above the limit,
+no due debt is paid and history grows without a bound until an operator acts. Every limit trades one broken promise for another, so it was not kept.
+Only a time source outside the cluster separates the two executions.
+
 ## Cost
 
 A true step of over 30 s takes ten times its size to follow, unless every node is stopped and started. That includes the time for
