@@ -19,9 +19,22 @@ and now searches through each small debt with the restricted balances that suffi
 plans in 10.9 CPU seconds instead of 5.1, and finishes in 8.6 instead of 1.0, with the same value and latencies. A book
 without restricted accounts pays nothing. A small cap now yields as many cycles as the debt needs.
 
-**Left.** For cycles that are dust, see [bug-dust-waits.md](bug-dust-waits.md). The new search stops after 100,000 arcs.
-The advice still restricts a whole account.
+**Left.** For cycles that are dust, see [bug-dust-waits.md](bug-dust-waits.md).
 
 **Tests.** `TestDustRuleBlocksNoCycleThatCashCovers`, `TestDustRuleBlocksNoCycleThatADepositOfAnotherPayerFunds`,
 `TestSmallEscrowCapOnlySlowsAFundedCycle`, `TestDustRuleLeavesNoCoveredCycleOnRandomBooks`, and
 `TestDustRuleLeavesNoCycleThatCashCovers` for `net`.
+
+## The search stopped after 100,000 arcs
+
+**Found by** a review of the journal. Behind hubs with 120,000 arcs, a covered cycle of 4 hops stayed open under an idle finder.
+And the advice took restricted funds for 0, so it listed no deposit for a cycle that they cover.
+
+**Fix.** After a pass without a change, the searches that reached the limit run to their end, 100,000 arcs in each step. Each records
+its failed visits with the participants that caused the failure, so it continues after a step, and does not enumerate the walks that
+repeat a hub. A dry run of the advice ends with one round without the dust rule. A quote, which is a lower bound, still omits those funds.
+
+**Cost.** The benchmark above plans the same cycles in 7.8 CPU seconds before and 8.0 after (one run each).
+
+**Tests.** `TestDustSearchFindsACycleBeyondItsFirstScanLimit`, `TestDustSearchDoesNotEnumerateWalksThatRepeatAHub`,
+`TestAdviceListsADepositForACycleWithRestrictedFunds`.

@@ -17,6 +17,18 @@ discharged no more obligations. No bound exists: a leg locks at most its payer's
 debts of D needs D/C cycles in sequence, up to 10^18.
 
 **Left.** Such cash stops until its account receives a transfer or posts a debt (`TestKnownIssueCirculatingCashClearsItsDebts`).
-`cervane net` and the funding advice still apply the earlier rule.
 
 **Test.** `TestCashBelowTheDustRatioTakesANewCycle`.
+
+## The same mistake in `cervane net`
+
+**Fix.** Its search through a debt that no dust cycle has paid uses every restricted balance. `net` rounds no funds, so it has no
+remainders that need bit lengths.
+
+**Cost.** Two random books of 50,000 debts up to 10^9, among 5,000 firms with balances below 20,000, take 8.0 s instead of 5.4 s and
+3.8 s instead of 1.9 s (one run each, on a busy machine).
+
+**Failed attempts.** Four versions had the finder's bit lengths. Enumerating the cycles of used debts did not end within 8 s on 600
+debts among 30 firms, which took 7 ms before. The three that searched through each unused debt took over 20 s on both books above.
+
+**Tests.** `TestCashBelowTheDustRatioTakesANewCycle` and `TestDustRuleLeavesNoFundableCycleOfAnUnpaidDebt`, in `offline`.

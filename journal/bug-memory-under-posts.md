@@ -14,8 +14,20 @@ from debts without a cycle or from a finder that is down, and neither may stop p
 
 **Cost.** Postings that are released early make the searches of an overloaded finder dearer.
 
-**Left.** The bound is large, and a cluster on one machine exhausts its memory first. A queued search of a closed debt keeps its
-entry until its turn, which no test bounds.
+**Left.** The bound is large, and a cluster on one machine exhausts its memory first.
 
 **Tests.** `TestOverloadedFinderKeepsNoUnboundedPostingsOfClosedDebts`. `TestPostsBeyondTheLimitAreRefusedWithoutEffect`,
 `TestOpenObligationTakesItsDocumentedMemory` and `TestOverloadedFinderTakesItsDocumentedMemoryForEachDebt` check what held before.
+
+## Queued searches of closed debts
+
+**Found by** a review of the journal. A finder without capacity kept 1,601 queue entries for 4 open debts. With equal amounts it kept
+652,000 for 20,000, because no posting left its second window while any chain awaited capacity.
+
+**Fix.** A collection of searches drops those of closed debts once it exceeds twice the number of debts and accounts. The candidates for
+equal amounts do so at twice the number of postings. Second windows end once their postings exceed twice the open obligations.
+
+**Cost.** One scan of a collection each time that it reaches its bound.
+
+**Tests.** `TestFinderWithoutCapacityKeepsNoUnboundedSearchesOfClosedDebts`, `TestOverloadedFinderKeepsNoUnboundedChainsOfClosedDebts`,
+`TestEveryCollectionOfSearchesDropsOnlyClosedDebts`.

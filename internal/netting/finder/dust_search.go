@@ -18,7 +18,8 @@ import (
 // After any change, a pass therefore looks for such cycles from each restricted account.
 const (
 	dustPassIntervalMS = 1_000
-	// dustScanLimit bounds one search, which tries short cycles first.
+	// dustScanLimit bounds the first search from an account, which tries short cycles first. After a pass without a
+	// change, an exhaustive pass repeats the searches that reached it, up to graph.MaxScanLimit.
 	dustScanLimit = 100_000
 	// A step ends after dustStepScanCount scans. While postings arrive, the next waits 1 ms for every
 	// dustScansPerMS of them.
@@ -29,6 +30,11 @@ type dustPassState struct {
 	// accounts holds those whose dust record restricts funds below some amount, and queue the rest of the pass.
 	accounts map[graph.Account]struct{}
 	queue    []graph.Account
+	// search is that of queue[0], if a step has ended within it.
+	search *dustSearch
+	// truncated holds the accounts whose search has reached dustScanLimit in this pass.
+	truncated    []graph.Account
+	isExhaustive bool
 	// usedLengths holds, for each debt, the bit lengths of the restricted funds that have paid it in a dust cycle.
 	usedLengths map[debt]uint64
 	// isStale is true if the view may have changed since the last pass began.
@@ -41,7 +47,7 @@ func (s *dustPassState) getPendingCount() int {
 	if s.isStale {
 		return len(s.queue) + len(s.accounts)
 	}
-	return len(s.queue)
+	return len(s.queue) + len(s.truncated)
 }
 
 // forgetRoute lets dust take route again, after a refusal.
@@ -57,7 +63,14 @@ func (f *Finder) continueDustPass() {
 	if !f.isActive || state.getPendingCount() == 0 || f.nowMS < state.nextStepAtMS && f.window.postings.GetCount() > 0 {
 		return
 	}
-	if len(state.queue) == 0 && f.nowMS >= state.nextPassAtMS {
+	if state.isExhaustive && f.window.postings.GetCount() > 0 {
+		// The short cycles of new debts go first.
+		state.queue, state.search = nil, nil
+	}
+	if len(state.queue) == 0 && !state.isStale {
+		state.queue, state.truncated, state.isExhaustive = state.truncated, nil, true
+	} else if len(state.queue) == 0 && f.nowMS >= state.nextPassAtMS {
+		state.truncated, state.isExhaustive = nil, false
 		state.isStale, state.nextPassAtMS = false, f.nowMS+dustPassIntervalMS
 		maps.DeleteFunc(state.usedLengths, func(owed debt, _ uint64) bool { return f.getDebtAmount(owed) == 0 })
 		state.queue = slices.SortedFunc(maps.Keys(state.accounts), func(left, right graph.Account) int {
@@ -66,15 +79,36 @@ func (f *Finder) continueDustPass() {
 	}
 	scanCount := 0
 	for len(state.queue) > 0 && scanCount < dustStepScanCount && f.hasCapacity(shareAll) {
-		search := dustSearch{finder: f, payer: state.queue[0]}
-		if search.findCycle() {
-			search.startCycle()
-		} else {
-			state.queue = state.queue[1:]
-		}
-		scanCount += 1 + search.scanCount
+		scanCount += 1 + f.continueDustSearch()
 	}
 	state.nextStepAtMS = f.nowMS + int64(scanCount/dustScansPerMS)
+}
+
+// continueDustSearch runs the search from the first queued account for one step, and returns its scan count.
+func (f *Finder) continueDustSearch() int {
+	state := &f.dustPass
+	payer, search := state.queue[0], state.search
+	state.search = nil
+	if f.getCash(payer) > 0 || f.getUnrestrictedCash(payer) == 0 {
+		state.queue = state.queue[1:]
+		return 0
+	}
+	if search == nil || search.funds != f.getDustFunds(payer) || search.ledgers != f.getCycleLedgers(payer.Ledger) {
+		search = f.newDustSearch(payer)
+	}
+	previousScanCount := search.scanCount
+	search.scanLimit = previousScanCount + dustScanLimit
+	switch {
+	case search.findCycle():
+		search.startCycle()
+	case search.isInterrupted() && !state.isExhaustive:
+		state.queue, state.truncated = state.queue[1:], append(state.truncated, payer)
+	case search.isInterrupted() && search.scanCount < graph.MaxScanLimit:
+		state.search = search
+	default:
+		state.queue = state.queue[1:]
+	}
+	return search.scanCount - previousScanCount
 }
 
 // dustState is a participant on a path, and whether the rest of the path must contain a small debt.
@@ -83,8 +117,16 @@ type dustState struct {
 	needsSmallDebt bool
 }
 
+// dustVisit is a state that is paid on ledger, with hopCount hops left.
+type dustVisit struct {
+	dustState
+	ledger   graph.Ledger
+	hopCount int
+}
+
 // dustSearch finds a cycle that the funds of payer serve. Of the other restricted accounts it uses only those with
-// at least the same funds, which then do not limit it.
+// at least the same funds, which then do not limit it. The view may change between its steps: stale arrivals and
+// failures can only hide a cycle until the next pass, because each step builds route from the current view.
 type dustSearch struct {
 	finder  *Finder
 	payer   graph.Account
@@ -93,24 +135,41 @@ type dustSearch struct {
 	// arrivals holds, by hop count, the ledgers on which a state can be paid and then reach payer in that many
 	// hops or fewer.
 	arrivals map[dustState]*[swap.MaxHops]graph.LedgerSet
-	// frontier holds the states that have gained a ledger at the last hop count.
-	frontier  []dustState
-	route     Route
-	scanCount int
+	// hopCount is the level being labelled. payees holds the states that have gained a ledger at the level before
+	// and are not yet scanned, and frontier those that have gained one at this level.
+	hopCount         int
+	payees, frontier []dustState
+	// failures holds the visits that lead to no cycle while all the listed participants are on route.
+	failures map[dustVisit][]int32
+	route    Route
+	// conflicts holds the hops of route whose payers the current visit could not repeat.
+	conflicts hopSet
+	// isUnwinding is true once an interruption has left the visits on route incomplete.
+	isUnwinding          bool
+	scanCount, scanLimit int
 }
 
-// findCycle reports whether it has set route.
-func (s *dustSearch) findCycle() bool {
-	f := s.finder
-	if f.getCash(s.payer) > 0 || f.getUnrestrictedCash(s.payer) == 0 {
-		return false
+func (f *Finder) newDustSearch(payer graph.Account) *dustSearch {
+	s := &dustSearch{
+		finder: f, payer: payer, funds: f.getDustFunds(payer), ledgers: f.getCycleLedgers(payer.Ledger),
+		arrivals: map[dustState]*[swap.MaxHops]graph.LedgerSet{}, failures: map[dustVisit][]int32{},
 	}
-	s.funds, s.ledgers = f.getDustFunds(s.payer), f.getCycleLedgers(s.payer.Ledger)
-	s.arrivals = map[dustState]*[swap.MaxHops]graph.LedgerSet{}
-	s.addArrival(dustState{participant: s.payer.Participant}, 0, s.ledgers)
-	for hopCount := 1; hopCount < swap.MaxHops && s.labelLevel(hopCount); hopCount++ {
-		if s.extendRoute(dustState{s.payer.Participant, true}, s.payer.Ledger.AsSet(), hopCount) {
-			return true
+	s.addArrival(dustState{participant: payer.Participant}, 0, s.ledgers)
+	s.startLevel()
+	return s
+}
+
+func (s *dustSearch) startLevel() { s.hopCount, s.payees, s.frontier = s.hopCount+1, s.frontier, nil }
+
+func (s *dustSearch) isInterrupted() bool { return s.scanCount > s.scanLimit }
+
+// findCycle reports whether it has set route. After an interruption, a call with a higher scanLimit continues.
+func (s *dustSearch) findCycle() bool {
+	s.isUnwinding = false
+	for ; s.hopCount < swap.MaxHops && s.labelLevel(); s.startLevel() {
+		isFound := s.extendRoute(dustState{s.payer.Participant, true}, s.payer.Ledger.AsSet(), s.hopCount)
+		if isFound || s.isUnwinding {
+			return isFound
 		}
 	}
 	return false
@@ -160,16 +219,13 @@ func (s *dustSearch) addArrival(state dustState, hopCount int, ledgers graph.Led
 }
 
 // labelLevel fills arrivals at hopCount, and reports false at the scan limit.
-func (s *dustSearch) labelLevel(hopCount int) bool {
-	f, payees := s.finder, s.frontier
-	s.frontier = nil
-	for _, payee := range payees {
+func (s *dustSearch) labelLevel() bool {
+	f, hopCount := s.finder, s.hopCount
+	for ; len(s.payees) > 0 && !s.isInterrupted(); s.payees = s.payees[1:] {
+		payee := s.payees[0]
 		paidLedgers := s.getArrival(payee, hopCount-1) &^ f.getBlocked(payee.participant)
 		for debtor, ledgers := range f.graph.ListArcs(payee.participant, pairgraph.Backward) {
 			s.scanCount++
-			if s.scanCount > dustScanLimit {
-				return false
-			}
 			if debtor == s.payer.Participant {
 				continue
 			}
@@ -183,23 +239,26 @@ func (s *dustSearch) labelLevel(hopCount int) bool {
 			}
 		}
 	}
-	return true
+	return !s.isInterrupted()
 }
 
 // extendRoute appends a debt of from on one of ledgers, and at most hopCount more hops that end at payer.
 // If it fails, route is unchanged.
 func (s *dustSearch) extendRoute(from dustState, ledgers graph.LedgerSet, hopCount int) bool {
-	f := s.finder
+	f, arcCount := s.finder, 0
+	// The arcs count only at the end, so that rebuilding route after an interruption cannot use up a step.
+	defer func() { s.scanCount += arcCount }()
 	for creditor, debtLedgers := range f.graph.ListArcs(from.participant, pairgraph.Forward) {
-		s.scanCount++
-		if s.scanCount > dustScanLimit {
-			return false
-		}
+		arcCount++
 		debtLedgers &= ledgers & s.getArrival(dustState{participant: creditor}, hopCount) &^
 			f.getBlocked(from.participant) &^ f.getBlocked(creditor)
 		for ledger := range debtLedgers.ListLedgers() {
 			if s.appendHop(from, debt{pairgraph.Pair{Debtor: from.participant, Creditor: creditor}, ledger}, hopCount) {
 				return true
+			}
+			if s.isInterrupted() {
+				s.isUnwinding = true
+				return false
 			}
 		}
 	}
@@ -210,8 +269,7 @@ func (s *dustSearch) extendRoute(from dustState, ledgers graph.LedgerSet, hopCou
 func (s *dustSearch) appendHop(from dustState, owed debt, hopCount int) bool {
 	next := dustState{owed.Creditor, from.needsSmallDebt && !s.isSmall(owed)}
 	isLast := owed.Creditor == s.payer.Participant
-	if !s.getArrival(next, hopCount).Contains(owed.ledger) || s.finder.getDebtAmount(owed) == 0 ||
-		!isLast && slices.Contains(s.route.GetPayers(), owed.Creditor) {
+	if !s.getArrival(next, hopCount).Contains(owed.ledger) || s.finder.getDebtAmount(owed) == 0 {
 		return false
 	}
 	if length := s.route.HopCount; length > 0 &&
@@ -219,10 +277,48 @@ func (s *dustSearch) appendHop(from dustState, owed debt, hopCount int) bool {
 		return false
 	}
 	s.route.addHop(owed.getPayer())
-	if isLast || s.extendRoute(next, s.ledgers, hopCount-1) {
+	if isLast || !s.addConflicts(owed.Creditor) && s.runVisit(dustVisit{next, owed.ledger, hopCount - 1}) {
 		return true
 	}
 	s.route.HopCount--
+	return false
+}
+
+// addConflicts reports whether all participants are payers of route, and if so adds their hops to conflicts.
+func (s *dustSearch) addConflicts(participants ...int32) bool {
+	var hops hopSet
+	for _, participant := range participants {
+		hopIndex := slices.Index(s.route.GetPayers(), participant)
+		if hopIndex < 0 {
+			return false
+		}
+		hops |= getHop(hopIndex)
+	}
+	s.conflicts |= hops
+	return true
+}
+
+// runVisit is extendRoute unless a recorded failure applies. Otherwise the search would enumerate every walk that
+// repeats a hub.
+func (s *dustSearch) runVisit(visit dustVisit) bool {
+	if participants, hasFailed := s.failures[visit]; hasFailed && s.addConflicts(participants...) {
+		return false
+	}
+	previous := s.conflicts
+	s.conflicts = 0
+	if s.extendRoute(visit.dustState, s.ledgers, visit.hopCount) {
+		return true
+	}
+	if !s.isUnwinding {
+		var participants []int32
+		for hopIndex, payer := range s.route.GetPayers() {
+			if s.conflicts&getHop(hopIndex) != 0 {
+				participants = append(participants, payer)
+			}
+		}
+		s.failures[visit] = participants
+	}
+	s.conflicts |= previous
 	return false
 }
 

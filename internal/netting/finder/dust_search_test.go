@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/cervane/cervane/internal/netting/advice"
+	"github.com/cervane/cervane/internal/netting/finder"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
 )
@@ -119,4 +121,69 @@ func TestKnownIssueCirculatingCashClearsItsDebts(t *testing.T) {
 		err = fmt.Errorf("open amount=%d, although a has 96 free minor units for a fundable cycle", amount)
 	}
 	knownissue.ExpectFailure(t, "although a has 96", err)
+}
+
+// The search from "a" reads the 120,000 arcs of the hubs before it reaches "b".
+func TestDustSearchFindsACycleBeyondItsFirstScanLimit(t *testing.T) {
+	const a, b, c, d, firstHub, hubCount, spokeCount = 0, 1, 2, 3, 4, 300, 400
+	config := newConfig()
+	config.Ledgers, config.SetOff = config.Ledgers[:1], false
+	f := finder.NewWithAccounts(config, firstHub+hubCount+spokeCount)
+	for hub := int32(firstHub); hub < firstHub+hubCount; hub++ {
+		f.AddSearchedDebt(hub, a, largeDebt, largeDebt)
+		for spoke := range int32(spokeCount) {
+			f.AddSearchedDebt(firstHub+hubCount+spoke, hub, largeDebt, 0)
+		}
+	}
+	f.AddSearchedDebt(a, b, largeDebt, 96)
+	f.AddSearchedDebt(b, c, 50, 50)
+	f.AddSearchedDebt(c, d, 50, 50)
+	f.AddSearchedDebt(d, a, 50, 50)
+	f.RestrictFunds(a, largeDebt)
+	if cycles := planUntilIdle(t, f); len(cycles) != 1 || cycles[0].Amount != 50 {
+		t.Errorf("cycles=%+v, expected one with amount=50", cycles)
+	}
+}
+
+// Every walk from "a" through a new debt visits the hub twice, and about 60^5 such walks exist.
+func TestDustSearchDoesNotEnumerateWalksThatRepeatAHub(t *testing.T) {
+	const a, hub, participantCount = 0, 1, 62
+	config := newConfig()
+	config.Ledgers, config.SetOff = config.Ledgers[:1], false
+	f := finder.NewWithAccounts(config, participantCount)
+	for debtor := int32(hub); debtor < participantCount; debtor++ {
+		for creditor := int32(hub); creditor < participantCount; creditor++ {
+			if debtor != creditor {
+				f.AddSearchedDebt(debtor, creditor, largeDebt, largeDebt)
+			}
+		}
+	}
+	f.AddSearchedDebt(a, hub, largeDebt, 96)
+	f.AddSearchedDebt(hub, a, largeDebt, largeDebt)
+	f.RestrictFunds(a, largeDebt, hub)
+	if cycles := planUntilIdle(t, f); len(cycles) > 0 {
+		t.Errorf("cycles=%+v, expected none", cycles)
+	}
+}
+
+// planUntilIdle returns the first cycles that f plans, or nil once it is idle.
+func planUntilIdle(t *testing.T, f *finder.Finder) []finder.Cycle {
+	t.Helper()
+	const maxStepCount int64 = 100
+	for step := range maxStepCount {
+		if cycles := f.Plan(step * stepMS); len(cycles) > 0 || f.GetStatus().Idle {
+			return cycles
+		}
+	}
+	t.Fatalf("status={%v} after %d steps, expected idle", f.GetStatus(), maxStepCount)
+	return nil
+}
+
+func TestAdviceListsADepositForACycleWithRestrictedFunds(t *testing.T) {
+	f, _ := newDustFixture(t)
+	f.postObligation(3, "b", "a", 90)
+	f.expectOptions("b", advice.Option{Ledger: 2, Deposit: 90, Estimated: 90})
+	if actual := f.followOption("b", advice.Option{Ledger: 2, Deposit: 90}); actual != 90 {
+		t.Errorf("cleared=%d, expected 90", actual)
+	}
 }

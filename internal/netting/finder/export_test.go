@@ -1,5 +1,10 @@
 package finder
 
+import (
+	"github.com/cervane/cervane/internal/netting/graph"
+	"github.com/cervane/cervane/internal/netting/pairgraph"
+)
+
 // UseEveryWorker makes even the smallest batch of searches run concurrently.
 func (f *Finder) UseEveryWorker() {
 	f.minWorkerScanCount = 1
@@ -18,3 +23,59 @@ func (f *Finder) GetPairCount() int { return f.graph.GetPairCount() }
 
 // GetReservedObligationCount returns the number of ineligible obligations that wait for the end of a leg.
 func (f *Finder) GetReservedObligationCount() int { return len(f.ineligible.reserved) }
+
+// NewWithAccounts returns an active finder that has loaded ledger 1 with participantCount empty accounts.
+func NewWithAccounts(config Config, participantCount int) *Finder {
+	f := New(config)
+	for range participantCount {
+		f.addParticipant()
+	}
+	f.ledgers[0].isLoaded, f.loadedLedgers = true, 1
+	f.updateUsable(0)
+	f.SetActive(true)
+	return f
+}
+
+// AddSearchedDebt adds a debt on ledger 1 and deposit to its debtor's funds, and queues no search.
+func (f *Finder) AddSearchedDebt(debtor, creditor int32, amount, deposit int64) {
+	pair := pairgraph.Pair{Debtor: debtor, Creditor: creditor}
+	f.changeFigures(debt{Pair: pair}, &figureChange{debt: amount, free: deposit})
+	f.graph.AddLedger(pair, 0)
+}
+
+// RestrictFunds records that the funds of payer on ledger 1 have circulated through debts of debtLimit, including
+// its mutual debts with partners.
+func (f *Finder) RestrictFunds(payer int32, debtLimit int64, partners ...int32) {
+	for account := (graph.Account{Participant: payer}); f.getCash(account) > 0; {
+		f.countDust(account, debtLimit)
+	}
+	for _, partner := range partners {
+		pair := pairgraph.Pair{Debtor: payer, Creditor: partner}
+		f.dustPass.usedLengths[debt{Pair: pair}] = ^uint64(0)
+		f.dustPass.usedLengths[debt{Pair: pair.Reverse()}] = ^uint64(0)
+	}
+}
+
+// GetQueueEntryCount returns the number of postings and searches that the finder stores.
+func (f *Finder) GetQueueEntryCount() int {
+	return int(f.GetStatus().PendingSearchCount) + len(f.schedule.incomplete) + f.window.candidates.GetLength()
+}
+
+// QueueEverySearch adds a debt on ledger 1 to each collection of searches, and then closes it if isClosed.
+func (f *Finder) QueueEverySearch(debtor, creditor int32, isClosed bool) {
+	queued := queuedSearch{search: search{debt{Pair: pairgraph.Pair{Debtor: debtor, Creditor: creditor}}}}
+	f.queueSearch(queued.search, 1)
+	f.queueAlone(queued)
+	f.addMark(queued.search, markIncomplete)
+	f.schedule.incomplete = append(f.schedule.incomplete, queued)
+	for range 2 {
+		f.sweeps.addChange(queued.search)
+	}
+	if isClosed {
+		f.applyLegChange(queued.debt, figureChange{debt: -f.getDebtAmount(queued.debt)})
+		f.graph.RemoveEmptyPairs()
+	}
+}
+
+// PruneQueues runs the last part of Plan.
+func (f *Finder) PruneQueues() { f.pruneQueues() }

@@ -21,7 +21,7 @@ func (f *Finder) updateHold() {
 	switch {
 	case !f.isActive || f.window.postings.GetCount() == 0:
 		state.durationMS = 0
-	case f.schedule.quiet.GetLength() > maxQuietBacklogCount && !f.hasExcessPostings():
+	case f.schedule.quiet.GetLength() > maxQuietBacklogCount && !f.exceedsOpenCount(f.window.postings.GetCount()):
 		state.durationMS += f.nowMS - state.updatedAtMS
 	default:
 		state.durationMS = max(state.durationMS-holdReleaseMS, 0)
@@ -29,14 +29,14 @@ func (f *Finder) updateHold() {
 	state.updatedAtMS = f.nowMS
 }
 
-// hasExcessPostings reports whether the window has more postings than the ledgers have open obligations. The postings
+// exceedsOpenCount reports whether postingCount is above the number of open obligations of all ledgers. The postings
 // of closed debts and of amendments count toward no ledger's limit, so holding them would take unbounded memory.
-func (f *Finder) hasExcessPostings() bool {
+func (f *Finder) exceedsOpenCount(postingCount int) bool {
 	var openCount uint64
 	for index := range f.ledgers {
 		openCount += f.ledgers[index].openObligationCount
 	}
-	return uint64(f.window.postings.GetCount()) > openCount
+	return uint64(postingCount) > openCount
 }
 
 // getWindowLagMS returns the time that postings wait beyond the netting window.

@@ -20,6 +20,8 @@ type overloadRun struct {
 	decoder   *finder.Decoder
 	nowMS     int64
 	openCount int
+	// hasEqualAmounts gives mutual debts the same amount.
+	hasEqualAmounts bool
 }
 
 func newOverloadRun(t *testing.T) *overloadRun {
@@ -42,24 +44,36 @@ func newOverloadRun(t *testing.T) *overloadRun {
 
 // postDebts posts mutual debts of different amounts, each with a pair of its own, and cancels them if isCancelled.
 func (r *overloadRun) postDebts(first, end int, isCancelled bool) {
+	if isCancelled {
+		r.changeDebts(first, end, 1, -1)
+	} else {
+		r.changeDebts(first, end, 1)
+	}
+}
+
+// changeDebts posts each debt for a 1 in signs, and cancels it for a -1.
+func (r *overloadRun) changeDebts(first, end int, signs ...int) {
+	actions := map[int]pb.ObligationAction{
+		1: pb.ObligationAction_OBLIGATION_ACTION_POSTED, -1: pb.ObligationAction_OBLIGATION_ACTION_CANCELLED,
+	}
 	for ; first < end; first += overloadBatchSize {
-		if !isCancelled {
-			r.openCount += overloadBatchSize
+		for _, sign := range signs {
+			r.openCount += sign * overloadBatchSize
 		}
 		var encoder journal.Encoder
 		encoder.BeginBatch(journal.Header{TimeMS: r.nowMS + 1, OpenObligationCount: uint32(r.openCount)})
 		for index := first; index < first+overloadBatchSize; index++ {
 			const half = overloadAccountCount / 2
 			parties := [2]uint32{uint32(index / 2 % half), uint32(half + (index/2+index/2/half)%half)}
-			change := journal.ObligationChange{
-				Debtor: parties[index%2], Creditor: parties[1-index%2], NettableChange: int64(1 + index),
-				Action: pb.ObligationAction_OBLIGATION_ACTION_POSTED,
+			amount := 1 + index
+			if r.hasEqualAmounts {
+				amount = 1 + index/2
 			}
-			encoder.AddObligation(&change)
-			if isCancelled {
-				change.Action = pb.ObligationAction_OBLIGATION_ACTION_CANCELLED
-				change.NettableChange = -change.NettableChange
-				encoder.AddObligation(&change)
+			for _, sign := range signs {
+				encoder.AddObligation(&journal.ObligationChange{
+					Debtor: parties[index%2], Creditor: parties[1-index%2], NettableChange: int64(sign * amount),
+					Action: actions[sign],
+				})
 			}
 		}
 		if err := r.decoder.DecodeEvents(uint64(first+1), encoder.GetBatch(), r.finder.Apply); err != nil {
@@ -103,5 +117,64 @@ func TestOverloadedFinderKeepsNoUnboundedPostingsOfClosedDebts(t *testing.T) {
 	r.postDebts(openCount, openCount+cancelledCount, true)
 	if count := r.finder.GetStatus().PendingSearchCount; count > 3*openCount {
 		t.Errorf("pending_search_count=%d with %d open debts, expected at most three times as many", count, openCount)
+	}
+}
+
+func TestOverloadedFinderKeepsNoUnboundedChainsOfClosedDebts(t *testing.T) {
+	const openCount, postedCount, maxCount = 20_000, 200_000, 160_000
+	r := newOverloadRun(t)
+	r.hasEqualAmounts = true
+	r.changeDebts(0, openCount, 1)
+	for first := 0; first < postedCount; first += overloadBatchSize {
+		r.changeDebts(openCount+first, openCount+first+overloadBatchSize, 1)
+		r.changeDebts(first, first+overloadBatchSize, -1)
+	}
+	if count := r.finder.GetQueueEntryCount(); count > maxCount {
+		t.Errorf("%d queue entries with %d open debts, expected at most %d", count, openCount, maxCount)
+	}
+}
+
+func TestFinderWithoutCapacityKeepsNoUnboundedSearchesOfClosedDebts(t *testing.T) {
+	const participantCount = 40
+	config := newConfig()
+	config.Ledgers, config.MaxInFlight = config.Ledgers[:1], 1
+	f := newFixture(t, config)
+	for index, name := range []string{"in_flight", "queued"} {
+		f.postObligation(1, name, "partner", int64(10+index))
+		f.postObligation(1, "partner", name, int64(20+index))
+		f.runStep()
+	}
+	for debtorIndex := range participantCount {
+		var ids []string
+		debtor := fmt.Sprint("debtor", debtorIndex)
+		for index := range participantCount {
+			ids = append(ids, f.postObligation(1, debtor, fmt.Sprint("creditor", index), 100))
+		}
+		f.runStep()
+		for _, id := range ids {
+			f.cancelObligation(1, debtor, id)
+		}
+		f.runStep()
+	}
+	if count := f.finder.GetQueueEntryCount(); count > 5*participantCount {
+		t.Errorf("%d queue entries with 4 open debts, expected at most %d", count, 5*participantCount)
+	}
+	f.expectCleared(42)
+}
+
+func TestEveryCollectionOfSearchesDropsOnlyClosedDebts(t *testing.T) {
+	const participantCount, collectionCount = 20, 4
+	config := newConfig()
+	config.Ledgers = config.Ledgers[:1]
+	f := finder.NewWithAccounts(config, participantCount)
+	for debtor := range int32(participantCount) {
+		for creditor := range debtor {
+			f.AddSearchedDebt(debtor, creditor, 1, 0)
+			f.QueueEverySearch(debtor, creditor, debtor > 1)
+		}
+	}
+	f.PruneQueues()
+	if count := f.GetQueueEntryCount(); count != collectionCount || f.GetPairCount() != 1 {
+		t.Errorf("%d queue entries for %d pairs, expected %d for 1", count, f.GetPairCount(), collectionCount)
 	}
 }

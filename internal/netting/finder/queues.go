@@ -1,9 +1,12 @@
 package finder
 
 import (
+	"slices"
+
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
 	"github.com/cervane/cervane/internal/netting/pairgraph"
+	"github.com/cervane/cervane/internal/netting/sweep"
 )
 
 const (
@@ -190,4 +193,58 @@ func (f *Finder) maintainStandbyQueue() {
 			return
 		}
 	}
+}
+
+// pruneQueues removes the entries of closed debts, which count toward no ledger's limit. It scans a collection only
+// once that has twice the entries that the open debts and the accounts can need.
+func (f *Finder) pruneQueues() {
+	schedule, window := &f.schedule, &f.window
+	maxCount := 2 * (f.debts.getCount() + f.graph.GetParticipantCount()*len(f.ledgers))
+	if schedule.getLimitedCount() > maxCount {
+		for _, queue := range []*fairQueue[queuedSearch]{&schedule.quiet, &schedule.busy} {
+			queue.DeleteFunc(func(queued queuedSearch) bool { return f.unmarkIfClosed(queued.search, markQueued) })
+		}
+	}
+	if schedule.deferred.GetLength() > maxCount {
+		schedule.deferred.DeleteFunc(func(queued queuedSearch) bool {
+			return f.unmarkIfClosed(queued.search, markDeferred)
+		})
+	}
+	if len(schedule.incomplete) > maxCount {
+		schedule.incomplete = slices.DeleteFunc(schedule.incomplete, func(queued queuedSearch) bool {
+			return f.unmarkIfClosed(queued.search, markIncomplete)
+		})
+	}
+	if len(f.sweeps.changes) > maxCount {
+		counts := map[sweep.Change]int{}
+		f.sweeps.changes = slices.DeleteFunc(f.sweeps.changes, func(change sweep.Change) bool {
+			counts[change]++
+			return counts[change] > 1 || f.isClosedPair(change.Pair)
+		})
+	}
+	if window.candidates.GetLength() > 2*window.postings.GetCount() {
+		// A later posting can have the index of a removed one.
+		counts := map[int32]int{}
+		window.candidates.DeleteFunc(func(index int32) bool {
+			counts[index]++
+			return counts[index] > 1 || window.postings.Get(index).amount == 0
+		})
+	}
+}
+
+// isClosedPair reports whether pair has no ledger. It is false for the pair of an account's search.
+func (f *Finder) isClosedPair(pair pairgraph.Pair) bool {
+	return pair.Creditor != compact.None && f.graph.GetLedgers(pair) == 0
+}
+
+// unmarkIfClosed reports whether queued is the search of a closed pair, and if so removes its mark.
+func (f *Finder) unmarkIfClosed(queued search, mark searchMarks) bool {
+	if !f.isClosedPair(queued.Pair) {
+		return false
+	}
+	if mark == markQueued {
+		f.countQueued(queued, -1)
+	}
+	f.removeMark(queued, mark)
+	return true
 }

@@ -122,7 +122,7 @@ func (f *Finder) updateMissedDebt(missed *missedDebt) (isForgotten bool) {
 	}
 	isWithheld := isRejected || missed.isProbeMissed && f.nowMS < f.getProbeAtMS(record)
 	if isWithheld != missed.isWithheld {
-		missed.isWithheld = isWithheld
+		missed.isWithheld, f.dustPass.isStale = isWithheld, true
 		change := figureChange{debt: withheldAmount}
 		if isWithheld {
 			change.debt = -withheldAmount

@@ -110,6 +110,7 @@ func (f *Finder) Plan(nowMS int64) []Cycle {
 	f.followPlan(shareBackground, stepCycleCount)
 	f.continueDustPass()
 	f.graph.RemoveEmptyPairs()
+	f.pruneQueues()
 	started := slices.Clone(f.cycles.started)
 	f.cycles.started = f.cycles.started[:0]
 	return started

@@ -113,7 +113,7 @@ func (f *Finder) closeWindow() {
 	// Chains that wait for capacity stay whole: the general search would take several times the legs.
 	extensionMS := f.getExtensionMS()
 	window.dueIndexes = window.dueIndexes[:0]
-	if window.candidates.GetLength() == 0 {
+	if window.candidates.GetLength() == 0 || f.exceedsOpenCount(window.extensions.GetLength()/2) {
 		window.dueIndexes = window.takeDuePostings(window.dueIndexes, &window.extensions, f.nowMS-extensionMS)
 	}
 	oldestMS := int64(math.MaxInt64)

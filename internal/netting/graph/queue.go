@@ -69,3 +69,17 @@ func (q *SizeQueue[T]) PopBatch(count int) []T {
 	}
 	return elements
 }
+
+// DeleteFunc removes the elements for which isDeleted returns true, and keeps the order of the others.
+func (q *SizeQueue[T]) DeleteFunc(isDeleted func(T) bool) {
+	for level := range q.levels {
+		entries := &q.levels[level]
+		for range entries.GetLength() {
+			if isDeleted(entries.Get(0).element) {
+				q.popLevel(level)
+			} else {
+				entries.Push(entries.Pop())
+			}
+		}
+	}
+}

@@ -22,16 +22,20 @@ func (p *planner) listRestricted() []graph.Account {
 }
 
 // settleSmallDebts searches through each edge with the restricted balances for which no cycle through that edge is
-// dust. It reports whether it has settled a cycle.
+// dust, and with all of them if no dust cycle has paid that edge. It reports whether it has settled a cycle.
 func (p *planner) settleSmallDebts(ctx context.Context) (hasSettled bool) {
 	restricted, edges := p.listRestricted(), make([]int32, len(p.pairIndexes))
 	if len(restricted) == 0 {
 		return false
 	}
 	// A capacity only falls during the pass, so a balance that it has released stays sufficient.
+	// An element of 0 releases every balance.
 	capacities := make([]int64, len(edges))
 	for index := range int32(len(edges)) {
-		edges[index], capacities[index] = index, p.network.GetEdge(index).Capacity
+		edges[index] = index
+		if p.hasPaidDust[index] {
+			capacities[index] = p.network.GetEdge(index).Capacity
+		}
 	}
 	slices.SortStableFunc(edges, func(left, right int32) int { return cmp.Compare(capacities[right], capacities[left]) })
 	searcher, releasedCount := graph.NewSearcher(p.network), 0

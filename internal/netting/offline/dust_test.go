@@ -53,3 +53,44 @@ func TestDustRuleLeavesNoCycleThatCashCovers(t *testing.T) {
 		}
 	}
 }
+
+// The cash of "a" first circulates through the cycles of two hops, which are shorter than the one through "b".
+func TestCashBelowTheDustRatioTakesANewCycle(t *testing.T) {
+	book := offline.NewBook(offline.Config{Currencies: []string{"USD"}})
+	for index, parties := range [][2]string{{"a", "partner"}, {"partner", "a"}, {"partner", "b"}, {"b", "a"}} {
+		book.AddObligation(1, fmt.Sprint(index), parties[0], parties[1], []int64{1e9, 1e8}[index/2])
+		book.SetBalance(1, parties[0], 1e9)
+	}
+	book.SetBalance(1, "a", 96)
+	cycleCount := len(planAmounts(t, book))
+	for _, edge := range book.BuildProblem(1).Edges {
+		if edge.Capacity%1e8 == 0 || cycleCount > 100 {
+			t.Errorf("edge=%+v after %d cycles, expected a payment within 100 cycles", edge, cycleCount)
+		}
+	}
+}
+
+func TestDustRuleLeavesNoFundableCycleOfAnUnpaidDebt(t *testing.T) {
+	const amount, participantCount = 1e9, 6
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		book := offline.NewBook(offline.Config{Currencies: []string{"USD", "USD"}, SetOff: seed%2 > 0})
+		for index := range 4 * participantCount {
+			debtor := random.IntN(participantCount)
+			creditor := (debtor + 1 + random.IntN(participantCount-1)) % participantCount
+			book.AddObligation(1+random.Uint32N(2), fmt.Sprint(index), fmt.Sprint(debtor), fmt.Sprint(creditor), amount)
+			book.SetBalance(1+random.Uint32N(2), fmt.Sprint(debtor), random.Int64N(200))
+		}
+		planAmounts(t, book)
+		problem := book.BuildProblem(1)
+		for index := range problem.Edges {
+			// Any positive balance covers a capacity of 1.
+			if edge := &problem.Edges[index]; edge.Capacity%amount == 0 {
+				edge.Capacity = 1
+			}
+		}
+		if edge, isFound := findCoveredEdge(*problem); isFound {
+			t.Fatalf("seed=%d: edge=%+v is on a fundable cycle", seed, edge)
+		}
+	}
+}

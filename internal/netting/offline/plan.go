@@ -22,6 +22,8 @@ type planner struct {
 	network *graph.Network
 	queries graph.SizeQueue[graph.Query]
 	dust    map[graph.Account]graph.DustRecord
+	// hasPaidDust tells, for each edge, that a dust cycle has paid it.
+	hasPaidDust []bool
 }
 
 // Plan settles cycles until no fundable one is left, and passes each to
@@ -55,7 +57,7 @@ func (p *planner) settleRemainder(ctx context.Context, currency string) error {
 	if len(feedbackEdges) == 0 {
 		return nil
 	}
-	p.network = problem.NewNetwork()
+	p.network, p.hasPaidDust = problem.NewNetwork(), make([]bool, len(problem.Edges))
 	for _, edge := range problem.Edges {
 		p.network.AddEdge(edge)
 	}
@@ -110,6 +112,7 @@ func (p *planner) settleFoundCycle(cycle *graph.Cycle) {
 	amount := min(debtLimit, cashLimit)
 	p.settleCycle(cycle, amount)
 	for hopIndex, index := range cycle.GetEdges() {
+		p.hasPaidDust[index] = p.hasPaidDust[index] || graph.IsDust(amount, debtLimit)
 		payer := p.network.GetEdge(index).GetPayerAccount()
 		if graph.IsDust(amount, debtLimit) && p.network.NeedsCash(cycle, hopIndex) &&
 			amount == p.network.GetCash(payer) {
