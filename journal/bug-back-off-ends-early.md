@@ -24,3 +24,7 @@ ledger 1 at intervals of an hour. E2 lacks the first miss. Each hour forgives on
 and 1 in E2, which means 20 s and 5 s. In both, each ledger has the count 1 and the same k times. A larger k only moves the limit.
 
 **Tests.** `TestConfigurationAfterAMissedProbeEndsNoBackOff`, `TestRestartKeepsABackOffFromSeveralLedgers`.
+
+## A prototype that is not merged
+
+With the finder's own count [stored in shard 1](bug-rejected-cycle.md#a-prototype-that-is-not-merged), the known issue's test passed.

@@ -25,3 +25,9 @@ passed, but the rule also withholds the account's approved debts, and turns a ba
 
 **Tests.** `TestRejectionOfOneCycleBlocksNoOtherCycle`, `TestRejectedDebtIsExplainedAndOfferedAgain`, and the slow agent of
 `TestAgentDrainsABacklogWithoutAMiss`.
+
+## A prototype that is not merged
+
+The active finder stored its miss counts, of participants and of debts, with its lease in shard 1 once a second, and its successor
+merged them. The known issue's test then passed. It changes the lease protocol and the shard's state, and has had no independent
+test. Each answer to a lease request carries the counts, so it keeps only the highest 1,000 of each kind.
