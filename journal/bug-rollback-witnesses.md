@@ -32,8 +32,8 @@ compared by term first, is kept apart from a member's other evidence, and a time
 
 ## What is left short of that
 
-A member keeps 16 unchecked starts, and a witness 1,024 gaps, because both must be bounded. A member stores a start just after its first entry,
-so a crash of every member in between loses it. A process that has only asked a query is no witness. The times of records, and a shard's time on a
+A member keeps 16 unchecked starts, and a witness 1,024 gaps, because both must be bounded. A crash of every member
+[can lose a start from genesis](bug-crash-loses-restart-gap.md). A process that has only asked a query is no witness. The times of records, and a shard's time on a
 ledger, have no term and stay in memory. A witness that crashes forgets its last second of replies: a synchronous save would delay each reply.
 
 ## Cost

@@ -90,7 +90,9 @@ func (n *Node) runTimer() {
 // runWrites persists the log. The writes that accumulate during one
 // synchronization share the next.
 func (n *Node) runWrites() {
+	isSurveyOver := false
 	for backlog := n.writes.waitForItems(n.ctx); backlog != nil; backlog = n.writes.waitForItems(n.ctx) {
+		isSurveyOver = isSurveyOver || n.storeOpenGap()
 		for len(backlog) > 0 {
 			var writes []core.Write
 			writes, backlog = core.SplitWrites(backlog)

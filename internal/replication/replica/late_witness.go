@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -43,11 +45,35 @@ func (n *Node) runGapChecks(stored []*pb.RestartGap) {
 	}
 	n.workers.Go(func() { n.repeatGapChecks(checks) })
 	for added := n.newGapChecks.waitForItems(n.ctx); added != nil; added = n.newGapChecks.waitForItems(n.ctx) {
-		n.updateUncheckedGaps(func(gaps []*pb.RestartGap) []*pb.RestartGap {
-			return append(gaps[max(len(gaps)+1-maxUncheckedGapCount, 0):], added[0].gap)
-		})
+		n.updateUncheckedGaps(func(gaps []*pb.RestartGap) []*pb.RestartGap { return appendGap(gaps, added[0].gap) })
 		n.workers.Go(func() { n.repeatGapChecks(added[:1]) })
 	}
+}
+
+// appendGap replaces the open gaps that lie between the same entries as added.
+func appendGap(gaps []*pb.RestartGap, added *pb.RestartGap) []*pb.RestartGap {
+	gaps = slices.DeleteFunc(gaps, func(gap *pb.RestartGap) bool {
+		isInside := added.EndMs != 0 && added.StartTerm < gap.EndTerm && gap.EndTerm < added.EndTerm
+		return gap.EndMs == 0 && (isInside || gap.EndTerm == added.EndTerm)
+	})
+	return append(gaps[max(len(gaps)+1-maxUncheckedGapCount, 0):], added)
+}
+
+// storeOpenGap precedes each write of the log until it returns true, so that no crash leaves an entry of this start
+// without its gap. It stores nothing under a permit, which the marker would override before the member has a log.
+func (n *Node) storeOpenGap() (isSurveyOver bool) {
+	n.markerMutex.Lock()
+	defer n.markerMutex.Unlock()
+	n.coreMutex.Lock()
+	gap := n.core.GetOpenRestartGap(n.readClocks())
+	needsCheck := len(n.silentWitnesses) > 0 && !n.core.HasAcceptedDataLoss()
+	n.coreMutex.Unlock()
+	if gap != nil && needsCheck && n.config.Permit == PermitNone {
+		marker := n.readMarker()
+		marker.UncheckedGaps = appendGap(marker.UncheckedGaps, gap)
+		n.replaceMarker(marker)
+	}
+	return gap != nil
 }
 
 func (n *Node) repeatGapChecks(checks []*gapCheck) {
@@ -59,8 +85,32 @@ func (n *Node) repeatGapChecks(checks []*gapCheck) {
 	}
 }
 
+// completeOpenGap replaces check.gap, also in the marker, with the result of core.Core.CompleteRestartGap, which may be nil.
+func (n *Node) completeOpenGap(check *gapCheck) (isReplaced bool) {
+	var completed *pb.RestartGap
+	isPending := true
+	n.driveCore(func(core.Instant) { completed, isPending = n.core.CompleteRestartGap(check.gap) })
+	if isPending {
+		return false
+	}
+	n.updateUncheckedGaps(func(gaps []*pb.RestartGap) []*pb.RestartGap {
+		if index := slices.IndexFunc(gaps, func(gap *pb.RestartGap) bool { return proto.Equal(gap, check.gap) }); index >= 0 {
+			gaps[index] = completed
+		}
+		return slices.DeleteFunc(gaps, func(gap *pb.RestartGap) bool { return gap == nil })
+	})
+	check.gap = completed
+	return true
+}
+
 // checkGap asks each witness of check once, and reports whether all have answered.
 func (n *Node) checkGap(check *gapCheck) (isComplete bool) {
+	if check.gap.EndMs == 0 && !n.completeOpenGap(check) {
+		return false
+	}
+	if check.gap == nil {
+		return true
+	}
 	query := &pb.WitnessQuery{RestartTimeMs: check.gap.EndMs, RestartAgeMs: n.GetTimeMS() - check.gap.MemberStartMs}
 	var calls sync.WaitGroup
 	for index, witness := range check.witnesses {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -46,6 +47,14 @@ type restartGap struct {
 	isUnknown bool
 	// memberStartedAt is the monotonic time of the member's start, which precedes the second entry.
 	memberStartedAt time.Duration
+	// termGaps holds the interval before each term's first timed entry that has been released, through endMS.
+	termGaps []*pb.RestartGap
+}
+
+func (g *restartGap) recordTermGap(term uint64, timeMS int64) {
+	if timeMS != 0 && g.startMS != 0 && term > g.startTerm {
+		g.termGaps = append(g.termGaps, &pb.RestartGap{StartMs: g.startMS, EndMs: timeMS, StartTerm: g.startTerm, EndTerm: term})
+	}
 }
 
 func (c *Core) observeRestartGap(entry *raftpb.Entry) {
@@ -55,8 +64,10 @@ func (c *Core) observeRestartGap(entry *raftpb.Entry) {
 	case entry.GetIndex() != gap.index+1:
 		gap.isUnknown = true
 	case timeMS != 0 && c.fence.requiredTerm != 0 && entry.GetTerm() >= c.fence.requiredTerm:
+		gap.recordTermGap(entry.GetTerm(), timeMS)
 		gap.endMS, gap.endTerm = timeMS, entry.GetTerm()
 	default:
+		gap.recordTermGap(entry.GetTerm(), timeMS)
 		gap.index, gap.startMS = entry.GetIndex(), max(gap.startMS, timeMS)
 		// The first entry of a term has no time, and precedes the end of the gap.
 		if timeMS != 0 {
@@ -72,13 +83,43 @@ func (c *Core) GetRestartGap(now Instant) *pb.RestartGap {
 	if gap.isUnknown || c.loss.isAccepted || gap.endMS == 0 {
 		return nil
 	}
-	memberStartMS := c.GetTimeMS(now) - (now.Monotonic - gap.memberStartedAt).Milliseconds()
+	memberStartMS := c.getMemberStartMS(now)
 	if gap.startMS == 0 {
 		memberStartMS -= emptyLogStartMargin.Milliseconds()
 	}
 	return &pb.RestartGap{
 		StartMs: gap.startMS, EndMs: gap.endMS, MemberStartMs: memberStartMS, StartTerm: gap.startTerm, EndTerm: gap.endTerm,
 	}
+}
+
+func (c *Core) getMemberStartMS(now Instant) int64 {
+	return c.GetTimeMS(now) - (now.Monotonic - c.restartGap.memberStartedAt).Milliseconds()
+}
+
+// GetOpenRestartGap returns the argument of CompleteRestartGap in a later run, or nil until the survey ends. Its EndMs
+// is 0, and its EndTerm is the first of the member's own terms.
+func (c *Core) GetOpenRestartGap(now Instant) *pb.RestartGap {
+	if c.fence.requiredTerm == 0 {
+		return nil
+	}
+	return &pb.RestartGap{MemberStartMs: c.getMemberStartMS(now), EndTerm: c.fence.requiredTerm}
+}
+
+// CompleteRestartGap finds the entries around an earlier run's GetOpenRestartGap. It returns nil if a snapshot has
+// replaced them or a loss has been accepted since, and also while isPending.
+func (c *Core) CompleteRestartGap(open *pb.RestartGap) (gap *pb.RestartGap, isPending bool) {
+	if c.loss.isAccepted {
+		return nil, false
+	}
+	for _, termGap := range c.restartGap.termGaps {
+		if termGap.StartTerm < open.EndTerm && open.EndTerm <= termGap.EndTerm {
+			gap = proto.CloneOf(termGap)
+			// The earlier run's clock may have been ahead of the one that has stamped the second entry.
+			gap.MemberStartMs = min(open.MemberStartMs, gap.EndMs-emptyLogStartMargin.Milliseconds())
+			return gap, false
+		}
+	}
+	return nil, c.restartGap.endMS == 0 && !c.restartGap.isUnknown
 }
 
 // ReceiveLateWitnessReport takes a witness's answer about a result of GetRestartGap, which may be of an earlier run.

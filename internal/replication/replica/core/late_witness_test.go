@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -42,6 +43,34 @@ func TestLateWitnessStopsOnlyAGroupThatHasLostItsCommit(t *testing.T) {
 			if errors.Is(m.err, ErrLostCommit) != isRolledBack {
 				t.Errorf("is_rolled_back=%t: member %d has stopped with %v", isRolledBack, m.getID(), m.err)
 			}
+		}
+	}
+}
+
+func TestOpenGapIsCompletedAfterACrash(t *testing.T) {
+	for _, isLost := range []bool{true, false} {
+		g, lost := startRolledBackGroup(t)
+		open, expected := g.members[0].core.GetOpenRestartGap(g.getInstant()), g.members[0].core.GetRestartGap(g.getInstant())
+		g.commitCommand()
+		if !isLost {
+			lost = g.getAppliedCommit()
+		}
+		m := g.startMember(1, g.members[0].disk)
+		if gap, isPending := m.core.CompleteRestartGap(open); gap != nil || !isPending {
+			t.Fatalf("CompleteRestartGap = %v, %t before the replay, expected nil, true", gap, isPending)
+		}
+		g.runFor(2 * time.Second)
+		gap, _ := m.core.CompleteRestartGap(open)
+		if expected.MemberStartMs = expected.EndMs - emptyLogStartMargin.Milliseconds(); !proto.Equal(gap, expected) {
+			t.Fatalf("gap = %v, expected %v", gap, expected)
+		}
+		m.core.ReceiveLateWitnessReport(gap, &pb.WitnessReport{EarlierTimeMs: lost.TimeMs, SavedCommit: lost})
+		if g.runFor(testStep); errors.Is(m.err, ErrLostCommit) != isLost {
+			t.Errorf("is_lost=%t: member 1 has error=%v", isLost, m.err)
+		}
+
+		if gap, isPending := m.core.CompleteRestartGap(&pb.RestartGap{EndTerm: 1000}); gap != nil || isPending {
+			t.Errorf("CompleteRestartGap = %v, %t for a term beyond the log, expected nil, false", gap, isPending)
 		}
 	}
 }
