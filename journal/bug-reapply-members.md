@@ -16,7 +16,7 @@ gateway's check for funds and debts on its copies of the ledgers.
 
 ## Cost
 
-A report with removals copies every ledger. A run from another copy of the cluster directory lacks the record.
+A report with removals copies every ledger. The registry [repeats the record](bug-reapply-drops-member-request-ids.md) for other copies of the cluster directory.
 
 ## Tests
 

@@ -56,11 +56,11 @@ func TestRegistryMustContinueTheBackup(t *testing.T) {
 		isDescendant bool
 	}{
 		{stored, true},
-		{memberList{[]string{"", "bob", "carol", "dave"}, 2}, true},
+		{memberList{names: []string{"", "bob", "carol", "dave"}, removalSequence: 2}, true},
 		{memberList{}, false},
-		{memberList{[]string{"alice", "bob", "carol"}, 0}, false},
-		{memberList{[]string{"", "", "carol"}, 1}, false},
-		{memberList{[]string{"carol", "", "alice"}, 1}, false},
+		{memberList{names: []string{"alice", "bob", "carol"}, removalSequence: 0}, false},
+		{memberList{names: []string{"", "", "carol"}, removalSequence: 1}, false},
+		{memberList{names: []string{"carol", "", "alice"}, removalSequence: 1}, false},
 	} {
 		if err := testCase.surviving.checkDescent(stored); (err == nil) != testCase.isDescendant {
 			t.Errorf("%+v: error = %v, expected is_descendant=%t", testCase.surviving, err, testCase.isDescendant)

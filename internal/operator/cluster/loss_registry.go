@@ -1,11 +1,13 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
@@ -20,6 +22,8 @@ type registryLoss struct {
 	RemovedMembers []string `json:"removed_members"`
 	// SupersededByKind has the changes of earlier reports that the previous cluster, a restored one, had applied.
 	SupersededByKind map[string][]string `json:"superseded_by_kind,omitempty"`
+	// CallKeys identifies the member calls that have finished since the backup, and the finished revocations.
+	CallKeys []string `json:"call_keys,omitempty"`
 }
 
 // supersedeChanges makes the report decide on the names in appliedByKind, whether an earlier report runs before or
@@ -37,6 +41,7 @@ type memberList struct {
 	// names is in registration order. A removed member keeps its index, with an empty name.
 	names           []string
 	removalSequence uint64
+	callKeys        []string
 }
 
 func (m memberList) listNames() []string { return subtractNames(m.names, []string{""}) }
@@ -84,18 +89,21 @@ func (a *Access) measureRegistryLoss(ctx context.Context, backup *Backup, direct
 	}
 	report.Registry = registryLoss{
 		AddedMembers: subtractNames(previous, kept), RemovedMembers: subtractNames(known, previous),
+		CallKeys: slices.DeleteFunc(subtractNames(surviving.callKeys, stored.callKeys), func(key string) bool {
+			return strings.HasPrefix(key, appliedKeyPrefix)
+		}),
 	}
 	if err != nil {
 		report.UnreadRegistry = err.Error()
 	} else if backup.ClusterID != a.Config.ID {
-		applied, err := a.loadAppliedMembers()
+		applied, err := a.loadAppliedMembers(surviving.callKeys)
 		if err != nil {
 			return err
 		}
 		report.Registry.supersedeChanges(applied, previous)
 	}
 	report.OtherChangeCount += len(report.Registry.AddedMembers) + len(report.Registry.RemovedMembers)
-	return ctx.Err()
+	return cmp.Or(ctx.Err(), a.measureRevocationCalls(ctx, report))
 }
 
 // checkRegistryLoss is checkAcceptedLoss for the registry's shard.
@@ -173,7 +181,8 @@ func readMembers(executeQuery func(query []byte) ([]byte, error)) (members membe
 		}
 		members = memberList{names: append(members.names, page.Members...), removalSequence: page.RemovalSequence}
 		if len(members.names) >= int(page.MemberCount) {
-			return members, nil
+			members.callKeys, err = readCallKeys(executeQuery)
+			return members, err
 		}
 	}
 }

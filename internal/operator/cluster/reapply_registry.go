@@ -8,6 +8,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/replication/replica"
@@ -31,10 +32,29 @@ func (a *Access) getAppliedMembersPath() string {
 	return filepath.Join(a.layout.getDirectory(), appliedMembersFileName)
 }
 
-func (a *Access) loadAppliedMembers() (map[string][]string, error) {
+// appliedKeyPrefix starts the call keys that repeat appliedMembersFileName for the other copies of the directory.
+const appliedKeyPrefix = "reapply/"
+
+func (a *Access) buildAppliedKey(kind, name string) string {
+	return appliedKeyPrefix + a.Config.ID + "/" + kind + "/" + name
+}
+
+// loadAppliedMembers returns the changes that appliedMembersFileName or the registry's callKeys record.
+func (a *Access) loadAppliedMembers(callKeys []string) (map[string][]string, error) {
 	appliedByKind := map[string][]string{}
 	if err := loadJSON(a.getAppliedMembersPath(), &appliedByKind); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
+	}
+	for _, kind := range []string{addMemberKind, removeMemberKind} {
+		var names []string
+		for _, key := range callKeys {
+			if name, isOfKind := strings.CutPrefix(key, a.buildAppliedKey(kind, "")); isOfKind {
+				names = append(names, name)
+			}
+		}
+		if len(names) > 0 {
+			appliedByKind[kind] = append(appliedByKind[kind], subtractNames(names, appliedByKind[kind])...)
+		}
 	}
 	return appliedByKind, nil
 }
@@ -48,11 +68,11 @@ func (a *Access) reapplyRegistry(
 	ctx context.Context, loss registryLoss, path string, ledgers []*ledgerReapplication, isDryRun bool,
 	result *ReapplyResult,
 ) error {
-	appliedByKind, err := a.loadAppliedMembers()
+	members, err := a.listMembers(ctx)
 	if err != nil {
 		return err
 	}
-	members, err := a.listMembers(ctx)
+	appliedByKind, err := a.loadAppliedMembers(members.callKeys)
 	if err != nil {
 		return err
 	}
@@ -111,6 +131,13 @@ func (a *Access) reapplyRegistry(
 			if err := saveJSON(a.getAppliedMembersPath(), appliedByKind); err != nil {
 				return err
 			}
+			var appliedKeys []string
+			for _, name := range applied {
+				appliedKeys = append(appliedKeys, a.buildAppliedKey(step.kind, name))
+			}
+			if err := a.finishCalls(ctx, subtractNames(appliedKeys, members.callKeys)); err != nil {
+				return err
+			}
 		}
 		write := RejectedWrite{File: path, Kind: step.kind}
 		for range len(step.lostNames) - len(step.pendingNames) {
@@ -120,7 +147,10 @@ func (a *Access) reapplyRegistry(
 			result.addResult(write, false, rejections[name])
 		}
 	}
-	return nil
+	if isDryRun {
+		return nil
+	}
+	return a.finishCalls(ctx, subtractNames(loss.CallKeys, members.callKeys))
 }
 
 // predictRemovalErrors returns the first error, by name, of the simulated ledgers.
@@ -184,7 +214,11 @@ func (a *Access) importMember(ctx context.Context, name string) error {
 	shard := a.NewGroupClient(config.RoleCoordinator, registry.HostShard)
 	defer shard.Close()
 	kind := &pb.RegistryCommand_ImportMembers{ImportMembers: &pb.MemberNames{Names: []*pb.MemberName{{Name: name}}}}
-	reply, err := shard.Execute(ctx, registry.EncodeRequest(&pb.RegistryCommand{Kind: kind}), replica.PriorityHigh)
+	return executeRegistryCommand(ctx, shard, &pb.RegistryCommand{Kind: kind})
+}
+
+func executeRegistryCommand(ctx context.Context, shard *replica.Client, command *pb.RegistryCommand) error {
+	reply, err := shard.Execute(ctx, registry.EncodeRequest(command), replica.PriorityHigh)
 	var result pb.RegistryResult
 	if err == nil {
 		err = result.UnmarshalVT(reply)

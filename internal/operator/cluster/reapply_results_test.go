@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -14,6 +15,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 var twoLedgerProfile = []string{"ledger_count=2", "replica_count=1", "finder_count=0"}
@@ -124,6 +126,54 @@ func TestReapplyPredictsAndRemembersChangesOfMembers(t *testing.T) {
 	if counts != (cluster.WriteCounts{Duplicate: 2}) {
 		t.Errorf("counts = %+v after dave's readmission, expected 2 duplicates", counts)
 	}
+	// Another copy of the cluster directory lacks the file.
+	requireNoError(t, os.Remove(filepath.Join(filepath.Dir(restored.ClusterFile), "reapplied-members.json")))
+	if repeated := reapplyWrites(t, restored, lossDirectory, false).CountsByKind["remove_member"]; repeated != counts {
+		t.Errorf("counts = %+v without reapplied-members.json, expected %+v", repeated, counts)
+	}
+}
+
+func TestReapplyKeepsTheRequestIDsOfMemberCalls(t *testing.T) {
+	original := clustertest.Start(t, singleLedgerProfile...)
+	api, ctx := original.NewOperatorClient(), t.Context()
+	requireNoError(t, dropResult(api.AddMembers(ctx, &pb.AddMembersRequest{Participants: []string{"bob", "carol"}})))
+	backup, _ := createBackup(t, original)
+	sendCalls := func(isDuplicate bool) {
+		requireNoError(t, dropResult(api.AddMember(ctx, &pb.AddMemberRequest{Participant: "bob", RequestId: "first"})))
+		removed, err := api.RemoveMember(ctx, &pb.RemoveMemberRequest{Participant: "bob", RequestId: "first"})
+		requireNoError(t, err)
+		revoked, err := api.RevokeToken(ctx, &pb.RevokeTokenRequest{Participant: "carol", RequestId: "first"})
+		requireNoError(t, err)
+		listed, err := api.ListMembers(ctx, &pb.ListMembersRequest{})
+		requireNoError(t, err)
+		if isDuplicate && (!removed.Duplicate || !revoked.Duplicate) || listed.MemberCount != 1 {
+			t.Errorf("removed={%v}, revoked={%v} and listed={%v}; expected duplicate=%t and member_count=1",
+				removed, revoked, listed, isDuplicate)
+		}
+	}
+	sendCalls(false)
+	restored, lossDirectory := restoreWithLossReport(t, original, backup, singleLedgerProfile)
+	reapplyWrites(t, restored, lossDirectory, false)
+	api = restored.NewOperatorClient()
+	sendCalls(true)
+}
+
+func TestKnownIssueRepeatedAdditionAfterReapplyKeepsTheRemovalOfANameWithoutAnAccount(t *testing.T) {
+	original := clustertest.Start(t, singleLedgerProfile...)
+	api, ctx := original.NewOperatorClient(), t.Context()
+	backup, _ := createBackup(t, original)
+	addition := &pb.AddMemberRequest{Participant: "bob", RequestId: "first"}
+	requireNoError(t, dropResult(api.AddMember(ctx, addition)))
+	requireNoError(t, dropResult(api.RemoveMember(ctx, &pb.RemoveMemberRequest{Participant: "bob"})))
+	restored, lossDirectory := restoreWithLossReport(t, original, backup, singleLedgerProfile)
+	reapplyWrites(t, restored, lossDirectory, false)
+	api = restored.NewOperatorClient()
+	requireNoError(t, dropResult(api.AddMember(ctx, addition)))
+	listed, err := api.ListMembers(ctx, &pb.ListMembersRequest{})
+	if listed.GetMemberCount() != 0 {
+		err = errors.New("bob is a member again")
+	}
+	knownissue.ExpectFailure(t, "a member again", err)
 }
 
 // restoreWithoutLedger2 is restoreWithLossReport after the loss of that ledger.

@@ -202,7 +202,7 @@ var writeRows = []writeRow{
 
 // exemptKinds maps the reason for which a kind needs no row to those kinds.
 var exemptKinds = map[string][]string{
-	"it stops the abandoned attempts of a call, which end with the old cluster's gateways": {
+	"it is a request ID, which TestReapplyKeepsTheRequestIDsOfMemberCalls repeats": {
 		"RegistryCommand.finish_call", "RegistryCommand.call_key",
 	},
 	"carries the kinds of Write": {"PostObligations", "WriteBatch", "WriteStream"},

@@ -37,6 +37,12 @@ func (d *memberDirectory) finishCall(ctx context.Context, callKey string) *pb.Er
 	return newUnfinishedCallError(err)
 }
 
+// readCallState is readTotals that also sets IsCallFinished for callKey.
+func (d *memberDirectory) readCallState(ctx context.Context, callKey string) (*pb.RegistryResult, *pb.Error) {
+	kind := &pb.RegistryQuery_FindMembers{FindMembers: &pb.MemberNames{}}
+	return d.executeQuery(ctx, &pb.RegistryQuery{Kind: kind, CallKey: callKey})
+}
+
 func newUnfinishedCallError(cause *pb.Error) *pb.Error {
 	return pb.NewError(codeUnavailable, "the call is in effect, but its last step has failed: %s", cause.Message)
 }

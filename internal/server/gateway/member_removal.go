@@ -26,9 +26,7 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 		return nil, err
 	}
 	// This read comes first, because the client may repeat the call elsewhere and add the name again during any wait.
-	totals, err := g.members.executeQuery(ctx, &pb.RegistryQuery{
-		Kind: &pb.RegistryQuery_FindMembers{FindMembers: &pb.MemberNames{}}, CallKey: callKey,
-	})
+	totals, err := g.members.readCallState(ctx, callKey)
 	if err != nil {
 		return nil, err
 	}

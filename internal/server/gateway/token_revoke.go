@@ -39,6 +39,12 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 	if g.tokens.getRevocation(finishedCallID) != nil {
 		return g.repeatFinishedRevocation(ctx, request.Participant)
 	}
+	if finishedCallID != "" && isListed {
+		// After a restore, the registry has the key. A failed read must not prevent a revocation.
+		if state, _ := g.members.readCallState(ctx, callKey); state.GetIsCallFinished() {
+			return &pb.RevokeTokenResponse{Duplicate: true}, nil
+		}
+	}
 	revokedID, lookupError := g.findRevokedID(ctx, request)
 	// A leaked token must be revocable while the registry is down.
 	if lookupError != nil && !lookupError.Retryable {

@@ -773,6 +773,7 @@ type RegistryQuery struct {
 	//
 	//	*RegistryQuery_MembersFromIndex
 	//	*RegistryQuery_FindMembers
+	//	*RegistryQuery_FinishedCallsAfter
 	//	*RegistryQuery_Tokens
 	//	*RegistryQuery_Actions
 	Kind isRegistryQuery_Kind `protobuf_oneof:"kind"`
@@ -837,6 +838,15 @@ func (x *RegistryQuery) GetFindMembers() *MemberNames {
 	return nil
 }
 
+func (x *RegistryQuery) GetFinishedCallsAfter() string {
+	if x != nil {
+		if x, ok := x.Kind.(*RegistryQuery_FinishedCallsAfter); ok {
+			return x.FinishedCallsAfter
+		}
+	}
+	return ""
+}
+
 func (x *RegistryQuery) GetTokens() *TokensQuery {
 	if x != nil {
 		if x, ok := x.Kind.(*RegistryQuery_Tokens); ok {
@@ -876,6 +886,11 @@ type RegistryQuery_FindMembers struct {
 	FindMembers *MemberNames `protobuf:"bytes,2,opt,name=find_members,json=findMembers,proto3,oneof"`
 }
 
+type RegistryQuery_FinishedCallsAfter struct {
+	// Answered with one page of call_keys, which are greater than this one.
+	FinishedCallsAfter string `protobuf:"bytes,3,opt,name=finished_calls_after,json=finishedCallsAfter,proto3,oneof"`
+}
+
 type RegistryQuery_Tokens struct {
 	// Answered with tokens.
 	Tokens *TokensQuery `protobuf:"bytes,20,opt,name=tokens,proto3,oneof"`
@@ -889,6 +904,8 @@ type RegistryQuery_Actions struct {
 func (*RegistryQuery_MembersFromIndex) isRegistryQuery_Kind() {}
 
 func (*RegistryQuery_FindMembers) isRegistryQuery_Kind() {}
+
+func (*RegistryQuery_FinishedCallsAfter) isRegistryQuery_Kind() {}
 
 func (*RegistryQuery_Tokens) isRegistryQuery_Kind() {}
 
@@ -915,6 +932,8 @@ type RegistryResult struct {
 	ContendedNames []string `protobuf:"bytes,9,rep,name=contended_names,json=contendedNames,proto3" json:"contended_names,omitempty"`
 	// See RegistryCommand.call_key. A command's result then has no other field.
 	IsCallFinished bool `protobuf:"varint,10,opt,name=is_call_finished,json=isCallFinished,proto3" json:"is_call_finished,omitempty"`
+	// Arguments of finish_call, in ascending order.
+	CallKeys []string `protobuf:"bytes,11,rep,name=call_keys,json=callKeys,proto3" json:"call_keys,omitempty"`
 	// The argument of the latest finish_import.
 	ImportedClusterId string            `protobuf:"bytes,5,opt,name=imported_cluster_id,json=importedClusterId,proto3" json:"imported_cluster_id,omitempty"`
 	Tokens            []*TokenRecord    `protobuf:"bytes,20,rep,name=tokens,proto3" json:"tokens,omitempty"`
@@ -1015,6 +1034,13 @@ func (x *RegistryResult) GetIsCallFinished() bool {
 		return x.IsCallFinished
 	}
 	return false
+}
+
+func (x *RegistryResult) GetCallKeys() []string {
+	if x != nil {
+		return x.CallKeys
+	}
+	return nil
 }
 
 func (x *RegistryResult) GetImportedClusterId() string {
@@ -1215,14 +1241,15 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\vvalid_at_ms\x18\x04 \x01(\x03R\tvalidAtMs\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vancestor_id\x18\x06 \x01(\tR\n" +
-	"ancestorId\"\x91\x02\n" +
+	"ancestorId\"\xc5\x02\n" +
 	"\rRegistryQuery\x12.\n" +
 	"\x12members_from_index\x18\x01 \x01(\rH\x00R\x10membersFromIndex\x12<\n" +
-	"\ffind_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\vfindMembers\x121\n" +
+	"\ffind_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\vfindMembers\x122\n" +
+	"\x14finished_calls_after\x18\x03 \x01(\tH\x00R\x12finishedCallsAfter\x121\n" +
 	"\x06tokens\x18\x14 \x01(\v2\x17.cervane.v1.TokensQueryH\x00R\x06tokens\x12<\n" +
 	"\aactions\x18\x15 \x01(\v2 .cervane.v1.OperatorActionsQueryH\x00R\aactions\x12\x19\n" +
 	"\bcall_key\x18\x1e \x01(\tR\acallKeyB\x06\n" +
-	"\x04kind\"\x97\x04\n" +
+	"\x04kind\"\xb4\x04\n" +
 	"\x0eRegistryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x18\n" +
 	"\amatches\x18\x02 \x03(\tR\amatches\x12\x18\n" +
@@ -1233,7 +1260,8 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\rremoved_names\x18\b \x03(\tR\fremovedNames\x12'\n" +
 	"\x0fcontended_names\x18\t \x03(\tR\x0econtendedNames\x12(\n" +
 	"\x10is_call_finished\x18\n" +
-	" \x01(\bR\x0eisCallFinished\x12.\n" +
+	" \x01(\bR\x0eisCallFinished\x12\x1b\n" +
+	"\tcall_keys\x18\v \x03(\tR\bcallKeys\x12.\n" +
 	"\x13imported_cluster_id\x18\x05 \x01(\tR\x11importedClusterId\x12/\n" +
 	"\x06tokens\x18\x14 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\x124\n" +
 	"\aactions\x18\x15 \x03(\v2\x1a.cervane.v1.OperatorActionR\aactions\x12&\n" +
@@ -1330,6 +1358,7 @@ func file_cervane_v1_registry_proto_init() {
 	file_cervane_v1_registry_proto_msgTypes[8].OneofWrappers = []any{
 		(*RegistryQuery_MembersFromIndex)(nil),
 		(*RegistryQuery_FindMembers)(nil),
+		(*RegistryQuery_FinishedCallsAfter)(nil),
 		(*RegistryQuery_Tokens)(nil),
 		(*RegistryQuery_Actions)(nil),
 	}

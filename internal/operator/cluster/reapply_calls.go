@@ -1,0 +1,92 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/settlement/registry"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// The request IDs of finished member calls are call keys in the registry. Those of revocations are entries among the
+// ledgers' revocations, which only a gateway writes, so a restored cluster gets them as call keys too.
+
+const maxConcurrentCallRecords = 64
+
+// readCallKeys returns no key of a registry whose release predates them.
+func readCallKeys(executeQuery func(query []byte) ([]byte, error)) (callKeys []string, _ error) {
+	for kind := new(pb.RegistryQuery_FinishedCallsAfter); ; kind.FinishedCallsAfter = callKeys[len(callKeys)-1] {
+		answer, err := executeQuery(registry.EncodeRequest(&pb.RegistryQuery{Kind: kind}))
+		var page pb.RegistryResult
+		if err == nil {
+			err = page.UnmarshalVT(answer)
+		}
+		if page.Error != nil && page.Error.Code != pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT {
+			return nil, page.Error
+		}
+		if err != nil || len(page.CallKeys) == 0 {
+			return callKeys, err
+		}
+		callKeys = append(callKeys, page.CallKeys...)
+	}
+}
+
+// finishCalls records callKeys in the registry.
+func (a *Access) finishCalls(ctx context.Context, callKeys []string) error {
+	shard := a.NewGroupClient(config.RoleCoordinator, registry.HostShard)
+	defer shard.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentCallRecords)
+	for _, key := range callKeys {
+		group.Go(func() error {
+			return executeRegistryCommand(ctx, shard, &pb.RegistryCommand{Kind: &pb.RegistryCommand_FinishCall{FinishCall: key}})
+		})
+	}
+	return group.Wait()
+}
+
+// measureRevocationCalls adds the keys of finished revocations to report, from the ledgers that it has read.
+func (a *Access) measureRevocationCalls(ctx context.Context, report *lossReport) error {
+	isAdded := map[string]bool{}
+	addEntry := func(entry *pb.RevokedToken) {
+		if key, isCall := strings.CutPrefix(entry.TokenId, "call/"); isCall && !isAdded[key] {
+			report.Registry.CallKeys, isAdded[key] = append(report.Registry.CallKeys, key), true
+		}
+	}
+	readLedger := func(ctx context.Context, group *replica.Client) error { return visitRevocations(ctx, group, addEntry) }
+	for id := uint32(1); int(id) <= a.Config.Settings.LedgerCount; id++ {
+		if report.UnreadLedgers[id] != "" {
+			continue
+		}
+		if err := a.readWhileAnswering(ctx, config.RoleLedger, id, readLedger); err != nil {
+			return fmt.Errorf("read the revocations of ledger=%d: %w", id, err)
+		}
+	}
+	return nil
+}
+
+func visitRevocations(ctx context.Context, group *replica.Client, visit func(*pb.RevokedToken)) error {
+	for query := (&pb.LedgerStatusQuery{AfterRevocationSequence: new(uint64)}); ; {
+		answer, err := group.QueryLinearizable(ctx, pb.Encode(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: query}}))
+		var result pb.LedgerQueryResult
+		if err == nil {
+			err = result.UnmarshalVT(answer)
+		}
+		if result.Error != nil {
+			return result.Error
+		}
+		page := result.GetStatus().GetRevokedTokens()
+		for _, entry := range page {
+			visit(entry)
+			query.AfterRevocationSequence = &entry.Sequence
+		}
+		if err != nil || len(page) == 0 || *query.AfterRevocationSequence >= result.Status.RevocationSequence {
+			return err
+		}
+	}
+}
