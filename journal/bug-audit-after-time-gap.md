@@ -8,9 +8,10 @@ The audit of the healthy cluster had passed the same period.
 **Cause.** `CheckOmittedHistory` attributes every record beyond `history_retention` to a day. A restore, or a
 [gap of an hour](bug-clock-jump.md) in a group's log, also extends the retention.
 
-## Still open
+**Fix.** A ledger's status has `day_retention_from_ms`, and the check ignores older records. `ListDays` and the archive could not give that time,
+because they need every ledger. Nor could a shard's horizon, which stands still after a restore as it does for an open day.
 
-The audit needs the time from which the days retain history. `ListDays` and the archive need every ledger. A shard's horizon stands still
-after a restore, as it does for an open day. Passing without that time would bring the false pass back, so the audit fails, and `--since` selects a period.
+**Cost.** One field in the API. The audit still needs `--since` if that time is unknown: with a ledger of an earlier release, or without
+ledger 1, on which a first close may have begun, while no other ledger knows a close.
 
-**Test.** `TestKnownIssueAuditMayOmitHistoryThatNoDayRetains`.
+**Test.** `TestAuditMayOmitHistoryThatNoDayRetains`.

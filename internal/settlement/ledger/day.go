@@ -197,3 +197,11 @@ func (l *Ledger) getUnarchivedFromMS() int64 {
 	}
 	return 0
 }
+
+// getDayRetentionFromMS returns pb.LedgerStatus.day_retention_from_ms.
+func (l *Ledger) getDayRetentionFromMS() int64 {
+	if !l.days.GetRetainsHistory() {
+		return -1
+	}
+	return l.getUnarchivedFromMS()
+}

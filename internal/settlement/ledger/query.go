@@ -146,6 +146,7 @@ func (l *Ledger) GetStatus() *pb.LedgerStatus {
 		RevokedTokens:             l.revokedTokens,
 		RevocationSequence:        l.revocations.lastSequence,
 		EventCursor:               l.journal.GetEventCursor(),
+		DayRetentionFromMs:        new(l.getDayRetentionFromMS()),
 	}
 	for ledger := uint32(1); int(ledger) <= l.config.LedgerCount; ledger++ {
 		if ledger != l.config.ID {

@@ -4590,8 +4590,10 @@ type LedgerStatus struct {
 	PaymentsSuspended bool `protobuf:"varint,30,opt,name=payments_suspended,json=paymentsSuspended,proto3" json:"payments_suspended,omitempty"`
 	// True while an added ledger opens no account, because it has yet to inherit the members' controls.
 	AwaitsControls bool `protobuf:"varint,50,opt,name=awaits_controls,json=awaitsControls,proto3" json:"awaits_controls,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The business days retain history from this time on. -1 before the first close, and absent from an earlier release.
+	DayRetentionFromMs *int64 `protobuf:"varint,95,opt,name=day_retention_from_ms,json=dayRetentionFromMs,proto3,oneof" json:"day_retention_from_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LedgerStatus) Reset() {
@@ -4783,6 +4785,13 @@ func (x *LedgerStatus) GetAwaitsControls() bool {
 		return x.AwaitsControls
 	}
 	return false
+}
+
+func (x *LedgerStatus) GetDayRetentionFromMs() int64 {
+	if x != nil && x.DayRetentionFromMs != nil {
+		return *x.DayRetentionFromMs
+	}
+	return 0
 }
 
 // SubmissionRecord is everything that one ledger knows about a submission.
@@ -5437,7 +5446,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x10refusal_position\x18? \x01(\v2\x1b.cervane.v1.RefusalPositionR\x0frefusalPosition\x12;\n" +
 	"\n" +
 	"held_swaps\x18\x82\x01 \x01(\v2\x1b.cervane.v1.HeldSwapsAnswerR\theldSwaps\x126\n" +
-	"\x17loss_accepted_before_ms\x18\x83\x01 \x01(\x03R\x14lossAcceptedBeforeMs\"\xb6\b\n" +
+	"\x17loss_accepted_before_ms\x18\x83\x01 \x01(\x03R\x14lossAcceptedBeforeMs\"\x88\t\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -5462,10 +5471,12 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x13revocation_sequence\x18F \x01(\x04R\x12revocationSequence\x12!\n" +
 	"\fevent_cursor\x18\x14 \x01(\x04R\veventCursor\x12-\n" +
 	"\x12payments_suspended\x18\x1e \x01(\bR\x11paymentsSuspended\x12'\n" +
-	"\x0fawaits_controls\x182 \x01(\bR\x0eawaitsControls\x1a?\n" +
+	"\x0fawaits_controls\x182 \x01(\bR\x0eawaitsControls\x126\n" +
+	"\x15day_retention_from_ms\x18_ \x01(\x03H\x00R\x12dayRetentionFromMs\x88\x01\x01\x1a?\n" +
 	"\x11WatermarksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf6\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x18\n" +
+	"\x16_day_retention_from_ms\"\xf6\x02\n" +
 	"\x10SubmissionRecord\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12,\n" +
 	"\x05swaps\x18\x02 \x03(\v2\x16.cervane.v1.SwapRecordR\x05swaps\x123\n" +
@@ -5757,6 +5768,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_Forwarded)(nil),
 	}
 	file_cervane_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[52].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -4380,6 +4380,13 @@ func (m *LedgerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DayRetentionFromMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DayRetentionFromMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.RevocationSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationSequence))
 		i--
@@ -6801,6 +6808,9 @@ func (m *LedgerStatus) SizeVT() (n int) {
 	}
 	if m.RevocationSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevocationSequence))
+	}
+	if m.DayRetentionFromMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.DayRetentionFromMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17940,6 +17950,26 @@ func (m *LedgerStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DayRetentionFromMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DayRetentionFromMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,13 +45,22 @@ func FindDefaultSinceMS(
 	return min(retentionSinceMS, max(openDaySinceMS, completeSinceMS)), false
 }
 
-// CheckOmittedHistory fails if a ledger that report covers, or a shard, retains a record beyond history_retention that
-// precedes the period of report. It also fails after timeout; 0 selects DefaultUnreachableTimeout.
+// CheckOmittedHistory fails if a ledger that report covers, or a shard, retains a record for a day beyond
+// history_retention that precedes the period of report.
+// It also fails after timeout; 0 selects DefaultUnreachableTimeout.
 func CheckOmittedHistory(
 	ctx context.Context, api *client.Client, network *pb.Network, report *audit.Report, timeout time.Duration,
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(timeout, DefaultUnreachableTimeout))
 	defer cancel()
+	cluster, err := api.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
+	if err != nil {
+		return fmt.Errorf("get the cluster's status: %w", err)
+	}
+	fromMS := getDayRetentionFromMS(cluster)
+	if fromMS == math.MaxInt64 {
+		return nil
+	}
 	checks, ctx := errgroup.WithContext(ctx)
 	reader := &Follower{api: api, network: network}
 	for _, stream := range reader.listStreams() {
@@ -59,7 +68,7 @@ func CheckOmittedHistory(
 			continue
 		}
 		checks.Go(func() error {
-			timeMS, err := findTimeBeyondRetention(ctx, stream.follow, network.RetentionMs)
+			timeMS, err := findTimeBeyondRetention(ctx, stream.follow, fromMS, network.RetentionMs)
 			if err != nil {
 				return fmt.Errorf("find the start of %s: %w", stream.name, err)
 			}
@@ -73,20 +82,43 @@ func CheckOmittedHistory(
 	return checks.Wait()
 }
 
-// findTimeBeyondRetention returns the time of a stream's oldest retained record if it is older than retentionMS, and
-// otherwise math.MaxInt64.
-func findTimeBeyondRetention(ctx context.Context, follow followRecords, retentionMS int64) (int64, error) {
+// getDayRetentionFromMS returns the time from which the days retain history: math.MaxInt64 before the first close, and
+// 0 if it is unknown. Only a time gap or a restore retains an older record, and no default period includes that.
+func getDayRetentionFromMS(cluster *pb.ClusterStatus) int64 {
+	var timesMS []int64
+	var defaultMS int64
+	for _, ledger := range cluster.Ledgers {
+		switch timeMS := ledger.Status.GetDayRetentionFromMs(); {
+		case ledger.Status == nil:
+		case timeMS >= 0:
+			timesMS = append(timesMS, timeMS)
+		case ledger.Status.Ledger == 1:
+			// Every close begins on ledger 1.
+			defaultMS = math.MaxInt64
+		}
+	}
+	if len(timesMS) == 0 {
+		return defaultMS
+	}
+	return slices.Min(timesMS)
+}
+
+// findTimeBeyondRetention returns the time of a stream's oldest retained record from fromMS on if it is older than
+// retentionMS, and otherwise math.MaxInt64.
+func findTimeBeyondRetention(ctx context.Context, follow followRecords, fromMS, retentionMS int64) (int64, error) {
 	tip, err := readRecord(ctx, follow, 0, true, hasTime)
 	if err != nil {
 		return 0, err
 	}
-	expiredCursor, err := findCursorAtTime(ctx, follow, math.MinInt64)
+	expiredCursor, err := findCursorAtTime(ctx, follow, fromMS)
 	if err != nil {
 		return 0, err
 	}
-	oldest, err := readRecord(ctx, follow, expiredCursor, false, hasTime)
+	// A batch without events, such as that of a cut-off, has nothing to audit.
+	isNext := func(r record) bool { return !r.isHeartbeat || r.cursor >= tip.cursor }
+	oldest, err := readRecord(ctx, follow, expiredCursor, false, isNext)
 	isHorizonAdvancing := client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED
-	if isHorizonAdvancing || err == nil && oldest.timeMS >= tip.timeMS-retentionMS {
+	if isHorizonAdvancing || err == nil && (oldest.isHeartbeat || oldest.timeMS >= tip.timeMS-retentionMS) {
 		return math.MaxInt64, nil
 	}
 	return oldest.timeMS, err
