@@ -20,7 +20,7 @@ asked one had the marker `STALE_BALANCE`. The refund therefore copies the marker
 
 **Cost.** About 10 bytes for each swap of an answer and of a refund.
 
-**Limit.** A [shard's cancellation](bug-cancellation-drops-lock-reports.md) after a failed reveal can also end a swap before the reports arrive. That ledger has none to pass on.
+**Related.** A [shard's cancellation](bug-cancellation-drops-lock-reports.md) can also end a swap before the reports arrive.
 
 **Tests.** `TestRefundByInquiryProvesTheOutcome`, the outage of ledger 1 in `TestReachableLedgerProvesTheOutcome`, and five cases of
 `TestHeldEscrowIsRefundedOnTheEvidenceOfReachableLedgers` fail without the fix. The ledger's `TestLockReport…` cover what is not missing.

@@ -20,7 +20,10 @@ of its ID with another amount was `REFUSED` too, and the original then got `ID_C
 
 A reuse that reaches a running shard before the refusal is [withdrawn](bug-reuse-overtakes-refusal.md).
 
-**Cost.** One look-up of a used ID for each client's swap, and one query a second for each gateway, ledger and shard. A marker
-that 0.3.0 wrote, and that its gateway never logged, still expires with its history.
+**Cost.** One look-up of a used ID for each client's swap, and one query a second for each gateway, ledger and shard.
 
-**Tests.** `markers_test.go` in `internal/settlement/outcome`.
+**Markers of 0.3.0** were only in history, so an unlogged one still expired. `Apply` cannot scan history. Once a ledger runs version 5, a
+gateway pages through its submission records, and a command copies each marker without an attempt to a used ID. The ledger records the end
+of a search of several pages. Such a marker has neither content nor a time: a reuse gets the refusal too, and `id_retention` counts from the copy.
+
+**Tests.** `markers_test.go` and `legacy_markers_test.go` in `internal/settlement/outcome`.

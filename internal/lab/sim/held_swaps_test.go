@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 const (
@@ -275,21 +273,37 @@ func TestRefundByInquiryProvesTheOutcome(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRefundByTheShardProvesTheOutcome(t *testing.T) {
-	c := NewCluster(t)
-	lockWithoutReveal(c, Hop{"alice", 2}, Hop{"bob", 1})
+func TestRefundByTheShardProvesTheOutcome(t *testing.T) {
+	for decision, intercept := range map[string]func(*Message){
+		"reveal": func(message *Message) { message.IsLost = message.HasCommand(wire.CommandClaim) },
+		"abort":  func(message *Message) { message.IsResponseLost = message.HasCommand(wire.CommandReserve) },
+	} {
+		t.Run(decision, func(t *testing.T) {
+			for _, isReportLost := range []bool{false, true} {
+				c := NewCluster(t)
+				c.Intercept = intercept
+				c.StartCycle(heldID, 100, Hop{"alice", 2}, Hop{"bob", 1})
+				c.RunUntilLegs(heldID, 2, pb.LegLocked, 2*time.Second)
+				c.RunFor(time.Second)
+				c.Shard.Kill()
+				requireProvenRefund(c, isReportLost)
+			}
+		})
+	}
+}
+
+// requireProvenRefund has the shard cancel the escrow of ledger 2 before that has the lock report of ledger 1.
+func requireProvenRefund(c *Cluster, isReportLost bool) {
 	c.GetLedger(2).IsWatcherPaused = true
 	c.RunUntilLegs(heldID, 1, pb.LegRefunded, releaseTimeout)
 	c.Intercept = nil
 	c.Shard.Restart()
 	c.RunUntilLegs(heldID, 2, pb.LegRefunded, releaseTimeout)
 	c.Shard.Kill()
-	c.GetLedger(2).IsWatcherPaused = false
+	c.GetLedger(2).IsWatcherPaused = isReportLost
 	c.RunFor(45 * time.Second)
 	c.GetLedger(1).IsDown = true
-	var err error
 	if status := c.DeriveCycle(heldID).GetStatus(); status != refunded {
-		err = fmt.Errorf("status=%s after a refund by the shard, expected REFUNDED", status)
+		c.t.Errorf("status=%s after a refund by the shard with is_report_lost=%t, expected REFUNDED", status, isReportLost)
 	}
-	knownissue.ExpectFailure(t, "status=CYCLE_STATUS_IN_DOUBT", err)
 }

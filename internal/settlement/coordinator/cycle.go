@@ -62,6 +62,8 @@ type attemptProgress struct {
 	views                   map[uint32]swap.LedgerView
 	hasNewView              bool
 	unavailableAtDerivation legSet
+	// hasDerivedRefund is true once the ledgers have proven that an aborted cycle is REFUNDED.
+	hasDerivedRefund bool
 	// expiredLegs holds the legs of each ledger that has passed the first timeout with none of them claimed.
 	expiredLegs legSet
 	markers     markerDigests

@@ -150,6 +150,7 @@ func (d *Driver) deriveOutcome(c *cycle) {
 			return
 		}
 		if derived.GetStatus().IsFinal() && !d.copyLateRefusal(c, derived) {
+			d.copyRefundProof(c, derived.Status)
 			d.proposeDerivedOutcome(c, derived.Status, derived.Reason)
 			return
 		}
@@ -157,6 +158,16 @@ func (d *Driver) deriveOutcome(c *cycle) {
 	d.pollLegs(c, c.allLegs)
 	if unresolved := c.allLegs &^ c.answered[taskCancel]; unresolved != 0 {
 		d.flagIfOverdue(c, unresolved)
+	}
+}
+
+// copyRefundProof repeats the answered cancellations of a REFUNDED cycle with wire.Command.HasAllLocks,
+// so that a ledger without the other ledgers' lock reports proves that status too.
+func (d *Driver) copyRefundProof(c *cycle, status pb.CycleStatus) {
+	if status == pb.CycleStatus_CYCLE_STATUS_REFUNDED && !c.hasDerivedRefund {
+		c.requested[taskCancel] &^= c.answered[taskCancel]
+		c.answered[taskCancel], c.hasDerivedRefund = 0, true
+		d.requestOnLedgers(c, taskCancel, c.allLegs)
 	}
 }
 

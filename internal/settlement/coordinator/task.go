@@ -110,10 +110,10 @@ func (d *Driver) appendCommand(batch []byte, t task) []byte {
 	case taskLock:
 		command.Kind = wire.CommandLock
 	case taskCancel:
-		command.Kind, command.Reason = wire.CommandCancel, record.reason
+		command.Kind, command.Reason, command.HasAllLocks = wire.CommandCancel, record.reason, t.cycle.hasDerivedRefund
 		if record.reason == reasonNone {
 			// The cycle was revealed too late.
-			command.Reason = pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
+			command.Reason, command.HasAllLocks = pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED, true
 		}
 	default:
 		command.Kind, command.Reason, command.Superseded = wire.CommandCancel, reasonContention, true

@@ -271,6 +271,8 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 		return l.abandonSubmission(kind.Abandon)
 	case *pb.LedgerCommand_ConfirmRefusals:
 		return l.confirmRefusals(kind.ConfirmRefusals)
+	case *pb.LedgerCommand_UpgradeMarkers:
+		return l.upgradeMarkers(kind.UpgradeMarkers)
 	case *pb.LedgerCommand_RecordDigests:
 		return l.recordDigests(kind.RecordDigests)
 	case *pb.LedgerCommand_RecordAnswers:

@@ -76,6 +76,8 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 		step = l.getSubmissions(kind.Submissions, result)
 	case *pb.LedgerQuery_UnloggedRefusals:
 		step = listUnloggedRefusals(kind.UnloggedRefusals, result)
+	case *pb.LedgerQuery_LegacyMarkers:
+		return l.listLegacyMarkers(kind.LegacyMarkers, result)
 	case *pb.LedgerQuery_LegProgress:
 		result.Notices, err = l.reportLegProgress(kind.LegProgress.GetHashlocks())
 	case *pb.LedgerQuery_Positions:

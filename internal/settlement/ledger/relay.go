@@ -16,6 +16,9 @@ import (
 // Nothing bounds the reveals of one millisecond, so the watcher applies a large range in parts.
 const maxRelayedReveals = 100_000
 
+// lateLockReportVersion is the first version in which a cancellation loses no lock report.
+const lateLockReportVersion = 5
+
 // peer is what this ledger keeps about another ledger.
 type peer struct {
 	// watermarkMS is exclusive and on the peer's clock: each earlier reveal there has been applied here.
@@ -53,6 +56,31 @@ func (l *Ledger) reportLocks(state *swapState) {
 func (l *Ledger) addLockReport(state *swapState, reportingLedger uint32) {
 	state.lockedLegs |= state.selectLedgerLegs(reportingLedger)
 	l.swaps.getSubmission(state).isChanged = true
+}
+
+// keepLockReports precedes the shard's cancellation of state, which may overtake the other ledgers' reports.
+// hasAllLocks, of wire.Command, replaces them.
+func (l *Ledger) keepLockReports(state *swapState, hasAllLocks bool) {
+	if l.version < lateLockReportVersion || !l.hasReportedLocks(state) {
+		return
+	}
+	l.indexHashlock(state)
+	if hasAllLocks {
+		state.lockedLegs = 1<<state.hopCount - 1
+		l.swaps.getSubmission(state).isChanged = true
+	}
+}
+
+func (l *Ledger) hasReportedLocks(state *swapState) bool {
+	return state.lockedLegs&state.selectLedgerLegs(l.config.ID) != 0
+}
+
+// addLateLockReport adds a report to a swap in history, if the shard has cancelled it after its first timeout.
+func (l *Ledger) addLateLockReport(hashlock *wire.Hash, reportingLedger uint32) {
+	state := l.findSwap(hashlock, string(l.history.Get(l.buildKey(keyHashlock, string(hashlock[:])))))
+	if state != nil && state.isCancelled && l.hasReportedLocks(state) && !state.hasAllLockReports {
+		l.addLockReport(state, reportingLedger)
+	}
 }
 
 func (l *Ledger) queueForPeers(state *swapState, secret *wire.Hash, timeMS int64, isLockReport bool) {
@@ -136,6 +164,10 @@ func (l *Ledger) relayReveals(command *pb.RelayCommand) *pb.LedgerResult {
 }
 
 func (l *Ledger) applyReveal(sourceLedger uint32, relayed *wire.Reveal) {
+	if relayed.IsLockReport && l.version >= lateLockReportVersion && l.swaps.findSwap(&relayed.Secret) == nil {
+		l.addLateLockReport(&relayed.Secret, sourceLedger)
+		return
+	}
 	// Most swaps have ended by now, which the prefix shows without hashing the secret.
 	if l.swaps.hashlockIndex.FindFirst(uint64(relayed.HashlockPrefix)) == compact.None {
 		return

@@ -265,6 +265,7 @@ func (l *Ledger) cancelSwap(command *wire.Command) swapResult {
 	}
 	owner, wasCancelled := l.swaps.getSubmission(state), state.isCancelled
 	state.isCancelled, owner.isChanged = true, owner.isChanged || !wasCancelled
+	l.keepLockReports(state, command.HasAllLocks)
 	for target := range l.swaps.listLegs(state) {
 		isMissed := target.awaitsPayer && command.Reason == pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT
 		l.releaseLeg(state, target, command.Reason, pb.ReleaseCause_RELEASE_CAUSE_CANCEL)

@@ -35,6 +35,9 @@ func (t *Tracker) collectFromLedger(ctx context.Context, ledger uint32, page *re
 	}
 	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_UnloggedRefusals{UnloggedRefusals: uint32(t.config.Shard)}}
 	result := t.environment.QueryLedger(ctx, ledger, query, probeTimeout)
+	if result != nil && t.config.Shard == 1 {
+		t.upgradeMarkers(ctx, ledger)
+	}
 	if result.GetRefusalPosition() == nil {
 		return
 	}

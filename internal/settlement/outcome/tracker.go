@@ -68,6 +68,8 @@ type Tracker struct {
 	unloggedBytes int
 	// answers holds the outcomes from the ledgers that CollectRefusals has yet to record.
 	answers answerLog
+	// markerUpgrades is indexed by ledger. Only CollectRefusals uses it.
+	markerUpgrades [wire.MaxLedgers + 1]markerUpgrade
 	// refusalPages is indexed by ledger - 1. Only CollectRefusals uses it.
 	refusalPages []refusalPage
 	// lastProgressAt is when the shard's clock was last seen to advance, which needs a quorum.

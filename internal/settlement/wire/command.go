@@ -94,6 +94,9 @@ type Command struct {
 	Reason pb.RefusalReason
 	// Superseded is true if another attempt follows. Otherwise, before the first timeout, the ledger records a refusal.
 	Superseded bool
+	// HasAllLocks is true if the shard has logged REVEAL or derived REFUNDED.
+	// It is encoded as flagLock, which earlier releases ignore here.
+	HasAllLocks bool
 }
 
 // The first byte of a command has its kind and these flags.
@@ -116,7 +119,7 @@ func AppendCommand(batch []byte, command *Command) []byte {
 	terms := &command.Terms
 	batch = append(startBatch(batch, formatCommands), byte(command.Kind)|
 		flat.SelectFlag(terms.RefundGuard, flagRefundGuard)|
-		flat.SelectFlag(command.SetOff, flagSetOff)|flat.SelectFlag(command.Lock, flagLock)|
+		flat.SelectFlag(command.SetOff, flagSetOff)|flat.SelectFlag(command.Lock || command.HasAllLocks, flagLock)|
 		flat.SelectFlag(command.FollowUp, flagFollowUp)|flat.SelectFlag(command.Superseded, flagSuperseded))
 	batch = appendBytes(batch, terms.SubmissionID)
 	switch command.Kind {
@@ -178,6 +181,7 @@ func (r *CommandReader) ReadCommand(command *Command) bool {
 	case CommandCancel:
 		r.readTerms(terms)
 		command.Reason, command.Superseded = pb.RefusalReason(r.ReadUint8()), flags&flagSuperseded != 0
+		command.HasAllLocks = flags&flagLock != 0
 	default:
 		r.setError(fmt.Errorf("command has kind=%d, expected %d to %d", command.Kind, CommandReserve, CommandCancel))
 	}

@@ -164,6 +164,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_NoteMembers
 	//	*LedgerCommand_Day
 	//	*LedgerCommand_ConfirmRefusals
+	//	*LedgerCommand_UpgradeMarkers
 	//	*LedgerCommand_RecordAnswers
 	//	*LedgerCommand_Lock
 	//	*LedgerCommand_Claim
@@ -353,6 +354,15 @@ func (x *LedgerCommand) GetConfirmRefusals() *RefusalPosition {
 	return nil
 }
 
+func (x *LedgerCommand) GetUpgradeMarkers() *LegacyMarkers {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_UpgradeMarkers); ok {
+			return x.UpgradeMarkers
+		}
+	}
+	return nil
+}
+
 func (x *LedgerCommand) GetRecordAnswers() *RecordAnswersCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerCommand_RecordAnswers); ok {
@@ -497,6 +507,11 @@ type LedgerCommand_ConfirmRefusals struct {
 	ConfirmRefusals *RefusalPosition `protobuf:"bytes,61,opt,name=confirm_refusals,json=confirmRefusals,proto3,oneof"`
 }
 
+type LedgerCommand_UpgradeMarkers struct {
+	// From a gateway: stores these markers as used IDs.
+	UpgradeMarkers *LegacyMarkers `protobuf:"bytes,164,opt,name=upgrade_markers,json=upgradeMarkers,proto3,oneof"`
+}
+
 type LedgerCommand_RecordAnswers struct {
 	// From a gateway or a finder.
 	RecordAnswers *RecordAnswersCommand `protobuf:"bytes,62,opt,name=record_answers,json=recordAnswers,proto3,oneof"`
@@ -558,6 +573,8 @@ func (*LedgerCommand_NoteMembers) isLedgerCommand_Kind() {}
 func (*LedgerCommand_Day) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_ConfirmRefusals) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_UpgradeMarkers) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_RecordAnswers) isLedgerCommand_Kind() {}
 
@@ -1940,6 +1957,60 @@ func (x *RecordDigestsCommand) GetDigests() []uint64 {
 	return nil
 }
 
+// LegacyMarkers names clients' submissions whose only trace is a refusal marker in history, from before version 4.
+type LegacyMarkers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SubmissionIds []string               `protobuf:"bytes,1,rep,name=submission_ids,json=submissionIds,proto3" json:"submission_ids,omitempty"`
+	// In a command: no page has such a marker any more, so later queries need not search history.
+	IsComplete    bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LegacyMarkers) Reset() {
+	*x = LegacyMarkers{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LegacyMarkers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LegacyMarkers) ProtoMessage() {}
+
+func (x *LegacyMarkers) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LegacyMarkers.ProtoReflect.Descriptor instead.
+func (*LegacyMarkers) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *LegacyMarkers) GetSubmissionIds() []string {
+	if x != nil {
+		return x.SubmissionIds
+	}
+	return nil
+}
+
+func (x *LegacyMarkers) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 // RefusalPosition is a position in the refusals that one ledger keeps for one shard.
 type RefusalPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1952,7 +2023,7 @@ type RefusalPosition struct {
 
 func (x *RefusalPosition) Reset() {
 	*x = RefusalPosition{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2035,7 @@ func (x *RefusalPosition) String() string {
 func (*RefusalPosition) ProtoMessage() {}
 
 func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2048,7 @@ func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalPosition.ProtoReflect.Descriptor instead.
 func (*RefusalPosition) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RefusalPosition) GetShard() uint32 {
@@ -2005,7 +2076,7 @@ type RefusalQueueRecord struct {
 
 func (x *RefusalQueueRecord) Reset() {
 	*x = RefusalQueueRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2088,7 @@ func (x *RefusalQueueRecord) String() string {
 func (*RefusalQueueRecord) ProtoMessage() {}
 
 func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2101,7 @@ func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalQueueRecord.ProtoReflect.Descriptor instead.
 func (*RefusalQueueRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RefusalQueueRecord) GetAddedCount() uint64 {
@@ -2062,7 +2133,7 @@ type RetainCommand struct {
 
 func (x *RetainCommand) Reset() {
 	*x = RetainCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2145,7 @@ func (x *RetainCommand) String() string {
 func (*RetainCommand) ProtoMessage() {}
 
 func (x *RetainCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2158,7 @@ func (x *RetainCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainCommand.ProtoReflect.Descriptor instead.
 func (*RetainCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RetainCommand) GetShard() uint32 {
@@ -2132,7 +2203,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2215,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2228,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LockCommand) GetHashlock() []byte {
@@ -2204,7 +2275,7 @@ type ClaimCommand struct {
 
 func (x *ClaimCommand) Reset() {
 	*x = ClaimCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2287,7 @@ func (x *ClaimCommand) String() string {
 func (*ClaimCommand) ProtoMessage() {}
 
 func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2300,7 @@ func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommand.ProtoReflect.Descriptor instead.
 func (*ClaimCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClaimCommand) GetSecret() []byte {
@@ -2279,7 +2350,7 @@ type RelayCommand struct {
 
 func (x *RelayCommand) Reset() {
 	*x = RelayCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2362,7 @@ func (x *RelayCommand) String() string {
 func (*RelayCommand) ProtoMessage() {}
 
 func (x *RelayCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2375,7 @@ func (x *RelayCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCommand.ProtoReflect.Descriptor instead.
 func (*RelayCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RelayCommand) GetSourceLedger() uint32 {
@@ -2372,7 +2443,7 @@ type ReleaseHeldCommand struct {
 
 func (x *ReleaseHeldCommand) Reset() {
 	*x = ReleaseHeldCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2455,7 @@ func (x *ReleaseHeldCommand) String() string {
 func (*ReleaseHeldCommand) ProtoMessage() {}
 
 func (x *ReleaseHeldCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2468,7 @@ func (x *ReleaseHeldCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHeldCommand.ProtoReflect.Descriptor instead.
 func (*ReleaseHeldCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReleaseHeldCommand) GetSecrets() [][]byte {
@@ -2436,7 +2507,7 @@ type LockEvidence struct {
 
 func (x *LockEvidence) Reset() {
 	*x = LockEvidence{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2519,7 @@ func (x *LockEvidence) String() string {
 func (*LockEvidence) ProtoMessage() {}
 
 func (x *LockEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2532,7 @@ func (x *LockEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockEvidence.ProtoReflect.Descriptor instead.
 func (*LockEvidence) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LockEvidence) GetLockedLegs() uint32 {
@@ -2508,6 +2579,7 @@ type LedgerQuery struct {
 	//	*LedgerQuery_Day
 	//	*LedgerQuery_LegProgress
 	//	*LedgerQuery_UnloggedRefusals
+	//	*LedgerQuery_LegacyMarkers
 	//	*LedgerQuery_Configuration
 	//	*LedgerQuery_MemberNotes
 	//	*LedgerQuery_HeldSwaps
@@ -2519,7 +2591,7 @@ type LedgerQuery struct {
 
 func (x *LedgerQuery) Reset() {
 	*x = LedgerQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2603,7 @@ func (x *LedgerQuery) String() string {
 func (*LedgerQuery) ProtoMessage() {}
 
 func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2616,7 @@ func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQuery.ProtoReflect.Descriptor instead.
 func (*LedgerQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LedgerQuery) GetKind() isLedgerQuery_Kind {
@@ -2725,6 +2797,15 @@ func (x *LedgerQuery) GetUnloggedRefusals() uint32 {
 	return 0
 }
 
+func (x *LedgerQuery) GetLegacyMarkers() string {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_LegacyMarkers); ok {
+			return x.LegacyMarkers
+		}
+	}
+	return ""
+}
+
 func (x *LedgerQuery) GetConfiguration() *ConfigureAccountCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerQuery_Configuration); ok {
@@ -2859,6 +2940,11 @@ type LedgerQuery_UnloggedRefusals struct {
 	UnloggedRefusals uint32 `protobuf:"varint,61,opt,name=unlogged_refusals,json=unloggedRefusals,proto3,oneof"`
 }
 
+type LedgerQuery_LegacyMarkers struct {
+	// A page token, which is empty for the first page. Answered with legacy_markers and next_page_token.
+	LegacyMarkers string `protobuf:"bytes,164,opt,name=legacy_markers,json=legacyMarkers,proto3,oneof"`
+}
+
 type LedgerQuery_Configuration struct {
 	// Answered with one of post_results: a duplicate, ID_CONFLICT, or empty if the request_id is unused.
 	Configuration *ConfigureAccountCommand `protobuf:"bytes,72,opt,name=configuration,proto3,oneof"`
@@ -2917,6 +3003,8 @@ func (*LedgerQuery_LegProgress) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_UnloggedRefusals) isLedgerQuery_Kind() {}
 
+func (*LedgerQuery_LegacyMarkers) isLedgerQuery_Kind() {}
+
 func (*LedgerQuery_Configuration) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_MemberNotes) isLedgerQuery_Kind() {}
@@ -2937,7 +3025,7 @@ type HeldSwapsQuery struct {
 
 func (x *HeldSwapsQuery) Reset() {
 	*x = HeldSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3037,7 @@ func (x *HeldSwapsQuery) String() string {
 func (*HeldSwapsQuery) ProtoMessage() {}
 
 func (x *HeldSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3050,7 @@ func (x *HeldSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwapsQuery.ProtoReflect.Descriptor instead.
 func (*HeldSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HeldSwapsQuery) GetSwaps() []*HeldSwap {
@@ -2992,7 +3080,7 @@ type HeldSwap struct {
 
 func (x *HeldSwap) Reset() {
 	*x = HeldSwap{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3092,7 @@ func (x *HeldSwap) String() string {
 func (*HeldSwap) ProtoMessage() {}
 
 func (x *HeldSwap) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3105,7 @@ func (x *HeldSwap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwap.ProtoReflect.Descriptor instead.
 func (*HeldSwap) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HeldSwap) GetHashlock() []byte {
@@ -3059,7 +3147,7 @@ type HeldSwapsAnswer struct {
 
 func (x *HeldSwapsAnswer) Reset() {
 	*x = HeldSwapsAnswer{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3071,7 +3159,7 @@ func (x *HeldSwapsAnswer) String() string {
 func (*HeldSwapsAnswer) ProtoMessage() {}
 
 func (x *HeldSwapsAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3084,7 +3172,7 @@ func (x *HeldSwapsAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwapsAnswer.ProtoReflect.Descriptor instead.
 func (*HeldSwapsAnswer) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *HeldSwapsAnswer) GetLedger() uint32 {
@@ -3117,7 +3205,7 @@ type SwapEvidence struct {
 
 func (x *SwapEvidence) Reset() {
 	*x = SwapEvidence{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3217,7 @@ func (x *SwapEvidence) String() string {
 func (*SwapEvidence) ProtoMessage() {}
 
 func (x *SwapEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3230,7 @@ func (x *SwapEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapEvidence.ProtoReflect.Descriptor instead.
 func (*SwapEvidence) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SwapEvidence) GetSecret() []byte {
@@ -3188,7 +3276,7 @@ type ForwardedQuery struct {
 
 func (x *ForwardedQuery) Reset() {
 	*x = ForwardedQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3200,7 +3288,7 @@ func (x *ForwardedQuery) String() string {
 func (*ForwardedQuery) ProtoMessage() {}
 
 func (x *ForwardedQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3213,7 +3301,7 @@ func (x *ForwardedQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedQuery.ProtoReflect.Descriptor instead.
 func (*ForwardedQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ForwardedQuery) GetLedger() uint32 {
@@ -3255,7 +3343,7 @@ type LegProgressQuery struct {
 
 func (x *LegProgressQuery) Reset() {
 	*x = LegProgressQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3267,7 +3355,7 @@ func (x *LegProgressQuery) String() string {
 func (*LegProgressQuery) ProtoMessage() {}
 
 func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3280,7 +3368,7 @@ func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegProgressQuery.ProtoReflect.Descriptor instead.
 func (*LegProgressQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LegProgressQuery) GetHashlocks() []byte {
@@ -3301,7 +3389,7 @@ type LedgerStatusQuery struct {
 
 func (x *LedgerStatusQuery) Reset() {
 	*x = LedgerStatusQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3401,7 @@ func (x *LedgerStatusQuery) String() string {
 func (*LedgerStatusQuery) ProtoMessage() {}
 
 func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3326,7 +3414,7 @@ func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatusQuery.ProtoReflect.Descriptor instead.
 func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LedgerStatusQuery) GetAfterRevocationSequence() uint64 {
@@ -3346,7 +3434,7 @@ type PostsQuery struct {
 
 func (x *PostsQuery) Reset() {
 	*x = PostsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3358,7 +3446,7 @@ func (x *PostsQuery) String() string {
 func (*PostsQuery) ProtoMessage() {}
 
 func (x *PostsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3371,7 +3459,7 @@ func (x *PostsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostsQuery.ProtoReflect.Descriptor instead.
 func (*PostsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PostsQuery) GetPosts() []*PostCommand {
@@ -3391,7 +3479,7 @@ type DepositsQuery struct {
 
 func (x *DepositsQuery) Reset() {
 	*x = DepositsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3403,7 +3491,7 @@ func (x *DepositsQuery) String() string {
 func (*DepositsQuery) ProtoMessage() {}
 
 func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3416,7 +3504,7 @@ func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositsQuery.ProtoReflect.Descriptor instead.
 func (*DepositsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DepositsQuery) GetDeposits() []*TransferCommand {
@@ -3436,7 +3524,7 @@ type OpenStateQuery struct {
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3448,7 +3536,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3461,7 +3549,7 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *OpenStateQuery) GetAsDebtGraph() bool {
@@ -3483,7 +3571,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3495,7 +3583,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3508,7 +3596,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -3557,7 +3645,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3569,7 +3657,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3582,7 +3670,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -3672,7 +3760,7 @@ type ObligationKey struct {
 
 func (x *ObligationKey) Reset() {
 	*x = ObligationKey{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3684,7 +3772,7 @@ func (x *ObligationKey) String() string {
 func (*ObligationKey) ProtoMessage() {}
 
 func (x *ObligationKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3697,7 +3785,7 @@ func (x *ObligationKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKey.ProtoReflect.Descriptor instead.
 func (*ObligationKey) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ObligationKey) GetDebtor() string {
@@ -3723,7 +3811,7 @@ type ObligationKeysQuery struct {
 
 func (x *ObligationKeysQuery) Reset() {
 	*x = ObligationKeysQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3735,7 +3823,7 @@ func (x *ObligationKeysQuery) String() string {
 func (*ObligationKeysQuery) ProtoMessage() {}
 
 func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3748,7 +3836,7 @@ func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKeysQuery.ProtoReflect.Descriptor instead.
 func (*ObligationKeysQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ObligationKeysQuery) GetKeys() []*ObligationKey {
@@ -3773,7 +3861,7 @@ type SubmissionsQuery struct {
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3785,7 +3873,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3798,7 +3886,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -3842,7 +3930,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +3942,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +3955,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -3910,7 +3998,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3922,7 +4010,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3935,7 +4023,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -3973,7 +4061,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3985,7 +4073,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3998,7 +4086,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -4039,7 +4127,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4051,7 +4139,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4064,7 +4152,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -4112,7 +4200,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4124,7 +4212,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4137,7 +4225,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -4161,7 +4249,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4173,7 +4261,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4186,7 +4274,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -4231,7 +4319,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4243,7 +4331,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4256,7 +4344,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -4324,6 +4412,7 @@ type LedgerQueryResult struct {
 	UnloggedRefusals []*DerivedRefusal `protobuf:"bytes,62,rep,name=unlogged_refusals,json=unloggedRefusals,proto3" json:"unlogged_refusals,omitempty"`
 	// The position after unlogged_refusals. It is absent if there is nothing to confirm.
 	RefusalPosition *RefusalPosition `protobuf:"bytes,63,opt,name=refusal_position,json=refusalPosition,proto3" json:"refusal_position,omitempty"`
+	LegacyMarkers   *LegacyMarkers   `protobuf:"bytes,164,opt,name=legacy_markers,json=legacyMarkers,proto3" json:"legacy_markers,omitempty"`
 	HeldSwaps       *HeldSwapsAnswer `protobuf:"bytes,130,opt,name=held_swaps,json=heldSwaps,proto3" json:"held_swaps,omitempty"`
 	// With submissions: a wall time after which the operator has accepted no loss of the ledger's data.
 	LossAcceptedBeforeMs int64 `protobuf:"varint,131,opt,name=loss_accepted_before_ms,json=lossAcceptedBeforeMs,proto3" json:"loss_accepted_before_ms,omitempty"`
@@ -4333,7 +4422,7 @@ type LedgerQueryResult struct {
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4345,7 +4434,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4358,7 +4447,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -4543,6 +4632,13 @@ func (x *LedgerQueryResult) GetRefusalPosition() *RefusalPosition {
 	return nil
 }
 
+func (x *LedgerQueryResult) GetLegacyMarkers() *LegacyMarkers {
+	if x != nil {
+		return x.LegacyMarkers
+	}
+	return nil
+}
+
 func (x *LedgerQueryResult) GetHeldSwaps() *HeldSwapsAnswer {
 	if x != nil {
 		return x.HeldSwaps
@@ -4598,7 +4694,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4610,7 +4706,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4623,7 +4719,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -4819,7 +4915,7 @@ type SubmissionRecord struct {
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4831,7 +4927,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4844,7 +4940,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -4926,7 +5022,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4938,7 +5034,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4951,7 +5047,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -5005,7 +5101,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5017,7 +5113,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5030,7 +5126,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -5089,7 +5185,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xfc\v\n" +
+	"writeCount\"\xc3\f\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -5106,7 +5202,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x10inherit_controls\x183 \x01(\v2\".cervane.v1.InheritControlsCommandH\x00R\x0finheritControls\x12<\n" +
 	"\fnote_members\x18G \x01(\v2\x17.cervane.v1.MemberNotesH\x00R\vnoteMembers\x12*\n" +
 	"\x03day\x18< \x01(\v2\x16.cervane.v1.DayCommandH\x00R\x03day\x12H\n" +
-	"\x10confirm_refusals\x18= \x01(\v2\x1b.cervane.v1.RefusalPositionH\x00R\x0fconfirmRefusals\x12I\n" +
+	"\x10confirm_refusals\x18= \x01(\v2\x1b.cervane.v1.RefusalPositionH\x00R\x0fconfirmRefusals\x12E\n" +
+	"\x0fupgrade_markers\x18\xa4\x01 \x01(\v2\x19.cervane.v1.LegacyMarkersH\x00R\x0eupgradeMarkers\x12I\n" +
 	"\x0erecord_answers\x18> \x01(\v2 .cervane.v1.RecordAnswersCommandH\x00R\rrecordAnswers\x12-\n" +
 	"\x04lock\x18\n" +
 	" \x01(\v2\x17.cervane.v1.LockCommandH\x00R\x04lock\x120\n" +
@@ -5245,7 +5342,11 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\"W\n" +
 	"\x14RecordDigestsCommand\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x18\n" +
-	"\adigests\x18\x02 \x03(\x06R\adigests\"=\n" +
+	"\adigests\x18\x02 \x03(\x06R\adigests\"W\n" +
+	"\rLegacyMarkers\x12%\n" +
+	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x1f\n" +
+	"\vis_complete\x18\x02 \x01(\bR\n" +
+	"isComplete\"=\n" +
 	"\x0fRefusalPosition\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"^\n" +
@@ -5286,7 +5387,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\vlocked_legs\x18\x01 \x01(\rR\n" +
 	"lockedLegs\x12,\n" +
 	"\x12has_missing_report\x18\x02 \x01(\bR\x10hasMissingReport\x123\n" +
-	"\arefusal\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\"\xad\v\n" +
+	"\arefusal\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\"\xd7\v\n" +
 	"\vLedgerQuery\x127\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.cervane.v1.LedgerStatusQueryH\x00R\x06status\x127\n" +
 	"\baccounts\x18\x02 \x01(\v2\x19.cervane.v1.AccountsQueryH\x00R\baccounts\x12@\n" +
@@ -5308,7 +5409,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fobligation_keys\x18G \x01(\v2\x1f.cervane.v1.ObligationKeysQueryH\x00R\x0eobligationKeys\x12(\n" +
 	"\x03day\x18< \x01(\v2\x14.cervane.v1.DayQueryH\x00R\x03day\x12A\n" +
 	"\fleg_progress\x18P \x01(\v2\x1c.cervane.v1.LegProgressQueryH\x00R\vlegProgress\x12-\n" +
-	"\x11unlogged_refusals\x18= \x01(\rH\x00R\x10unloggedRefusals\x12K\n" +
+	"\x11unlogged_refusals\x18= \x01(\rH\x00R\x10unloggedRefusals\x12(\n" +
+	"\x0elegacy_markers\x18\xa4\x01 \x01(\tH\x00R\rlegacyMarkers\x12K\n" +
 	"\rconfiguration\x18H \x01(\v2#.cervane.v1.ConfigureAccountCommandH\x00R\rconfiguration\x12<\n" +
 	"\fmember_notes\x18I \x01(\v2\x17.cervane.v1.MemberNotesH\x00R\vmemberNotes\x12<\n" +
 	"\n" +
@@ -5414,7 +5516,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xb0\v\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xf3\v\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -5443,7 +5545,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x10complete_from_ms\x18( \x01(\x03R\x0ecompleteFromMs\x12-\n" +
 	"\x12submission_cursors\x18= \x03(\x04R\x11submissionCursors\x12G\n" +
 	"\x11unlogged_refusals\x18> \x03(\v2\x1a.cervane.v1.DerivedRefusalR\x10unloggedRefusals\x12F\n" +
-	"\x10refusal_position\x18? \x01(\v2\x1b.cervane.v1.RefusalPositionR\x0frefusalPosition\x12;\n" +
+	"\x10refusal_position\x18? \x01(\v2\x1b.cervane.v1.RefusalPositionR\x0frefusalPosition\x12A\n" +
+	"\x0elegacy_markers\x18\xa4\x01 \x01(\v2\x19.cervane.v1.LegacyMarkersR\rlegacyMarkers\x12;\n" +
 	"\n" +
 	"held_swaps\x18\x82\x01 \x01(\v2\x1b.cervane.v1.HeldSwapsAnswerR\theldSwaps\x126\n" +
 	"\x17loss_accepted_before_ms\x18\x83\x01 \x01(\x03R\x14lossAcceptedBeforeMs\"\x88\t\n" +
@@ -5519,7 +5622,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -5541,169 +5644,172 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*RecordAnswersCommand)(nil),    // 17: cervane.v1.RecordAnswersCommand
 	(*SettlementRecord)(nil),        // 18: cervane.v1.SettlementRecord
 	(*RecordDigestsCommand)(nil),    // 19: cervane.v1.RecordDigestsCommand
-	(*RefusalPosition)(nil),         // 20: cervane.v1.RefusalPosition
-	(*RefusalQueueRecord)(nil),      // 21: cervane.v1.RefusalQueueRecord
-	(*RetainCommand)(nil),           // 22: cervane.v1.RetainCommand
-	(*LockCommand)(nil),             // 23: cervane.v1.LockCommand
-	(*ClaimCommand)(nil),            // 24: cervane.v1.ClaimCommand
-	(*RelayCommand)(nil),            // 25: cervane.v1.RelayCommand
-	(*ReleaseHeldCommand)(nil),      // 26: cervane.v1.ReleaseHeldCommand
-	(*LockEvidence)(nil),            // 27: cervane.v1.LockEvidence
-	(*LedgerQuery)(nil),             // 28: cervane.v1.LedgerQuery
-	(*HeldSwapsQuery)(nil),          // 29: cervane.v1.HeldSwapsQuery
-	(*HeldSwap)(nil),                // 30: cervane.v1.HeldSwap
-	(*HeldSwapsAnswer)(nil),         // 31: cervane.v1.HeldSwapsAnswer
-	(*SwapEvidence)(nil),            // 32: cervane.v1.SwapEvidence
-	(*ForwardedQuery)(nil),          // 33: cervane.v1.ForwardedQuery
-	(*LegProgressQuery)(nil),        // 34: cervane.v1.LegProgressQuery
-	(*LedgerStatusQuery)(nil),       // 35: cervane.v1.LedgerStatusQuery
-	(*PostsQuery)(nil),              // 36: cervane.v1.PostsQuery
-	(*DepositsQuery)(nil),           // 37: cervane.v1.DepositsQuery
-	(*OpenStateQuery)(nil),          // 38: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 39: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 40: cervane.v1.ObligationsQuery
-	(*ObligationKey)(nil),           // 41: cervane.v1.ObligationKey
-	(*ObligationKeysQuery)(nil),     // 42: cervane.v1.ObligationKeysQuery
-	(*SubmissionsQuery)(nil),        // 43: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 44: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 45: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 46: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 47: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 48: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 49: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),          // 50: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),       // 51: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 52: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 53: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 54: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 55: cervane.v1.LegRecord
-	nil,                             // 56: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*DayCommand)(nil),              // 57: cervane.v1.DayCommand
-	(*Error)(nil),                   // 58: cervane.v1.Error
-	(*Actor)(nil),                   // 59: cervane.v1.Actor
-	(*Obligation)(nil),              // 60: cervane.v1.Obligation
-	(*Account)(nil),                 // 61: cervane.v1.Account
-	(*LegStatus)(nil),               // 62: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 63: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 64: cervane.v1.ObligationState
-	(*DayResult)(nil),               // 65: cervane.v1.DayResult
-	(*OperatorAction)(nil),          // 66: cervane.v1.OperatorAction
-	(*CycleSubmission)(nil),         // 67: cervane.v1.CycleSubmission
-	(*OperatorActionsQuery)(nil),    // 68: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                // 69: cervane.v1.DayQuery
-	(ObligationEligibility)(0),      // 70: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),        // 71: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 72: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 73: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 74: cervane.v1.Position
-	(*DerivedRefusal)(nil),          // 75: cervane.v1.DerivedRefusal
-	(*SwapTerms)(nil),               // 76: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 77: cervane.v1.Leg
+	(*LegacyMarkers)(nil),           // 20: cervane.v1.LegacyMarkers
+	(*RefusalPosition)(nil),         // 21: cervane.v1.RefusalPosition
+	(*RefusalQueueRecord)(nil),      // 22: cervane.v1.RefusalQueueRecord
+	(*RetainCommand)(nil),           // 23: cervane.v1.RetainCommand
+	(*LockCommand)(nil),             // 24: cervane.v1.LockCommand
+	(*ClaimCommand)(nil),            // 25: cervane.v1.ClaimCommand
+	(*RelayCommand)(nil),            // 26: cervane.v1.RelayCommand
+	(*ReleaseHeldCommand)(nil),      // 27: cervane.v1.ReleaseHeldCommand
+	(*LockEvidence)(nil),            // 28: cervane.v1.LockEvidence
+	(*LedgerQuery)(nil),             // 29: cervane.v1.LedgerQuery
+	(*HeldSwapsQuery)(nil),          // 30: cervane.v1.HeldSwapsQuery
+	(*HeldSwap)(nil),                // 31: cervane.v1.HeldSwap
+	(*HeldSwapsAnswer)(nil),         // 32: cervane.v1.HeldSwapsAnswer
+	(*SwapEvidence)(nil),            // 33: cervane.v1.SwapEvidence
+	(*ForwardedQuery)(nil),          // 34: cervane.v1.ForwardedQuery
+	(*LegProgressQuery)(nil),        // 35: cervane.v1.LegProgressQuery
+	(*LedgerStatusQuery)(nil),       // 36: cervane.v1.LedgerStatusQuery
+	(*PostsQuery)(nil),              // 37: cervane.v1.PostsQuery
+	(*DepositsQuery)(nil),           // 38: cervane.v1.DepositsQuery
+	(*OpenStateQuery)(nil),          // 39: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),           // 40: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),        // 41: cervane.v1.ObligationsQuery
+	(*ObligationKey)(nil),           // 42: cervane.v1.ObligationKey
+	(*ObligationKeysQuery)(nil),     // 43: cervane.v1.ObligationKeysQuery
+	(*SubmissionsQuery)(nil),        // 44: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 45: cervane.v1.OpenSwapsQuery
+	(*RevealsQuery)(nil),            // 46: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 47: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 48: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 49: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 50: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),          // 51: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),       // 52: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 53: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 54: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 55: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 56: cervane.v1.LegRecord
+	nil,                             // 57: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*DayCommand)(nil),              // 58: cervane.v1.DayCommand
+	(*Error)(nil),                   // 59: cervane.v1.Error
+	(*Actor)(nil),                   // 60: cervane.v1.Actor
+	(*Obligation)(nil),              // 61: cervane.v1.Obligation
+	(*Account)(nil),                 // 62: cervane.v1.Account
+	(*LegStatus)(nil),               // 63: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 64: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 65: cervane.v1.ObligationState
+	(*DayResult)(nil),               // 66: cervane.v1.DayResult
+	(*OperatorAction)(nil),          // 67: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),         // 68: cervane.v1.CycleSubmission
+	(*OperatorActionsQuery)(nil),    // 69: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                // 70: cervane.v1.DayQuery
+	(ObligationEligibility)(0),      // 71: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),        // 72: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 73: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 74: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 75: cervane.v1.Position
+	(*DerivedRefusal)(nil),          // 76: cervane.v1.DerivedRefusal
+	(*SwapTerms)(nil),               // 77: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 78: cervane.v1.Leg
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
-	2,  // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
-	4,  // 1: cervane.v1.LedgerResponse.results:type_name -> cervane.v1.LedgerResult
-	5,  // 2: cervane.v1.LedgerCommand.post:type_name -> cervane.v1.PostCommand
-	6,  // 3: cervane.v1.LedgerCommand.amend:type_name -> cervane.v1.AmendCommand
-	7,  // 4: cervane.v1.LedgerCommand.cancel_obligation:type_name -> cervane.v1.CancelObligationCommand
-	10, // 5: cervane.v1.LedgerCommand.transfer:type_name -> cervane.v1.TransferCommand
-	11, // 6: cervane.v1.LedgerCommand.configure_account:type_name -> cervane.v1.ConfigureAccountCommand
-	14, // 7: cervane.v1.LedgerCommand.set_paused:type_name -> cervane.v1.SetPausedCommand
-	15, // 8: cervane.v1.LedgerCommand.revoke_token:type_name -> cervane.v1.RevokedToken
-	16, // 9: cervane.v1.LedgerCommand.abandon:type_name -> cervane.v1.AbandonCommand
-	8,  // 10: cervane.v1.LedgerCommand.pay_obligation:type_name -> cervane.v1.PayObligationCommand
-	9,  // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
-	12, // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
-	13, // 13: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
-	57, // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
-	20, // 15: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
-	17, // 16: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
-	23, // 17: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	24, // 18: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	25, // 19: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	26, // 20: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
-	22, // 21: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	19, // 22: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
-	58, // 23: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
-	3,  // 24: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
-	59, // 25: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
-	2,  // 26: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
-	58, // 27: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	60, // 28: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	61, // 29: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	62, // 30: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	63, // 31: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	64, // 32: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	65, // 33: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	58, // 34: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	61, // 35: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	66, // 36: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
-	63, // 37: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	67, // 38: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
-	18, // 39: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
-	27, // 40: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
-	63, // 41: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
-	35, // 42: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	39, // 43: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	40, // 44: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	43, // 45: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	44, // 46: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	45, // 47: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	38, // 48: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	46, // 49: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	47, // 50: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	48, // 51: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	49, // 52: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	50, // 53: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	36, // 54: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	37, // 55: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	68, // 56: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	42, // 57: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	69, // 58: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	34, // 59: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	11, // 60: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
-	13, // 61: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
-	29, // 62: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
-	33, // 63: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
-	30, // 64: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
-	32, // 65: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
-	27, // 66: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
-	5,  // 67: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10, // 68: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	64, // 69: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	70, // 70: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	41, // 71: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	58, // 72: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	52, // 73: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	61, // 74: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	60, // 75: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	53, // 76: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	25, // 77: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	71, // 78: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	72, // 79: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	73, // 80: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	74, // 81: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	74, // 82: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,  // 83: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	66, // 84: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13, // 85: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	65, // 86: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	75, // 87: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	20, // 88: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	31, // 89: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
-	56, // 90: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	15, // 91: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	54, // 92: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	63, // 93: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	76, // 94: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	55, // 95: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	77, // 96: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	62, // 97: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	98, // [98:98] is the sub-list for method output_type
-	98, // [98:98] is the sub-list for method input_type
-	98, // [98:98] is the sub-list for extension type_name
-	98, // [98:98] is the sub-list for extension extendee
-	0,  // [0:98] is the sub-list for field type_name
+	2,   // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
+	4,   // 1: cervane.v1.LedgerResponse.results:type_name -> cervane.v1.LedgerResult
+	5,   // 2: cervane.v1.LedgerCommand.post:type_name -> cervane.v1.PostCommand
+	6,   // 3: cervane.v1.LedgerCommand.amend:type_name -> cervane.v1.AmendCommand
+	7,   // 4: cervane.v1.LedgerCommand.cancel_obligation:type_name -> cervane.v1.CancelObligationCommand
+	10,  // 5: cervane.v1.LedgerCommand.transfer:type_name -> cervane.v1.TransferCommand
+	11,  // 6: cervane.v1.LedgerCommand.configure_account:type_name -> cervane.v1.ConfigureAccountCommand
+	14,  // 7: cervane.v1.LedgerCommand.set_paused:type_name -> cervane.v1.SetPausedCommand
+	15,  // 8: cervane.v1.LedgerCommand.revoke_token:type_name -> cervane.v1.RevokedToken
+	16,  // 9: cervane.v1.LedgerCommand.abandon:type_name -> cervane.v1.AbandonCommand
+	8,   // 10: cervane.v1.LedgerCommand.pay_obligation:type_name -> cervane.v1.PayObligationCommand
+	9,   // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
+	12,  // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
+	13,  // 13: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
+	58,  // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	21,  // 15: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
+	20,  // 16: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
+	17,  // 17: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
+	24,  // 18: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	25,  // 19: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	26,  // 20: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	27,  // 21: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
+	23,  // 22: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	19,  // 23: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
+	59,  // 24: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	3,   // 25: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
+	60,  // 26: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
+	2,   // 27: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
+	59,  // 28: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	61,  // 29: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	62,  // 30: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	63,  // 31: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	64,  // 32: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	65,  // 33: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	66,  // 34: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	59,  // 35: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	62,  // 36: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	67,  // 37: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	64,  // 38: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	68,  // 39: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	18,  // 40: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
+	28,  // 41: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
+	64,  // 42: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
+	36,  // 43: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	40,  // 44: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	41,  // 45: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	44,  // 46: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	45,  // 47: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	46,  // 48: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	39,  // 49: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	47,  // 50: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	48,  // 51: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	49,  // 52: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	50,  // 53: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	51,  // 54: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	37,  // 55: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	38,  // 56: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	69,  // 57: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	43,  // 58: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	70,  // 59: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	35,  // 60: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	11,  // 61: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	13,  // 62: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
+	30,  // 63: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
+	34,  // 64: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
+	31,  // 65: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
+	33,  // 66: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
+	28,  // 67: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
+	5,   // 68: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10,  // 69: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	65,  // 70: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	71,  // 71: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	42,  // 72: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	59,  // 73: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	53,  // 74: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	62,  // 75: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	61,  // 76: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	54,  // 77: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	26,  // 78: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	72,  // 79: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	73,  // 80: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	74,  // 81: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	75,  // 82: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	75,  // 83: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,   // 84: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	67,  // 85: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13,  // 86: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	66,  // 87: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	76,  // 88: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	21,  // 89: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	20,  // 90: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
+	32,  // 91: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
+	57,  // 92: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	15,  // 93: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	55,  // 94: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	64,  // 95: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	77,  // 96: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	56,  // 97: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	78,  // 98: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	63,  // 99: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	100, // [100:100] is the sub-list for method output_type
+	100, // [100:100] is the sub-list for method input_type
+	100, // [100:100] is the sub-list for extension type_name
+	100, // [100:100] is the sub-list for extension extendee
+	0,   // [0:100] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -5732,6 +5838,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_NoteMembers)(nil),
 		(*LedgerCommand_Day)(nil),
 		(*LedgerCommand_ConfirmRefusals)(nil),
+		(*LedgerCommand_UpgradeMarkers)(nil),
 		(*LedgerCommand_RecordAnswers)(nil),
 		(*LedgerCommand_Lock)(nil),
 		(*LedgerCommand_Claim)(nil),
@@ -5742,7 +5849,7 @@ func file_cervane_v1_ledger_proto_init() {
 	}
 	file_cervane_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	file_cervane_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[28].OneofWrappers = []any{
+	file_cervane_v1_ledger_proto_msgTypes[29].OneofWrappers = []any{
 		(*LedgerQuery_Status)(nil),
 		(*LedgerQuery_Accounts)(nil),
 		(*LedgerQuery_Obligations)(nil),
@@ -5762,20 +5869,21 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_Day)(nil),
 		(*LedgerQuery_LegProgress)(nil),
 		(*LedgerQuery_UnloggedRefusals)(nil),
+		(*LedgerQuery_LegacyMarkers)(nil),
 		(*LedgerQuery_Configuration)(nil),
 		(*LedgerQuery_MemberNotes)(nil),
 		(*LedgerQuery_HeldSwaps)(nil),
 		(*LedgerQuery_Forwarded)(nil),
 	}
-	file_cervane_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[52].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[36].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
