@@ -7,13 +7,19 @@
 
 **Cause.** A gateway compared the submission with the legs on the ledgers. Those lack `no_wait`, and a leg that was never reserved.
 
-**Fix.** From version 5 on, the shard sends a client's digest ahead of the swap commands, and the ledger keeps it as a used ID: with each
-cancellation, with each reservation of an ordered attempt, and with that of leg 0 otherwise. A gateway that reads another digest
-answers `ID_CONFLICT`. The digest is a command of its own, because an earlier ledger would misread a longer swap command.
+**Fix.** From version 5 on, the shard sends a client's digest to each ledger ahead of a reservation or a cancellation, and the ledger keeps it
+as a used ID. The shard repeats it, and neither reveals nor retires an aborted cycle until every ledger has answered. A gateway that reads another
+digest answers `ID_CONFLICT`. The digest is a command of its own, because an earlier ledger would misread a longer swap command.
 
-**What is left.** Without a digest, the legs decide as before. That is so for a cycle from before the upgrade, if the digest alone is lost
-in a failover, and for a cycle that the shard neither settled nor cancelled while the ledger of leg 0 is down too.
+**Failed attempt.** The first fix sent the digest once, and for an optimistic attempt only to the ledger of leg 0. A failover or that ledger's outage lost it.
 
-**Cost.** One used ID for each submitted cycle, and one on each ledger for a cancelled one.
+**Cost.** One used ID on each ledger of a submitted cycle. After a change of the shard's leader, such a cycle waits one more ledger commit for its reveal.
 
 **Tests.** `content_test.go` in `internal/settlement/outcome`.
+
+## Still open
+
+Without a digest, the legs decide until the shard returns. That is so for a cycle from before the upgrade, whose `no_wait` no ledger has stored.
+It is also so for an unsettled cycle if each reachable ledger lost the digest but not the next command, and the shard stopped before it
+repeated the digest: `TestKnownIssueReuseIsDetectedIfTheShardStopsAfterALostDigest`. The repetition cannot cover that. A reservation that awaits
+the digest's answer would, at one more ledger commit for every submitted cycle. That has not been built.

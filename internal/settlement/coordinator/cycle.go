@@ -62,6 +62,9 @@ type attemptProgress struct {
 	views                   map[uint32]swap.LedgerView
 	hasNewView              bool
 	unavailableAtDerivation legSet
+	// confirmedDigestLegs are on ledgers that have answered the digest. sentDigestLegs get no other before digestRetryMS.
+	confirmedDigestLegs, sentDigestLegs legSet
+	digestRetryMS                       int64
 	// hasDerivedRefund is true once the ledgers have proven that an aborted cycle is REFUNDED.
 	hasDerivedRefund bool
 	// expiredLegs holds the legs of each ledger that has passed the first timeout with none of them claimed.

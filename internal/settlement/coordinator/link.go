@@ -42,6 +42,8 @@ type Call struct {
 	readsProgress bool
 	// markers replaces tasks in a call of appendMarkerCalls.
 	markers []task
+	// digests replaces tasks in a call of takeDigestCalls.
+	digests []task
 }
 
 // link is the Driver's connection to one ledger.
@@ -56,8 +58,8 @@ type link struct {
 	refusalCopies []*pb.LedgerCommand
 	// markers holds the tasks of advanceDeferredMarkers that have yet to be sent.
 	markers []task
-	// digests holds those of addDigest that have yet to be sent.
-	digests []*pb.RecordDigestsCommand
+	// digests holds those of sendDigests that have yet to be sent.
+	digests []*digestBatch
 }
 
 // appendCalls appends what may be sent to target now. An unavailable ledger
@@ -131,6 +133,9 @@ func (d *Driver) HandleResponse(call *Call, response []byte, nowMS int64) error 
 	case len(call.markers) > 0:
 		call.isFinished = true
 		return d.confirmMarkers(call, response)
+	case len(call.digests) > 0:
+		call.isFinished = true
+		return d.confirmDigests(call, response)
 	case len(call.tasks) == 0:
 		call.isFinished = true
 		return d.handleStatus(source, response)

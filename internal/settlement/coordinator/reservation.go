@@ -42,7 +42,10 @@ func (d *Driver) advanceUndecided(c *cycle) {
 	}
 	switch allLegs := c.allLegs; {
 	case c.selectLegs(pb.LegLocked, pb.LegLocked) == allLegs:
-		d.proposeDecision(c, proposal{kind: proposalReveal})
+		// A ledger ignores a digest that follows its claim.
+		if d.sendDigests(c, allLegs) {
+			d.proposeDecision(c, proposal{kind: proposalReveal})
+		}
 	case !d.cancelSupersededAttempt(c):
 		// The cycle would otherwise wait while it holds legs out of order (S1).
 	case c.isOptimistic() && c.awaitsPayer != 0:

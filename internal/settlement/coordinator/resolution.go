@@ -92,7 +92,7 @@ func (d *Driver) advanceAborted(c *cycle) {
 	switch {
 	case c.record.hasOutcome():
 		// A ledger that cannot hear the others refunds nothing by itself, and only this record tells of its escrow.
-		if isReleased {
+		if isReleased && d.sendDigests(c, allLegs) {
 			d.proposeDecision(c, proposal{kind: proposalRetire})
 		}
 	case d.endUnreachableRefusal(c):

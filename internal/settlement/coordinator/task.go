@@ -93,7 +93,9 @@ func (t task) isNeeded() bool {
 
 // appendCommand adds the command of t to batch.
 func (d *Driver) appendCommand(batch []byte, t task) []byte {
-	d.addDigest(t)
+	if t.kind == taskReserve || t.kind == taskCancel {
+		d.sendDigests(t.cycle, t.legs)
+	}
 	record, legIndex := &t.cycle.record, t.legs.getFirst()
 	command := wire.Command{Terms: record.terms, LegIndex: uint8(legIndex)}
 	switch t.kind {

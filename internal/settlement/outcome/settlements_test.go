@@ -82,9 +82,10 @@ func TestRepetitionOfAReportedSettlementNeedsNoLedgerWithItsDigest(t *testing.T)
 		t.Run(name, func(t *testing.T) {
 			cluster := sim.NewCluster(t)
 			cluster.Intercept = func(message *sim.Message) {
-				var request pb.LedgerRequest
-				message.IsLost = isDigestLost && message.Ledger != 0 && request.UnmarshalVT(message.Payload) == nil &&
-					len(request.Commands) > 0 && request.Commands[0].GetRecordDigests() != nil
+				if isDigestLost && hasDigests(message) {
+					// A ledger before version 5 decodes a command without a kind, and rejects it.
+					message.Payload = pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{{}}})
+				}
 			}
 			submission := preparePair(cluster, "cycle", 1, 2)
 			submission.NoWait = true
