@@ -37,7 +37,7 @@ func (m *Machine) applyUpdate(update *pb.DriverUpdate) {
 		case outcome.RivalDigest != 0 && m.mayBeWithdrawn(record):
 			m.withdrawCycle(record, outcome.RivalDigest)
 		default:
-			m.finishCycle(record, outcome.Status, outcome.Reason, outcome.EarlierOutcome)
+			m.finishCycle(record, outcome.Status, outcome.Reason, outcome)
 		}
 	}
 	for _, sequence := range update.Retired {
@@ -122,8 +122,8 @@ func (m *Machine) applyAbort(record *Record, abort *pb.AbortDecision) {
 
 // finishCycle reports an outcome. An aborted cycle stays until the Driver
 // retires it, so that a new leader also completes its cancellations. So does a refunded one.
-func (m *Machine) finishCycle(record *Record, status pb.CycleStatus, reason pb.RefusalReason, earlier []byte) {
-	m.reportOutcome(record, status, reason, earlier)
+func (m *Machine) finishCycle(record *Record, status pb.CycleStatus, reason pb.RefusalReason, decision *pb.OutcomeDecision) {
+	m.reportOutcome(record, status, reason, decision)
 	m.records.releaseSubmissionID(record)
 	if status == pb.CycleStatus_CYCLE_STATUS_REFUSED && record.isUnadmitted && m.canDeferMarkers() {
 		record.reason = reason

@@ -28,9 +28,13 @@ func (c *outcomeCounts) listCounts() (counts []*pb.OutcomeCount) {
 }
 
 // reportOutcome adds the final state of record to the entry's records, and leaves it in m.outcome.
-// earlier is pb.OutcomeDecision.earlier_outcome.
-func (m *Machine) reportOutcome(record *Record, status pb.CycleStatus, reason pb.RefusalReason, earlier []byte) {
+// decision may be nil.
+func (m *Machine) reportOutcome(record *Record, status pb.CycleStatus, reason pb.RefusalReason, decision *pb.OutcomeDecision) {
 	record.describeCycle(&m.outcome, status, reason, m.timeMS)
+	if hashlock := decision.GetReportedHashlock(); len(hashlock) > 0 && m.entry.Version >= withdrawalVersion {
+		selectReportedAttempt(&m.outcome, hashlock)
+	}
+	earlier := decision.GetEarlierOutcome()
 	hasEarlierTerms := len(earlier) > 0 && m.entry.Version >= withdrawalVersion && copyEarlierTerms(&m.outcome, earlier)
 	m.outcomeCounts[status][uint8(reason)]++
 	offset := wire.GetNextOutcomeOffset(m.events)
@@ -43,6 +47,18 @@ func (m *Machine) reportOutcome(record *Record, status pb.CycleStatus, reason pb
 		m.notices = wire.AppendOutcome(m.notices, &m.outcome)
 	}
 	m.indexOutcome(&m.outcome, m.history, m.cursor, offset)
+}
+
+// selectReportedAttempt makes hashlock, if it is a superseded one, the cycle ID of outcome, and the current one superseded.
+func selectReportedAttempt(outcome *wire.Outcome, hashlock []byte) {
+	superseded := outcome.SupersededHashlocks
+	for start := 0; start < len(superseded); start += swap.SecretSize {
+		if end := start + swap.SecretSize; slices.Equal(superseded[start:end], hashlock) {
+			outcome.SupersededHashlocks = slices.Concat(superseded[:start], superseded[end:], outcome.Hashlock[:])
+			outcome.Hashlock, outcome.BlockingLeg = wire.Hash(hashlock), wire.NoLeg
+			return
+		}
+	}
 }
 
 // indexOutcome makes the outcome at offset in the record at cursor findable, once the index is flushed.

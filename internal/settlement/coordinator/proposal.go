@@ -34,8 +34,8 @@ type proposal struct {
 	retryMS      int64
 	// rivalDigest is that of pb.OutcomeDecision.
 	rivalDigest uint64
-	// earlierOutcome is that of pb.OutcomeDecision.
-	earlierOutcome []byte
+	// earlierOutcome and reportedHashlock are those of pb.OutcomeDecision.
+	earlierOutcome, reportedHashlock []byte
 }
 
 func (d *Driver) proposeDecision(c *cycle, decision proposal) {
@@ -64,7 +64,7 @@ func (d *Driver) proposeDecision(c *cycle, decision proposal) {
 	default:
 		update.Outcomes = append(update.Outcomes, &pb.OutcomeDecision{
 			Sequence: sequence, Status: decision.status, Reason: decision.reason, RivalDigest: decision.rivalDigest,
-			EarlierOutcome: decision.earlierOutcome,
+			EarlierOutcome: decision.earlierOutcome, ReportedHashlock: decision.reportedHashlock,
 		})
 		if decision.earlierOutcome != nil {
 			// Its legs have up to 72 KiB.

@@ -96,7 +96,8 @@ func (d *Driver) advanceAborted(c *cycle) {
 			d.proposeDecision(c, proposal{kind: proposalRetire})
 		}
 	case d.endUnreachableRefusal(c):
-	case c.refusalMarker == swap.ReasonAbandoned && !c.losses.hasEarlierCycle && !isFinderID(c.record.terms.SubmissionID):
+	case c.refusalMarker == swap.ReasonAbandoned && !c.losses.hasEarlierCycle &&
+		(c.attempt > 0 || !isFinderID(c.record.terms.SubmissionID)):
 		d.endAbandonedCycle(c)
 	case c.refusalMarker != reasonNone && !c.losses.hasEarlierCycle && !d.mayMissAbandonment(c):
 		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUSED, c.refusalMarker)

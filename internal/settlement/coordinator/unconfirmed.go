@@ -36,7 +36,8 @@ func (m *Machine) prepareCancellingQuery(hashlock []byte) queryStep {
 		isCancelling := false
 		for record := range records.iterateRecords() {
 			isCancelling = isCancelling ||
-				record.hasOutcome() && !record.isUnadmitted && hasAttempt(&record.terms.Hashlock, nil, hashlock)
+				record.hasOutcome() && !record.isUnadmitted &&
+					hasAttempt(&record.terms.Hashlock, record.supersededHashlocks, hashlock)
 		}
 		result.IsCancelling = &isCancelling
 		return nil

@@ -77,7 +77,7 @@ func (r *Record) computeMarkerDigest() uint64 {
 	return submission.ComputeMarkerDigest()
 }
 
-// endAbandonedCycle reads the markers of a client's cycle on its reachable ledgers, and then refuses or withdraws it.
+// endAbandonedCycle reads the markers of a cycle on its reachable ledgers, and then refuses or withdraws it.
 func (d *Driver) endAbandonedCycle(c *cycle) {
 	reachable := c.allLegs &^ d.selectUnavailableLegs(c)
 	if !c.markers.isRequested {
@@ -87,6 +87,9 @@ func (d *Driver) endAbandonedCycle(c *cycle) {
 		}
 		c.requested[taskQuery] &^= c.answered[taskQuery]
 		c.answered[taskQuery], c.markers.isRequested = 0, true
+		if c.views == nil && c.attempt > 0 {
+			c.views = map[uint32]swap.LedgerView{}
+		}
 	}
 	d.requestOnLedgers(c, taskQuery, reachable)
 	if reachable&^c.answered[taskQuery] != 0 {
@@ -97,6 +100,11 @@ func (d *Driver) endAbandonedCycle(c *cycle) {
 
 // proposeDerivedOutcome is proposeOutcome after a read of the markers, but withdraws a cycle that has met only a rival's.
 func (d *Driver) proposeDerivedOutcome(c *cycle, status pb.CycleStatus, reason pb.RefusalReason) {
-	d.proposeDecision(c,
-		proposal{kind: proposalOutcome, status: status, reason: reason, rivalDigest: c.markers.getRivalDigest()})
+	decision := proposal{kind: proposalOutcome, status: status, reason: reason, rivalDigest: c.markers.getRivalDigest()}
+	if reason == swap.ReasonAbandoned && c.attempt > 0 {
+		// A gateway may have reported the refusal before the current attempt reached a ledger.
+		derived := swap.DeriveCycle(c.record.terms.SubmissionID, c.views)
+		decision.reportedHashlock, _ = swap.ParseCycleID(derived.GetCycleId())
+	}
+	d.proposeDecision(c, decision)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -36,6 +37,10 @@ func (l *Ledger) reserveLeg(prepared *preparedCommand, previousLeg *leg) swapRes
 		}
 		return swapResult{leg: existing, swapVerdict: swapVerdict{isDuplicate: true}}
 	}
+	if state.attempt > 0 && l.version >= stableCycleIDVersion && l.swaps.getSubmission(state).refusal == swap.ReasonAbandoned {
+		// Even a refused leg would change the cycle ID that swap.DeriveCycle has given a gateway.
+		return swapResult{swapVerdict: swapVerdict{refusal: swap.ReasonAbandoned}}
+	}
 	added := l.swaps.addLeg(state, command.LegIndex)
 	added.isSetOff, added.isPairLeg, added.locksOnGrant = command.SetOff, len(command.Allocations) == 0, command.Lock
 	added.waitUntilMS = min(command.WaitUntilMS, state.leaseUntilMS)
@@ -59,6 +64,9 @@ func (l *Ledger) reserveLeg(prepared *preparedCommand, previousLeg *leg) swapRes
 	}
 	return swapResult{leg: added}
 }
+
+// stableCycleIDVersion is the first version in which a gateway's marker keeps any leg of a later attempt unrecorded.
+const stableCycleIDVersion = 5
 
 // markerBarsQueueVersion is the first version that does not take a marker's reason CONTENTION for a cause to wait.
 const markerBarsQueueVersion = 4

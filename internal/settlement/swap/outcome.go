@@ -64,9 +64,13 @@ func DeriveCycle(submissionID string, views map[uint32]LedgerView) *pb.Cycle {
 		cycle.Status = pb.CycleStatus_CYCLE_STATUS_REFUSED
 		return cycle
 	}
-	describeAttempts(cycle, attempts)
 	facts := summarizeViews(attempts, views)
 	cycle.Status, cycle.Reason = facts.deriveStatus()
+	reported := attempts[len(attempts)-1]
+	if cycle.Status == pb.CycleStatus_CYCLE_STATUS_REFUSED && findRefusal(facts.terms.Ledgers, views) == ReasonAbandoned {
+		reported = findAbandonedAttempt(attempts)
+	}
+	describeAttempts(cycle, attempts, reported)
 	if cycle.Status == pb.CycleStatus_CYCLE_STATUS_IN_DOUBT {
 		cycle.AwaitedLedgers = facts.awaitedLedgers
 	} else if cycle.Status.IsFinal() {
@@ -110,21 +114,33 @@ func joinAttempts(ledgers []uint32, views map[uint32]LedgerView) []*attempt {
 	return attempts
 }
 
-// describeAttempts copies the terms and the legs of the last attempt to cycle.
-func describeAttempts(cycle *pb.Cycle, attempts []*attempt) {
-	last := attempts[len(attempts)-1]
-	cycle.CycleId = FormatCycleID(last.terms.Hashlock)
-	cycle.Amount = last.terms.Amount
-	cycle.FirstTimeoutMs = last.terms.FirstTimeoutMs
-	cycle.StaggerMs = last.terms.StaggerMs
-	cycle.HopCount = uint32(len(last.legs))
-	for _, earlier := range attempts[:len(attempts)-1] {
-		cycle.SupersededCycleIds = append(cycle.SupersededCycleIds, FormatCycleID(earlier.terms.Hashlock))
+// findAbandonedAttempt returns the last of attempts with a leg, or else the first. A ledger with a gateway's marker
+// adds no leg to a later attempt, so the commands of a returning shard do not change the cycle ID.
+func findAbandonedAttempt(attempts []*attempt) *attempt {
+	for _, joined := range slices.Backward(attempts) {
+		if slices.ContainsFunc(joined.legs, func(leg *pb.LegRecord) bool { return leg != nil }) {
+			return joined
+		}
 	}
-	for index, record := range last.legs {
+	return attempts[0]
+}
+
+// describeAttempts copies the terms and the legs of reported, one of attempts, to cycle.
+func describeAttempts(cycle *pb.Cycle, attempts []*attempt, reported *attempt) {
+	cycle.CycleId = FormatCycleID(reported.terms.Hashlock)
+	cycle.Amount = reported.terms.Amount
+	cycle.FirstTimeoutMs = reported.terms.FirstTimeoutMs
+	cycle.StaggerMs = reported.terms.StaggerMs
+	cycle.HopCount = uint32(len(reported.legs))
+	for _, other := range attempts {
+		if other != reported {
+			cycle.SupersededCycleIds = append(cycle.SupersededCycleIds, FormatCycleID(other.terms.Hashlock))
+		}
+	}
+	for index, record := range reported.legs {
 		if record == nil {
 			record = &pb.LegRecord{
-				Leg:    &pb.Leg{Ledger: last.terms.Ledgers[index]},
+				Leg:    &pb.Leg{Ledger: reported.terms.Ledgers[index]},
 				Status: &pb.LegStatus{LegIndex: uint32(index)},
 			}
 		}

@@ -925,8 +925,10 @@ type OutcomeDecision struct {
 	// If set, the wire.AppendOutcome of a cycle that the shard has lost, and that this one repeats. From version 5 on,
 	// the outcome has its cycle IDs, schedule, business date and order of legs.
 	EarlierOutcome []byte `protobuf:"bytes,5,opt,name=earlier_outcome,json=earlierOutcome,proto3" json:"earlier_outcome,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From version 5 on, if this is the hashlock of a superseded attempt, the outcome has it as its cycle ID.
+	ReportedHashlock []byte `protobuf:"bytes,6,opt,name=reported_hashlock,json=reportedHashlock,proto3" json:"reported_hashlock,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OutcomeDecision) Reset() {
@@ -990,6 +992,13 @@ func (x *OutcomeDecision) GetRivalDigest() uint64 {
 func (x *OutcomeDecision) GetEarlierOutcome() []byte {
 	if x != nil {
 		return x.EarlierOutcome
+	}
+	return nil
+}
+
+func (x *OutcomeDecision) GetReportedHashlock() []byte {
+	if x != nil {
+		return x.ReportedHashlock
 	}
 	return nil
 }
@@ -2840,13 +2849,14 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x121\n" +
 	"\x12blocking_leg_index\x18\x04 \x01(\rH\x00R\x10blockingLegIndex\x88\x01\x01\x12\x1c\n" +
 	"\tsupersede\x18\x05 \x01(\bR\tsupersedeB\x15\n" +
-	"\x13_blocking_leg_index\"\xdd\x01\n" +
+	"\x13_blocking_leg_index\"\x8a\x02\n" +
 	"\x0fOutcomeDecision\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12/\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x121\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x12!\n" +
 	"\frival_digest\x18\x04 \x01(\x06R\vrivalDigest\x12'\n" +
-	"\x0fearlier_outcome\x18\x05 \x01(\fR\x0eearlierOutcome\"V\n" +
+	"\x0fearlier_outcome\x18\x05 \x01(\fR\x0eearlierOutcome\x12+\n" +
+	"\x11reported_hashlock\x18\x06 \x01(\fR\x10reportedHashlock\"V\n" +
 	"\x0fOverdueDecision\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12'\n" +
 	"\x0fawaited_ledgers\x18\x02 \x03(\rR\x0eawaitedLedgers\"\xf4\x03\n" +

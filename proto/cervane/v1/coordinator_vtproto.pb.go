@@ -820,6 +820,13 @@ func (m *OutcomeDecision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ReportedHashlock) > 0 {
+		i -= len(m.ReportedHashlock)
+		copy(dAtA[i:], m.ReportedHashlock)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReportedHashlock)))
+		i--
+		dAtA[i] = 0x32
+	}
 	if len(m.EarlierOutcome) > 0 {
 		i -= len(m.EarlierOutcome)
 		copy(dAtA[i:], m.EarlierOutcome)
@@ -2815,6 +2822,10 @@ func (m *OutcomeDecision) SizeVT() (n int) {
 		n += 9
 	}
 	l = len(m.EarlierOutcome)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ReportedHashlock)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -5598,6 +5609,40 @@ func (m *OutcomeDecision) UnmarshalVT(dAtA []byte) error {
 			m.EarlierOutcome = append(m.EarlierOutcome[:0], dAtA[iNdEx:postIndex]...)
 			if m.EarlierOutcome == nil {
 				m.EarlierOutcome = []byte{}
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedHashlock", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReportedHashlock = append(m.ReportedHashlock[:0], dAtA[iNdEx:postIndex]...)
+			if m.ReportedHashlock == nil {
+				m.ReportedHashlock = []byte{}
 			}
 			iNdEx = postIndex
 		default:

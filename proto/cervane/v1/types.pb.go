@@ -1806,7 +1806,7 @@ func (x *CycleSubmission) GetCurrency() string {
 type Cycle struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	SubmissionId string                 `protobuf:"bytes,1,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
-	// The hashlock of the last attempt, in hexadecimal.
+	// The hashlock of the last attempt, in hexadecimal. For a gateway's refusal, that is the last one with a leg on a ledger.
 	CycleId string        `protobuf:"bytes,2,opt,name=cycle_id,json=cycleId,proto3" json:"cycle_id,omitempty"`
 	Status  CycleStatus   `protobuf:"varint,3,opt,name=status,proto3,enum=cervane.v1.CycleStatus" json:"status,omitempty"`
 	Reason  RefusalReason `protobuf:"varint,4,opt,name=reason,proto3,enum=cervane.v1.RefusalReason" json:"reason,omitempty"`
@@ -1817,7 +1817,7 @@ type Cycle struct {
 	StaggerMs      int64  `protobuf:"varint,8,opt,name=stagger_ms,json=staggerMs,proto3" json:"stagger_ms,omitempty"`
 	SubmittedAtMs  int64  `protobuf:"varint,9,opt,name=submitted_at_ms,json=submittedAtMs,proto3" json:"submitted_at_ms,omitempty"`
 	FinishedAtMs   int64  `protobuf:"varint,10,opt,name=finished_at_ms,json=finishedAtMs,proto3" json:"finished_at_ms,omitempty"`
-	// The cycle IDs of earlier attempts, which were cancelled on every ledger.
+	// The cycle IDs of the other attempts, which were cancelled on every ledger.
 	SupersededCycleIds []string `protobuf:"bytes,11,rep,name=superseded_cycle_ids,json=supersededCycleIds,proto3" json:"superseded_cycle_ids,omitempty"`
 	// The leg that caused a refusal, or that a pending cycle waits for.
 	BlockingLegIndex *uint32  `protobuf:"varint,12,opt,name=blocking_leg_index,json=blockingLegIndex,proto3,oneof" json:"blocking_leg_index,omitempty"`
