@@ -23,9 +23,25 @@ on which it has applied.
 **Fix.** The look-up also returns the account. Such a repetition skips the last added ledgers whose controls differ from the request
 and equal those of every ledger that has the ID. They already have the result of the later change.
 
-**Left.** The repetition applies on an added ledger whose controls differ from one of those, or that misses the look-up. In E1, a
+**Left.** The repetition applies on an added ledger whose controls differ from one of those. In E1, a
 resumption failed on ledger 2, and its repetition must complete it. In E2, ledger 2 was added afterwards, and the member was then
 suspended there. Both have the same controls and the same record of the ID, so a rule that skips ledger 2 in E2 confirms in E1 a change
 that it has not made. Version 3 stored neither the count nor the cursor at which a ledger was announced.
 
 **Tests.** `uncounted_configuration_test.go` in `internal/server/gateway`, with E1 in the first test and E2 as an expected failure.
+
+## A look-up without an answer
+
+**Found by** an independent review of the journal, which paused the initial ledgers for 1.5 s. A repeated resumption lifted a later
+suspension on an added ledger, and the member moved money there.
+
+**Cause.** No answer had the count, so the ID counted as new.
+
+**Fix.** With added ledgers, a change for all ledgers needs an answer with the count, or one from an initial ledger. A used ID without a
+count also needs the answer of every added ledger. Otherwise the gateway repeats the look-up with a read's full timeout, and then
+answers `UNAVAILABLE` and sends nothing.
+
+**Cost.** While no initial ledger answers the look-up, a suspension reaches an added ledger only if the call names it. Exempting
+suspensions would let a repeated one undo a later resumption.
+
+**Test.** `TestRepetitionWithoutInitialLedgersChangesNoAddedLedger`.

@@ -33,6 +33,13 @@ func (g *Gateway) ConfigureParticipant(
 	}
 	command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: change}}
 	answers := g.lookUpConfiguration(ctx, ledgers, change)
+	if len(request.Ledgers) == 0 && g.checkAnswersSuffice(answers) != nil {
+		// Without probeTimeout, so that a slow link does not fail every call.
+		answers = queryConfiguration(ctx, ledgers, change)
+		if err := g.checkAnswersSuffice(answers); err != nil {
+			return nil, err
+		}
+	}
 	if command.Rejection, err = g.admitConfiguration(ctx, change.Participant, answers); err != nil {
 		return nil, err
 	}
@@ -87,10 +94,41 @@ func (g *Gateway) lookUpConfiguration(
 	// A dead ledger must not keep a suspension from the others.
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	return queryConfiguration(ctx, ledgers, change)
+}
+
+func queryConfiguration(
+	ctx context.Context, ledgers []*ledgerGroup, change *pb.ConfigureAccountCommand,
+) []*pb.LedgerResult {
 	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Configuration{Configuration: change}}
 	return mapConcurrently(ledgers, func(ledger *ledgerGroup) *pb.LedgerResult {
 		return ledger.runChecks(ctx, query, 1)[0]
 	})
+}
+
+// checkAnswersSuffice returns an error if answers, one for each ledger, do not show whether a ledger was added after
+// the request. An added ledger inherits no used IDs, so only an initial ledger can show that an ID is new.
+func (g *Gateway) checkAnswersSuffice(answers []*pb.LedgerResult) *pb.Error {
+	initialCount := g.config.GetSettings().GetInitialLedgerCount()
+	hasCount := func(answer *pb.LedgerResult) bool { return answer.FirstLedgerCount > 0 }
+	if len(answers) <= initialCount || slices.ContainsFunc(answers, hasCount) {
+		return nil
+	}
+	isAnswered := func(answer *pb.LedgerResult) bool { return !answer.Error.GetRetryable() }
+	var required []*pb.LedgerResult
+	if !slices.ContainsFunc(answers[:initialCount], isAnswered) {
+		required = answers[:initialCount]
+	} else if slices.ContainsFunc(answers, (*pb.LedgerResult).GetDuplicate) {
+		// inferLedgerCount compares the accounts of the added ledgers.
+		required = answers[initialCount:]
+	}
+	for _, answer := range required {
+		if !isAnswered(answer) {
+			return pb.NewError(codeUnavailable,
+				"%s; this attempt has changed no ledger: retry, or name the reachable ledgers", answer.Error.Message)
+		}
+	}
+	return nil
 }
 
 // countOriginalLedgers returns how many ledgers get a change for all ledgerCount of them. A ledger that was added after

@@ -69,3 +69,21 @@ func TestUncountedRepetitionCompletesAnAddedLedgerAfterAChangeOfOneOtherLedger(t
 	f.setSuspension(t, "incomplete", true)
 	requireNoError(t, f.checkSuspensions(t, false, true, true))
 }
+
+func TestRepetitionWithoutInitialLedgersChangesNoAddedLedger(t *testing.T) {
+	f := startFixture(t, "ledger_count=1", "replica_count=1", "finder_count=0")
+	f.setSuspension(t, "resume", false)
+	f.addSecondLedger(t)
+	f.setSuspension(t, "suspend", true)
+	restartLedger := f.killNodes("ledger/1")
+	resumption := &pb.ConfigureParticipantRequest{Participant: "acme", RequestId: "resume", Suspended: new(false)}
+	_, err := f.newClientWithoutRetries(t).ConfigureParticipant(newTestContext(t), resumption)
+	expectError(t, err, unavailableCode)
+	// A call that names the added ledger does not need the initial one.
+	requireNoError(t, getError(f.operator.ConfigureParticipant(newTestContext(t), &pb.ConfigureParticipantRequest{
+		Participant: "acme", RequestId: "mandate", SelfLocking: new(true), Ledgers: []uint32{2},
+	})))
+	restartLedger()
+	f.RequireReady()
+	requireNoError(t, f.checkSuspensions(t, true, true))
+}
