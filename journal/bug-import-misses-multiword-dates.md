@@ -12,6 +12,6 @@ among them, or else December. This rule only adds readings, so it hides no other
 
 **Cost.** `2 tickets for Expo 2027` was refused, until the rule was [restricted](bug-import-refuses-descriptions.md).
 
-**Still open.** `15 tháng 11, 2027` has a third number, and loads like [`Eyl 15, 2027`](bug-import-misses-short-dates.md).
+`15 tháng 11, 2027` has a third number, and needed [another rule](bug-import-misses-short-dates.md).
 
 **Test.** `TestDueDateWithSeveralWordsOrCombiningMarksIsRefused`.

@@ -12,11 +12,14 @@ such a header, `15EYL27` and `Eyl 15, 2027` count too, and `15 / 09 / 2027` coun
 
 **Cost.** `24/7`, `01/12`, `10 boxes 28` and `Rent 12 months 2027` need `--column value_date=`.
 
-**Still open.** Without a date word in the cell or its header, these load: `9/15` (like an instalment), `270915` (an order number), `Mer 15/09/27`
-(`Part 10-12-30`), `15 Eyl 27 Çar` (`10 boxes 28 kg`), `15EYL27` (a part number), `Eyl 15, 2027` (`Week 12 2027`) and `2027. szept. 15., szerda`
+**Still open.** Without a date word in the cell or its header, these load: `9/15` (like an instalment), `270915` (an order number),
+`15 Eyl 27 Çar` (`10 boxes 28 kg`), `15EYL27` (a part number), `Eyl 15, 2027` (`Week 12 2027`) and `2027. szept. 15., szerda`
 (`2027 batch 15 paper`). Refusing these forms would refuse those ordinary cells too.
 
 **Tests.** `TestDueDateInAnUnknownSpellingIsNotMissed`, and the expected failure `TestKnownIssueDueDateInTheFormOfOtherDataIsRefused`.
 
-An independent test found that `1ro de septiembre de 2027` and `15e september 2027` also load, since the rule for several words was narrowed
-to let ordinary text through. The expected failure has both.
+An independent test found that `1ro de septiembre de 2027` and `15e september 2027` also loaded, since the rule for several words was narrowed
+to let ordinary text through. A complete date now also counts without its affix: an ordinal suffix before a known month, a weekday of a
+known language (`Mer 15/09/27`), or the labels in `15 tháng 11, 2027`. The rule only appends readings, so it hides no other date.
+It also refuses `Dim 10/12/30`. A first attempt took any letters for a suffix, and refused `Rent flat 5E September 2027`; so a suffix of
+one letter counts only at the start of the cell or after a date word. The test is `TestDueDateWithAnAffixIsRefused`.

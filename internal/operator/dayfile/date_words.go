@@ -26,6 +26,15 @@ oct october oktober okt octobre octubre ottobre ott outubro
 nov november novembre noviembre novembro
 dec december dezember dez décembre déc diciembre dic dicembre dezembro`
 
+// weekdaySpellings has the weekdays of the languages of monthSpellings that are not in ignoredWords.
+const weekdaySpellings = `tues weds thur thurs montag dienstag mittwoch donnerstag freitag samstag sonntag
+lundi mardi mercredi jeudi vendredi samedi dimanche lun mar mer jeu ven sam dim
+lunes martes miércoles miercoles jueves viernes sábado sabado domingo mié mie jue vie sáb sab dom
+lunedì martedì mercoledì giovedì venerdì sabato domenica gio
+segunda-feira terça-feira quarta-feira quinta-feira sexta-feira seg ter qua qui sex
+maandag dinsdag woensdag donderdag vrijdag zaterdag zondag ma wo vr za zo
+måndag tisdag onsdag torsdag fredag lördag söndag mån tis ons tor tors fre lör sön`
+
 // ignoredWords may occur within a date, or between it and a match of dueWord.
 const ignoredWords = `st nd rd th er of de the on is date am zum le el il г r
 mon tue wed thu fri sat sun monday tuesday wednesday thursday friday saturday sunday mo di mi do fr sa so`

@@ -92,6 +92,30 @@ func parseMultiwordDates(text string, today time.Time) (readings []dateReading) 
 	return readings
 }
 
+// affixedDate matches a complete date with an affix in a result of normalizeWords: an ordinal suffix before a known
+// month, the Vietnamese labels of month and year, or a weekday. A suffix of one letter, as in "flat 5e", counts only at
+// the start or after a match of dueStems.
+var affixedDate = regexp.MustCompile(
+	`(?:(?:^|(?:` + dueStems + `)\pL* )(\d\d?)[eo]|\b(\d\d?)(?:e?ro|[tmvn]o|ste|s?ten|[eè]me))` +
+		`[-/. ]+` + monthPattern + `[-/. ]+(?:del )?(\d{4})\b|` +
+		`\b(\d\d?) th[aá]ng (\d\d?)[-/. ]+(?:n[aă]m )?(\d{4})\b|` +
+		`^(?:` + strings.Join(strings.Fields(weekdaySpellings), "|") + `)\.? (\d\d?[/.]\d\d?[/.]\d\d)$`)
+
+// parseAffixedDates returns the readings of all matches of affixedDate in text, without their affixes.
+func parseAffixedDates(text string, today time.Time) (readings []dateReading) {
+	for _, match := range affixedDate.FindAllStringSubmatch(text, -1) {
+		date := match[8]
+		if match[3] != "" {
+			date = match[1] + strings.Join(match[2:5], " ")
+		} else if match[5] != "" {
+			date = match[7] + "/" + match[6] + "/" + match[5]
+		}
+		dateReadings, _ := parseLeadingDate(date, contextCellStart, today)
+		readings = append(readings, dateReadings...)
+	}
+	return readings
+}
+
 // isInstalment reports whether text is N/M with N <= M and no leading zero.
 func isInstalment(text string) bool {
 	match := unpaddedFraction.FindStringSubmatch(text)
@@ -111,6 +135,7 @@ func parsePossibleDate(text string, hasDateHeader bool, today time.Time) (cell d
 		(hasDateHeader || multiwordDateSyntax.MatchString(strings.Join(strings.Fields(norm.NFC.String(text)), " "))) {
 		cell.readings = readings
 	}
+	cell.readings = append(cell.readings, parseAffixedDates(tail, today)...)
 	if isInstalment(tail) || netPaymentTerms.MatchString(tail) {
 		context = contextText
 	}

@@ -67,12 +67,26 @@ func TestCompleteDateWithAnyAdjacentCharacterIsRefused(t *testing.T) {
 	runFileCases(t, testCases)
 }
 
+func TestDueDateWithAnAffixIsRefused(t *testing.T) {
+	for cell, isRefusalExpected := range map[string]bool{
+		"1ro de septiembre de 2027": true, "Vence el 1ero de septiembre del 2027": true, "15e september 2027": true,
+		"1ste september 2027": true, "Mer 15/09/27": true, "miércoles, 15.09.27": true, "15 tháng 11, 2027": true,
+		"ngày 15 tháng 11 năm 2027": true, "15e september 2024": false, "Mer 13/09/23": false,
+		"15 tháng 11, 2024": false, "10GB September 2027": false, "Part 10/12/30": false, "Dim 10-12-30": false,
+	} {
+		options := ReadOptions{Now: testNow, HasAttributes: true}
+		_, err := mixedFormat.NewReader(options).LoadObligations(writeFile(t, buildUnusedColumnFile(cell)))
+		if (err != nil) != isRefusalExpected || err != nil && !strings.Contains(err.Error(), "has the future date") {
+			t.Errorf("cell=%q has error=%v, expected refusal=%t", cell, err, isRefusalExpected)
+		}
+	}
+}
+
 // See journal/bug-import-misses-short-dates.md.
 func TestKnownIssueDueDateInTheFormOfOtherDataIsRefused(t *testing.T) {
 	for _, cell := range []string{
-		"1ro de septiembre de 2027", "15e september 2027",
-		"9/15", "270915", "Mer 15/09/27", "15 Eyl 27 Çar", "15EYL27", "Eyl 15, 2027", "2027. szept. 15., szerda",
-		"15 tháng 11, 2027", "15 de setembre del 2027",
+		"9/15", "270915", "15 Eyl 27 Çar", "15EYL27", "Eyl 15, 2027", "2027. szept. 15., szerda",
+		"15 de setembre del 2027",
 	} {
 		t.Run(cell, func(t *testing.T) {
 			options := ReadOptions{Now: testNow, HasAttributes: true}
