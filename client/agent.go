@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -71,7 +70,7 @@ func NewAgent(client *Client, config AgentConfig) *Agent {
 	maps.Copy(cursors, config.Cursors)
 	return &Agent{
 		client: client, config: config, cursors: cursors, cycles: map[string]*agentCycle{},
-		slots: &callSlots{total: semaphore.NewWeighted(maxAgentCalls)},
+		slots: newCallSlots(),
 	}
 }
 

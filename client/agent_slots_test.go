@@ -13,11 +13,12 @@ import (
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
 )
 
-// deadLedgerGateway offers more cycles on ledger 1 than an agent has slots, and then one on ledger 2.
-// It answers no lock on ledger 1.
+// deadLedgerGateway offers more cycles on each of deadLedgers than an agent has slots, and then one on ledger 2.
+// It answers no lock.
 type deadLedgerGateway struct {
 	cervanev1connect.UnimplementedClearingServiceHandler
 	healthyLocked chan struct{}
+	deadLedgers   []uint32
 }
 
 func listLegEvents(number uint64, ledger uint32) (events []*pb.LedgerEvent) {
@@ -44,11 +45,15 @@ func (g *deadLedgerGateway) ListOpenLegs(context.Context, *pb.ListOpenLegsReques
 func (g *deadLedgerGateway) StreamParticipantEvents(
 	ctx context.Context, _ *pb.StreamParticipantEventsRequest, stream *connect.ServerStream[pb.LedgerEventBatch],
 ) error {
-	dead := &pb.LedgerEventBatch{Ledger: 1}
-	for number := range uint64(4200) {
-		dead.Events = append(dead.Events, listLegEvents(number+1, 1)...)
+	var batches []*pb.LedgerEventBatch
+	for _, ledger := range g.deadLedgers {
+		dead := &pb.LedgerEventBatch{Ledger: ledger}
+		for number := range uint64(4200) {
+			dead.Events = append(dead.Events, listLegEvents(uint64(ledger)<<32+number, ledger)...)
+		}
+		batches = append(batches, dead)
 	}
-	for _, batch := range []*pb.LedgerEventBatch{dead, {Ledger: 2, Events: listLegEvents(0, 2)}} {
+	for _, batch := range append(batches, &pb.LedgerEventBatch{Ledger: 2, Events: listLegEvents(0, 2)}) {
 		if err := stream.Send(batch); err != nil {
 			return err
 		}
@@ -65,8 +70,13 @@ func (g *deadLedgerGateway) LockLeg(ctx context.Context, request *pb.LockLegRequ
 	return nil, ctx.Err()
 }
 
-func TestDeadLedgerHoldsNoLockOnAnother(t *testing.T) {
-	gateway := &deadLedgerGateway{healthyLocked: make(chan struct{}, 100)}
+func TestDeadLedgerHoldsNoLockOnAnother(t *testing.T) { expectLockOnHealthyLedger(t, 1) }
+
+func TestTwoDeadLedgersHoldNoLockOnAnother(t *testing.T) { expectLockOnHealthyLedger(t, 1, 3) }
+
+func expectLockOnHealthyLedger(t *testing.T, deadLedgers ...uint32) {
+	t.Helper()
+	gateway := &deadLedgerGateway{healthyLocked: make(chan struct{}, 100), deadLedgers: deadLedgers}
 	_, config := startServer(t, gateway)
 	agent := client.NewAgent(newClient(t, config), client.AgentConfig{Participant: "hub"})
 	go func() { _ = agent.Run(t.Context()) }()

@@ -6,9 +6,9 @@
 
 **Cause.** Calls to the dead ledger took every slot, and the stream's handler waited for one. It therefore never saw the events that end those calls.
 
-**Fix.** The handler never waits. Each call waits for a slot itself, and one ledger gets at most half of them.
+**Fix.** The handler never waits. Each call waits for a slot itself, and one ledger gets at most half of those that the other
+ledgers leave. Each ledger also has one reserved slot. A first fix gave a ledger half of all slots; a review noted that two dead ledgers took both halves.
 
-**Cost.** One ledger has 2,048 concurrent locks instead of 4,096. Two dead ledgers can still delay the others' calls, by about
-`RetryTimeout` for each turn of the slots.
+**Cost.** One ledger has 2,016 concurrent locks instead of 4,096. Each dead ledger with that many calls can halve the rest, until its calls time out.
 
-**Test.** `TestDeadLedgerHoldsNoLockOnAnother`.
+**Tests.** `TestDeadLedgerHoldsNoLockOnAnother`, `TestTwoDeadLedgersHoldNoLockOnAnother` and `TestEveryLedgerGetsASlotWhileAllOthersAreDead`.
