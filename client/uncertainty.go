@@ -56,6 +56,10 @@ func markResent(message any) {
 		result.Resent = len(result.DuplicateLedgers) > 0
 	case *pb.PauseLedgerResponse:
 		result.Resent = result.Duplicate
+	case *pb.RemoveMemberResponse:
+		result.Resent = result.Duplicate
+	case *pb.RevokeTokenResponse:
+		result.Resent = result.Duplicate
 	case *pb.SetCloseScheduleResponse:
 		result.Resent = result.Duplicate
 	}
