@@ -17,3 +17,8 @@ within about a second and tries once, so the audit still fails one whose gateway
 
 **Tests.** `TestDetachedAuditFailsOnlyTheOutcomeThatNoGatewayGaveInTime` in `internal/operator/audit/live`, and
 `TestLedgersRecordWhenAnOutcomeWasGivenWithoutTheShard` in `internal/settlement/outcome`.
+
+## Still open
+
+`TestKnownIssueTimelyAnswerIsRecordedIfItsGatewayStops` shows the missing record. Not tried: call `recordAnswers` before the tracker
+answers, as a look-up does, for one more commit in each answer without the shard.

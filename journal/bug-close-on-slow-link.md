@@ -26,3 +26,8 @@ Small records need more commits. One block of about 128 KiB, and each part of th
 
 **Tests.** `TestPagesOfACloseCrossASlowLink`, `TestCloseEndsAlthoughEachPageOutlastsTheLease`,
 `TestSlowReadEndsWhenAnotherGatewayHasClosedTheDay`, `TestCloseEndsAlthoughALargeRecordTimesOut`.
+
+## Still open
+
+`TestKnownIssueCloseEndsAlthoughOneBlockTimesOut` shows the limit of one block. Not tried: double the timeout of a record after each
+failure.

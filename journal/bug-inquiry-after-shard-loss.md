@@ -39,6 +39,9 @@ it matches. A ledger keeps the digest of a cycle that it has claimed in its only
 of a used ID for each client's cycle. The shard logs no outcome for such an ID, so it gets `ID_CONFLICT` once the ledgers' history has expired.
 `TestReuseAfterAShardsLossDoesNotTakeTheID` shows it.
 
+The conflict after the expiry needs no reuse (`TestKnownIssueExpiredOutcomeIsRepeatedAfterAShardsLoss`). Not tried: store the status in
+the ledger's used ID, and answer with it if the digest matches.
+
 ## Still open
 
 - A reuse wholly on other ledgers meets no trace of the first cycle, and takes the ID

@@ -19,3 +19,8 @@ timeout, so it can forget the ID a few seconds before the shard does.
 A gateway's copy of a marker has no first timeout, and expires by the time of its write. So does a late digest, which only a gateway without the shard reads.
 
 **Test.** `TestExpiredIDIsNewAfterALateMarker` in `internal/settlement/ledger`.
+
+## Still open
+
+`TestKnownIssueExpiredIDIsNewAfterAGatewaysLateMarker` shows the gateway's copy; the other two limits have no test. Not tried: the copy can
+carry the time of the first marker, and expire by that.

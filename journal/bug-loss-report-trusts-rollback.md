@@ -26,3 +26,9 @@ exceeds both the snapshot's and the backup's time. If that is the registry's sha
 **Test.** `TestAcceptedLossIsRecognisedWithAClockBehindTheBackup`.
 
 Both rules missed some losses and named others that had not occurred. [Loss epochs](bug-loss-guessed-from-terms.md) have replaced them.
+
+## Still open
+
+The member is added again even if the rolled-back registry still has its removal (`TestKnownIssueReapplyKeepsARemovalAfterARegistrysLoss`):
+the registry's list omits a removed name, like one that it has lost. Not tried: `measureRegistryLoss` can leave out the names whose removal
+the ledgers have recorded.

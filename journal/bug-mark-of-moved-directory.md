@@ -16,7 +16,8 @@ and only in a group of version 5, which no build without records can serve.
 
 That leaves two members that both return to a former machine, which has not rebooted and still has their former data directories,
 or to a snapshot of a machine's memory, while the third is silent. Each is then in every bit as it once was, and in that earlier
-state the two must serve. Only [witnesses](bug-rollback-witnesses.md) can tell.
+state the two must serve. Only [witnesses](bug-rollback-witnesses.md) can tell
+(`TestKnownIssueTwoMembersFromMemoryImagesAwaitTheThird`).
 
 **Tests.** `TestFormerDataDirectoriesDoNotSkipAReadmittedMember`, `TestOutdatedRecordSkipsNobody` and
 `TestRecordsOfAnEarlierVersionSkipNobody`.

@@ -19,3 +19,8 @@ earlier members.
 note expires after `id_retention`, so a member who has had no account for that long needs the registry again.
 
 **Tests.** `TestAdditionOfRemovedNameInvalidatesCaches` and `TestNewGatewayKnowsEveryMemberWithoutRegistry`.
+
+## Still open
+
+`TestKnownIssueMemberNoteOutlastsIDRetention` shows the note's expiry on a ledger. Not tried: exempt the notes from the expiry of used IDs,
+or have a gateway renew them.

@@ -13,3 +13,8 @@ outside ASCII, and advances the count.
 upgrade stays a member.
 
 **Test.** `TestMemberThatAnOldGatewayAddsAfterTheImportGetsTheNewKeys`.
+
+## Still open
+
+`TestKnownIssueOldGatewayAddsNoLookalikeDuringAnUpgrade` shows the addition. The registry computes no keys, so it cannot refuse the name.
+Not tried: report the pair when a gateway updates the keys.

@@ -12,9 +12,6 @@ were missing.
 **Fix.** The ledger reports that it has stored an ID, and `ConfigureParticipant` is charged like any write. The gateway makes
 the missing checks.
 
-**Open.** A gateway counts the quota in memory, so its restart renews it (`TestKnownIssueQuotaSurvivesGatewayRestart`), and a
-few members can fill a ledger's open obligations.
-
 **Cost.** A new field in a ledger's result.
 
 **Tests.** `TestCancellationOfCancelledDebtSpendsQuota`, `TestRepeatedConfigurationSpendsNoQuota` and

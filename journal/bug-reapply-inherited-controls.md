@@ -22,3 +22,10 @@ earlier ledgers if it would lift a restriction. A restriction that is lifted bet
 on the added ledger. Like a line of the report, a correction overwrites a change that is made while the command runs.
 
 **Test.** `TestReapplyRestoresInheritedControls`.
+
+## Still open
+
+`TestKnownIssueInheritedControlUndoesNoResumption` shows both undone changes, with the plan and a ledger's state machine. The first also
+showed on a running cluster. Not tried: for the first, `planInheritance` can skip a stricter value if an earlier ledger has a change of that
+control for all ledgers that is not from the report. The second needs a correction that the ledger applies only to a control that has not
+changed since the inheritance.

@@ -29,3 +29,9 @@ paused past it was `REFUSED` with another reason. Now the used ID stores the sec
 
 **Unreproduced lead** of an independent test, by reading. After a shard's accepted loss, `joinAttempts` may merge two cycles' locks into
 `REFUNDED` if the shard stops before it cancels the second.
+
+## Still open
+
+The repetition of a refusal that reached no ledger settles (`TestKnownIssueRefusalWithoutALedgerSurvivesTheShardsLoss`). No surviving group
+has a trace of it, so it equals a new submission. Only a copy outside the shard before the answer would prevent that, which has not been
+tried.

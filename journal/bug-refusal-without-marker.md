@@ -22,3 +22,9 @@ an outage must not grow the state without a bound. Nor does a refusal whose ID a
 A ledger that returns while the shard is down gets its markers only after the shard's return.
 
 **Tests.** `unreachable_ledger_test.go` in `internal/settlement/outcome`, and `TestDeferredMarkersAreBounded` in `internal/settlement/coordinator`.
+
+## Still open
+
+`TestKnownIssueReuseOnALedgerWithoutTheMarkerKeepsTheRefusal` shows the last two limits. A ledger that returns while the shard is down has
+the same state as if the reuse were the first use, which the gateway must refuse for good. Not tried, for the withdrawn reuse: keep a record
+for the deferred markers when the shard logs the refusal for which it has reserved the ID.

@@ -13,3 +13,9 @@ claimed is still found only with its `submission_id`; no attempt of the caller h
 **Cost.** One key for each such claim, and one query for a wrong secret.
 
 **Tests.** `TestClaimWithoutSubmissionIDIsFoundByItsHashlock` and `TestRepeatedClaimNeedsNoSubmissionID`.
+
+## Still open
+
+`TestKnownIssueLaterLegThatTheShardClaimedIsFoundByItsHashlock` shows the later leg. On a running cluster, its payee gets "the secret opens
+no hashlock" for the right secret. Not tried: index the hashlock at the shard's claims too, for one more key on each further ledger of every
+cycle.

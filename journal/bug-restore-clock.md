@@ -37,3 +37,9 @@ which last until 2042.
 
 `TestRestoreWithSlowClockSkipsUndoneCursors`, `TestRestoreFollowsRightClockAndBackupOfFastOne`,
 `TestLossReportKeepsRestoreAboveLogOfFastClock`.
+
+## Still open
+
+`TestKnownIssueRestoreWithAClockJustPastAnEarlierOneSkipsUndoneCursors` shows the clock just past the earlier log's start. Not tried: let
+`chooseFirstIndex` also add its margin if the clock is within `maxClockError` past the recorded index. That covers 6 million entries; any
+length needs the margin at every second restore.

@@ -26,3 +26,9 @@ A command and a field of version 5. A restored cluster without a loss report sti
 
 `TestCloseInBackupEndsWhileOneLedgerStaysPaused`, `TestCloseInBackupPaysOnLedgersThatAreResumedTogether`,
 `TestReapplyLetsCloseInBackupEndWhileOneLedgerStaysPaused`.
+
+## Still open
+
+`TestKnownIssueCloseInBackupEndsWithoutALossReportWhileOneLedgerStaysPaused` shows the wait without a report. The ledgers' state equals that
+of a cluster whose `reapply` is yet to come, so the operator must tell them apart. Not tried: let `cluster reapply` without a report send
+only `end_reapplication`.

@@ -24,3 +24,10 @@ authority is completed by the documented plain `rotate`, which names `ca.pem` bu
 
 **Tests.** `TestInterruptedAuthorityStepIsRepeatable`, `TestAdditionGeneratesAuthorityAfterInterruptedExpiryReplacement` and
 `TestRotationRefusesMismatchedTokenKeys`.
+
+## Still open
+
+If `--authority switch` has replaced an expired authority and is interrupted before the nodes' certificates, its repetition fails with "the
+previous step is not complete", although the manual says to repeat the step. A plain `rotate` then completes it
+(`TestKnownIssueInterruptedSwitchOfAnExpiredAuthorityIsRepeatable`). Not tried: `ReplaceExpiredAuthority` can also report a replacement
+while the admin's certificate is from an authority that the bundle lacks or that has expired. That would repeat the notice too.

@@ -10,6 +10,7 @@ had saved.
 
 **Fix.** The term comes from the group's clock, which a minority of wrong clocks cannot move. If [most clocks are ahead](bug-clock-jump.md)
 at the first acceptance, the false report remains possible; an acceptance that hears the witnesses ends it.
+`TestKnownIssueAcceptanceSupersedesOneWithMostClocksAhead` shows that report.
 
 **Cost.** None.
 

@@ -20,7 +20,7 @@ credentials. A failure to delete the permit was to be fatal, but then no group c
 The node serves, and is not ready until the file is gone.
 
 **What is left.** If every machine is set up again from a copy of the files that predates the first start, nothing distinguishes
-the cluster from a new one.
+the cluster from a new one (`TestKnownIssueGroupFromFilesBeforeItsFirstStartStaysFenced`).
 
 **Cost.** The systemd unit lets a node write to its `permits/`. A group that release 0.3.0 has initialized but never started has
 no permit, and needs `cluster accept-loss` once.

@@ -1,0 +1,56 @@
+package cluster
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/storage/memory"
+	"github.com/cervane/cervane/internal/settlement/ledger"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
+)
+
+// planCorrections returns the corrections for ledger 2, which inherited firstValue at its first addition and nothing
+// at its second. sourceChanges are those of ledger 1 since the restore.
+func planCorrections(t *testing.T, firstValue controlValue, sourceChanges map[controlChange]bool) []*pb.LedgerCommand {
+	t.Helper()
+	ledgers := []*ledgerReapplication{
+		{config: ledger.Config{ID: 1}, directory: t.TempDir(), controlHistory: &controlHistory{changes: sourceChanges}},
+		{config: ledger.Config{ID: 2}, isAdded: true, clusterLedgerCount: 2, controlHistory: &controlHistory{}},
+	}
+	report := &lossReport{InheritedControls: map[uint32][]controlValue{2: {firstValue}}}
+	require.NoError(t, planInheritance(t.Context(), ledgers, report, Manifest{}))
+	return ledgers[1].corrections
+}
+
+// checkResumedAfter applies commands to a new ledger, and returns the rejection of a later post by alice.
+func checkResumedAfter(t *testing.T, commands ...*pb.LedgerCommand) error {
+	t.Helper()
+	post := &pb.PostCommand{Debtor: "alice", Id: "1", Creditor: "bob", Amount: 5}
+	commands = append(commands, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: post}})
+	entry := &machine.Entry{Version: machine.NewestVersion, Index: 1, TimeMS: backupTime.UnixMilli(), NeedsResponses: true}
+	entry.Requests = []machine.Request{{Caller: machine.RoleGateway, Payload: pb.Encode(&pb.LedgerRequest{Commands: commands})}}
+	encoded := memory.NewHistory().Apply(ledger.New(ledger.Config{ID: 2, LedgerCount: 2}), entry)[0]
+	var response pb.LedgerResponse
+	require.NoError(t, response.UnmarshalVT(encoded))
+	if rejection := response.Results[len(commands)-1].Error; rejection != nil {
+		return rejection
+	}
+	return nil
+}
+
+func TestKnownIssueInheritedControlUndoesNoResumption(t *testing.T) {
+	key := controlKey{Participant: "alice", Control: controlSuspended}
+	suspension, resumption := controlValue{controlKey: key, Value: 1}, controlValue{controlKey: key}
+	t.Run("before the second addition", func(t *testing.T) {
+		corrections := planCorrections(t, suspension, map[controlChange]bool{{resumption, "resume"}: true})
+		knownissue.ExpectFailure(t, "is suspended", checkResumedAfter(t, corrections...))
+	})
+	t.Run("between the plan and its submission", func(t *testing.T) {
+		corrections := planCorrections(t, suspension, nil)
+		change := buildConfiguration(&pb.ConfigureAccountCommand{RequestId: "resume", Participant: "alice", Suspended: new(false)})
+		knownissue.ExpectFailure(t, "is suspended", checkResumedAfter(t, slices.Insert(corrections, 0, change)...))
+	})
+}

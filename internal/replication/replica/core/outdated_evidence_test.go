@@ -1,0 +1,57 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/test/knownissue"
+)
+
+// The files from before the first start have a genesis permit, so HasServedBefore is false.
+func TestKnownIssueGroupFromFilesBeforeItsFirstStartStaysFenced(t *testing.T) {
+	g := startRecordingGroup(t)
+	g.config.HasServedBefore = false
+	g.rebootOnDisks(createEmptyDisks())
+	knownissue.ExpectFailure(t, "serves with command_count=0", checkFencedOrCurrent(g.members[0], 1))
+}
+
+func TestKnownIssueTwoMembersFromMemoryImagesAwaitTheThird(t *testing.T) {
+	g := startRecordingGroup(t)
+	g.crashMember(g.members[2])
+	g.runFor(testExclusionDelay + 2*time.Second)
+	disks, records := g.copyDisks(), []VotingRecord{g.members[0].record, g.members[1].record}
+	g.restartMembers(3)
+	g.runFor(5 * time.Second)
+	g.commitCommand()
+	g.crashMember(g.members[2])
+	for index, record := range records {
+		g.members[index].record = record
+		g.startMember(g.members[index].getID(), disks[index])
+	}
+	g.runFor(5 * time.Second)
+	knownissue.ExpectFailure(t, "serves with command_count=1", checkFencedOrCurrent(g.members[0], 2))
+}
+
+func checkFencedOrCurrent(m *testMember, expectedCount int) error {
+	if !m.core.IsFenced() && len(m.state.requests) != expectedCount {
+		return fmt.Errorf("member=%d serves with command_count=%d, expected %d", m.getID(), len(m.state.requests), expectedCount)
+	}
+	return nil
+}
+
+func TestKnownIssueAcceptanceSupersedesOneWithMostClocksAhead(t *testing.T) {
+	g := startRecordingGroup(t)
+	g.config.HasServedBefore, g.wallErrors = true, [3]time.Duration{time.Hour, time.Hour}
+	g.rebootOnDisks(createEmptyDisks())
+	g.acceptLossOn(g.members...)
+	saved := g.getAppliedCommit()
+	g.wallErrors = [3]time.Duration{}
+	g.rebootOnDisks(createEmptyDisks())
+	g.acceptLossOn(g.members...)
+	var err error
+	if g.rebootWithSavedCommit(g.listDisks(), saved, false) {
+		err = fmt.Errorf("saved_commit={%v} has stopped the group, expected the second acceptance to supersede it", saved)
+	}
+	knownissue.ExpectFailure(t, "has stopped the group", err)
+}

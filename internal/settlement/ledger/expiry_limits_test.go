@@ -1,0 +1,60 @@
+package ledger_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/replication/machine"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
+)
+
+// A gateway's copy of a marker has no first_timeout_ms.
+func TestKnownIssueExpiredIDIsNewAfterAGatewaysLateMarker(t *testing.T) {
+	marker := &pb.AbandonCommand{SubmissionId: "s", Digest: 1}
+	require.NoError(t, reuseExpiredID(t, marker, 0, 10_000))
+	knownissue.ExpectFailure(t, "expected an empty one", reuseExpiredID(t, marker, 22_000, 10_000))
+}
+
+// A gateway without the registry knows a member that has no account only by its note.
+func TestKnownIssueMemberNoteOutlastsIDRetention(t *testing.T) {
+	f, notes := newFixture(t), &pb.MemberNotes{Names: []string{"no-account"}}
+	request := &pb.LedgerRequest{Commands: []*pb.LedgerCommand{{Kind: &pb.LedgerCommand_NoteMembers{NoteMembers: notes}}}}
+	f.applyEntry(machine.Request{Caller: machine.RoleGateway, Payload: pb.Encode(request)})
+	checkNote := func() error {
+		result := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_MemberNotes{MemberNotes: notes}})
+		if len(result.MemberNotes) != 1 {
+			return fmt.Errorf("note_count=%d, expected 1", len(result.MemberNotes))
+		}
+		return nil
+	}
+	f.expireAllHistory()
+	require.NoError(t, checkNote())
+	f.history.ExpireIDs(f.timeMS)
+	knownissue.ExpectFailure(t, "note_count=0", checkNote())
+}
+
+// A gateway takes a single result for the pair's only debt of the period.
+func TestKnownIssueDuePeriodIsCompleteOrExpired(t *testing.T) {
+	var err error
+	for readCount := range 5 {
+		f := newFixture(t)
+		for _, id := range []string{"open", "cancelled"} {
+			f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: id, Creditor: "bob", Amount: 7})
+		}
+		f.advanceTo(startMS + 10_000)
+		f.requireAccepted(&pb.CancelObligationCommand{RequestId: "cancel", Debtor: "alice", Id: "cancelled"})
+		f.advanceTo(startMS + 20_000)
+		query := &pb.ObligationsQuery{
+			Debtor: "alice", Counterparty: "bob", Limit: 2, DueFromMs: startMS + 5000, DueUntilMs: startMS + 11_000,
+		}
+		kind := &pb.LedgerQuery_Obligations{Obligations: query}
+		page := f.executeExpiringQuery(&pb.LedgerQuery{Kind: kind}, readCount, f.timeMS)
+		if page.Error.GetCode() != pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED && len(page.Obligations) != 2 {
+			err = fmt.Errorf("obligation_count=%d with read_count=%d, expected 2 or CURSOR_EXPIRED",
+				len(page.Obligations), readCount)
+		}
+	}
+	knownissue.ExpectFailure(t, "obligation_count=1", err)
+}

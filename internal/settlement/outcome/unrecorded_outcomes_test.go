@@ -1,0 +1,99 @@
+package outcome_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/internal/lab/sim"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
+)
+
+// refuseWithoutLedger2 has the shard refuse a submission whose only ledger is down, and leaves that ledger down.
+func refuseWithoutLedger2(t *testing.T, cluster *sim.Cluster) *pb.CycleSubmission {
+	cluster.Deposit(100, sim.Hop{Payer: "alice", Ledger: 2}, sim.Hop{Payer: "bob", Ledger: 2})
+	submission, g := postCycleOnLedger2(cluster), newGateway(t, cluster)
+	cluster.GetLedger(2).IsDown, g.unreachableLedgers = true, []uint32{2}
+	cluster.RunFor(5 * time.Second)
+	g.requireAnswer(submission, answerLedgerUnavailable)
+	return submission
+}
+
+func TestKnownIssueReuseOnALedgerWithoutTheMarkerKeepsTheRefusal(t *testing.T) {
+	repeatAfterReuse := func(g *gateway, submission *pb.CycleSubmission) string {
+		g.submitCycle(halveAmount(submission))
+		return newIsolatedGateway(g.t, g.cluster, g.unreachableLedgers...).submitCycle(submission)
+	}
+	t.Run("the ledger returns while the shard is down", func(t *testing.T) {
+		cluster := sim.NewCluster(t)
+		submission := refuseWithoutLedger2(t, cluster)
+		cluster.Shard.Kill()
+		cluster.GetLedger(2).IsDown = false
+		cluster.RunFor(10 * time.Second)
+		answer := repeatAfterReuse(newIsolatedGateway(t, cluster), submission)
+		knownissue.ExpectFailure(t, "has answer="+answerConflict, compareAnswers(answerLedgerUnavailable, answer))
+	})
+	t.Run("the shard has withdrawn a reuse", func(t *testing.T) {
+		cluster, submission := prepareRefusal(t, 2)
+		newGateway(t, cluster).requireAnswer(preparePair(cluster, "cycle", 3, 4), answerConflict)
+		newGateway(t, cluster).requireAnswer(submission, answerAbandoned)
+		cluster.RunFor(10 * time.Second)
+		answer := repeatAfterReuse(newIsolatedGateway(t, cluster, 1, 3, 4), submission)
+		knownissue.ExpectFailure(t, "has answer="+answerConflict, compareAnswers(answerAbandoned, answer))
+	})
+}
+
+func TestKnownIssueExpiredOutcomeIsRepeatedAfterAShardsLoss(t *testing.T) {
+	cluster, submission := loseClaimedCycle(t, 3, 40*time.Second)
+	expireLedgerHistory(cluster)
+	answer := newGateway(t, cluster).submitCycle(submission)
+	knownissue.ExpectFailure(t, "has answer="+answerConflict, compareAnswers(answerSettled, answer))
+}
+
+// expectedViolation makes a violation of the simulator's invariants the expected failure, if it contains message.
+type expectedViolation struct {
+	testing.TB
+	message string
+}
+
+func (e expectedViolation) Fatal(arguments ...any) {
+	knownissue.ExpectFailure(e.TB, e.message, errors.New(fmt.Sprint(arguments...)))
+}
+
+func TestKnownIssueRefusalWithoutALedgerSurvivesTheShardsLoss(t *testing.T) {
+	cluster := sim.NewCluster(expectedViolation{t, "is CYCLE_STATUS_SETTLED after it was CYCLE_STATUS_REFUSED"})
+	rollBack := cluster.Shard.SaveState()
+	submission := refuseWithoutLedger2(t, cluster)
+	rollBack()
+	cluster.GetLedger(2).IsDown = false
+	cluster.Shard.Restart()
+	cluster.RunFor(10 * time.Second)
+	answer := newGateway(t, cluster).submitCycle(submission)
+	knownissue.ExpectFailure(t, "has answer="+answerSettled, compareAnswers(answerLedgerUnavailable, answer))
+}
+
+// The audit fails outcome_bound for a cycle that has neither of the two times within its bound.
+func TestKnownIssueTimelyAnswerIsRecordedIfItsGatewayStops(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	g := newGateway(t, cluster)
+	received := g.startSubmissions(preparePair(cluster, "cycle", 1, 2))
+	killShardAfterLocks(cluster, "cycle")
+	g.isShardUnreachable = true
+	// The gateway does not run after this answer.
+	answered := g.waitForAnswer(received).Cycle
+	boundMS := answered.GetFirstTimeoutMs() + answered.GetStaggerMs() + swap.ReleaseBoundMS
+	if !answered.GetStatus().IsFinal() || cluster.GetNowMS() > boundMS {
+		t.Fatalf("cycle={%v} at time_ms=%d, expected an outcome by bound_ms=%d", answered, cluster.GetNowMS(), boundMS)
+	}
+	cluster.RunFor(pairBound)
+	cluster.Shard.Restart()
+	cluster.RunFor(5 * time.Second)
+	var err error
+	if cycle := newGateway(t, cluster).lookUpCycle("cycle"); cycle.FinishedAtMs > boundMS && cycle.AnsweredAtMs == 0 {
+		err = fmt.Errorf("answered_at_ms=0 and finished_at_ms=%d, expected a time by bound_ms=%d", cycle.FinishedAtMs, boundMS)
+	}
+	knownissue.ExpectFailure(t, "answered_at_ms=0", err)
+}
