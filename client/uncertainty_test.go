@@ -61,12 +61,41 @@ type lostReplyGateway struct {
 }
 
 func (g *lostReplyGateway) WriteBatch(context.Context, *pb.WriteBatchRequest) (*pb.WriteBatchResponse, error) {
-	if !g.hasApplied.Swap(true) {
-		return nil, contract.EncodeError(pb.NewError(codeUnavailable, "the reply was lost"))
+	if err := g.loseFirstReply(); err != nil {
+		return nil, err
 	}
 	return &pb.WriteBatchResponse{Results: []*pb.WriteResult{
 		{Duplicate: true}, {Index: 1, Error: pb.NewError(codeOverloaded, "ledger=2 is overloaded")},
 	}}, nil
+}
+
+func (g *lostReplyGateway) loseFirstReply() error {
+	if !g.hasApplied.Swap(true) {
+		return contract.EncodeError(pb.NewError(codeUnavailable, "the reply was lost"))
+	}
+	return nil
+}
+
+func (g *lostReplyGateway) RemoveMember(context.Context, *pb.RemoveMemberRequest) (*pb.RemoveMemberResponse, error) {
+	return &pb.RemoveMemberResponse{Duplicate: true}, g.loseFirstReply()
+}
+
+func (g *lostReplyGateway) RevokeToken(context.Context, *pb.RevokeTokenRequest) (*pb.RevokeTokenResponse, error) {
+	return &pb.RevokeTokenResponse{Duplicate: true}, g.loseFirstReply()
+}
+
+func TestOnlyAResentDuplicateOfAMemberCallIsMarked(t *testing.T) {
+	_, removalConfig := startServer(t, &lostReplyGateway{})
+	_, revocationConfig := startServer(t, &lostReplyGateway{})
+	for _, isResent := range []bool{true, false} {
+		removed, err := newClient(t, removalConfig).RemoveMember(t.Context(), &pb.RemoveMemberRequest{})
+		require.NoError(t, err)
+		revoked, err := newClient(t, revocationConfig).RevokeToken(t.Context(), &pb.RevokeTokenRequest{})
+		require.NoError(t, err)
+		if removed.Resent != isResent || revoked.Resent != isResent {
+			t.Errorf("removal=%v and revocation=%v, expected resent=%t", removed, revoked, isResent)
+		}
+	}
 }
 
 func TestItemsOfAResentBatchKeepUncertainty(t *testing.T) {

@@ -25,3 +25,7 @@ The report lacks a name that was first added and then removed without an account
 that the registry has as removed. Restoring the key therefore did not suffice. Skipping a finished `AddMembers` entirely would report
 a name that it had rejected as added. The report would have to list the registry's removed names.
 `TestKnownIssueRepeatedAdditionAfterReapplyKeepsTheRemovalOfANameWithoutAnAccount` shows it.
+
+An independent test of the fix found that `reapply` also stores the ID of a removal that it has rejected, so a repetition is a false duplicate
+(`TestKnownIssueRemovalThatReapplyRejectedCanBeRepeated`). The keys are hashes, so it cannot omit that one, and omitting all would bring back the
+first symptom for every other member. The fix stays for that reason. Storing each key with its member's name has not been tried.

@@ -176,6 +176,29 @@ func TestKnownIssueRepeatedAdditionAfterReapplyKeepsTheRemovalOfANameWithoutAnAc
 	knownissue.ExpectFailure(t, "a member again", err)
 }
 
+func TestKnownIssueRemovalThatReapplyRejectedCanBeRepeated(t *testing.T) {
+	original := clustertest.Start(t, singleLedgerProfile...)
+	api, ctx := original.NewOperatorClient(), t.Context()
+	requireNoError(t, dropResult(api.AddMembers(ctx, &pb.AddMembersRequest{Participants: []string{"bob", "dave"}})))
+	backup, _ := createBackup(t, original)
+	removal := &pb.RemoveMemberRequest{Participant: "bob", RequestId: "first"}
+	requireNoError(t, dropResult(api.RemoveMember(ctx, removal)))
+	restored, lossDirectory := restoreWithLossReport(t, original, backup, singleLedgerProfile)
+	api = restored.NewOperatorClient()
+	requireNoError(t, dropResult(api.PostObligation(ctx,
+		&pb.PostObligationRequest{Ledger: 1, Debtor: "bob", Creditor: "dave", Id: "open", Amount: 1})))
+	if result := reapplyWrites(t, restored, lossDirectory, false); len(result.Rejected) != 1 {
+		t.Fatalf("result = %+v, expected the rejection of the removal", result)
+	}
+	requireNoError(t, dropResult(api.CancelObligation(ctx,
+		&pb.CancelObligationRequest{Ledger: 1, Debtor: "bob", Id: "open", RequestId: "cancel"})))
+	removed, err := api.RemoveMember(ctx, removal)
+	if removed.GetDuplicate() {
+		err = errors.New("the removal is a duplicate, although this cluster has not applied it")
+	}
+	knownissue.ExpectFailure(t, "is a duplicate", err)
+}
+
 // restoreWithoutLedger2 is restoreWithLossReport after the loss of that ledger.
 func restoreWithoutLedger2(
 	t *testing.T, original *clustertest.Cluster, backup *cluster.Backup,
