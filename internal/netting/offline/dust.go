@@ -22,8 +22,9 @@ func (p *planner) listRestricted() []graph.Account {
 }
 
 // settleSmallDebts searches through each edge with the restricted balances for which no cycle through that edge is
-// dust, and with all of them if no dust cycle has paid that edge. It reports whether it has settled a cycle.
-func (p *planner) settleSmallDebts(ctx context.Context) (hasSettled bool) {
+// dust. If allowsDust, it uses all of them for an edge that no dust cycle has paid. It reports whether it has settled
+// a cycle.
+func (p *planner) settleSmallDebts(ctx context.Context, allowsDust bool) (hasSettled bool) {
 	restricted, edges := p.listRestricted(), make([]int32, len(p.pairIndexes))
 	if len(restricted) == 0 {
 		return false
@@ -33,7 +34,7 @@ func (p *planner) settleSmallDebts(ctx context.Context) (hasSettled bool) {
 	capacities := make([]int64, len(edges))
 	for index := range int32(len(edges)) {
 		edges[index] = index
-		if p.hasPaidDust[index] {
+		if !allowsDust || p.hasPaidDust[index] {
 			capacities[index] = p.network.GetEdge(index).Capacity
 		}
 	}

@@ -94,3 +94,47 @@ func TestDustRuleLeavesNoFundableCycleOfAnUnpaidDebt(t *testing.T) {
 		}
 	}
 }
+
+// Restricted cash covers two cycles, and the smaller one moves it to a ledger on which it funds nothing.
+func TestRestrictedCashTakesTheLargestCoveredCycleFirst(t *testing.T) {
+	book := offline.NewBook(offline.Config{Currencies: []string{"USD", "USD", "USD"}})
+	for index, debt := range []struct {
+		debtor, creditor string
+		ledgerID         uint32
+		amount           int64
+	}{
+		{"f10", "f2", 2, 239676875},
+		{"f0", "f11", 1, 356985},
+		{"f11", "f10", 2, 3051779},
+		{"f3", "f10", 3, 268207},
+		{"f2", "f11", 1, 2143838},
+		{"f8", "f10", 3, 6265795},
+		{"f11", "f3", 1, 33943},
+		{"f11", "f0", 1, 109187254},
+		{"f2", "f4", 2, 12945},
+		{"f11", "f2", 1, 55679},
+		{"f2", "f8", 1, 2985444},
+		{"f4", "f11", 2, 1050988},
+	} {
+		book.AddObligation(debt.ledgerID, fmt.Sprint(index), debt.debtor, debt.creditor, debt.amount)
+	}
+	book.SetBalance(1, "f0", 2072)
+	book.SetBalance(1, "f2", 41942)
+	book.SetBalance(2, "f2", 49)
+	book.SetBalance(3, "f3", 61749)
+	book.SetBalance(2, "f4", 3504)
+	book.SetBalance(3, "f8", 74)
+	book.SetBalance(2, "f10", 1245)
+	book.SetBalance(2, "f11", 1701)
+	sumDebts := func() (sum int64) {
+		for _, edge := range book.BuildProblem(1).Edges {
+			sum += edge.Capacity
+		}
+		return sum
+	}
+	initialSum := sumDebts()
+	planAmounts(t, book)
+	if cleared := initialSum - sumDebts(); cleared < 157_996 {
+		t.Errorf("cleared=%d, expected at least 157996", cleared)
+	}
+}

@@ -65,8 +65,11 @@ func (p *planner) settleRemainder(ctx context.Context, currency string) error {
 		p.queueSearch(problem.Edges[index].GetPayerAccount(), index)
 	}
 	pool := graph.NewPool(p.network, p.book.config.WorkerCount)
-	for hasSettled := true; hasSettled; hasSettled = p.settleSmallDebts(ctx) {
-		p.runSearches(ctx, pool)
+	// Dust cycles go last, because one can take the restricted balance that covers a larger cycle.
+	for _, allowsDust := range []bool{false, true} {
+		for hasSettled := true; hasSettled; hasSettled = p.settleSmallDebts(ctx, allowsDust) {
+			p.runSearches(ctx, pool)
+		}
 	}
 	return ctx.Err()
 }
