@@ -138,6 +138,5 @@ func (b *Book) tryDeposit(request *Request, account graph.Account, deposit int64
 		run.payCycles(account, first.edge, runScanLimit)
 	}
 	run.settleCycles()
-	run.spendRestrictedFunds()
 	return run
 }

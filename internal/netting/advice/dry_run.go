@@ -84,23 +84,6 @@ func (r *dryRun) settleCycles() {
 	}
 }
 
-// spendRestrictedFunds is a last round from the funded account, in which the dust rule restricts no funds. The finder
-// lets such funds take every cycle that they have not been through.
-func (r *dryRun) spendRestrictedFunds() {
-	if r.book.getAccount(r.funded).funds == 0 || r.isTruncated() {
-		return
-	}
-	changeCount := len(r.book.changes)
-	for account, state := range r.book.dustyAccounts {
-		if state.dust.LimitCash(state.funds) < state.funds {
-			r.book.setAccount(account, accountState{funds: state.funds})
-		}
-	}
-	if len(r.book.changes) > changeCount {
-		r.payCycles(r.funded, compact.None, runScanLimit)
-	}
-}
-
 // settleAccount pays the cycles that account pays into, short ones first, while it has cash.
 func (r *dryRun) settleAccount(account graph.Account) {
 	if account.Participant != r.request.Participant {

@@ -80,7 +80,7 @@ func (c *Copier) ListUnreachableLedgers() (ledgerIDs []uint32) {
 // committed to nothing. No sequence of requests for advice can then tell more than that range.
 func (c *Copier) copyAccount(account graph.Account) {
 	record, limits := c.finder.getAccount(account), c.finder.getLimits(account)
-	funds, index := record.getFunds(0), c.Snapshot.Problem.GetAccountIndex(account)
+	funds, index := limits.dust.LimitCash(record.getFunds(0)), c.Snapshot.Problem.GetAccountIndex(account)
 	if limits.escrowCap == swap.LeastEscrowCap {
 		funds = 0
 	} else if limits.escrowCap > 0 {

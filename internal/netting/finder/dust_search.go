@@ -35,6 +35,9 @@ type dustPassState struct {
 	// truncated holds the accounts whose search has reached dustScanLimit in this pass.
 	truncated    []graph.Account
 	isExhaustive bool
+	// suspendedQueue and suspendedSearch hold the rest of an exhaustive pass while a bounded pass runs.
+	suspendedQueue  []graph.Account
+	suspendedSearch *dustSearch
 	// usedLengths holds, for each debt, the bit lengths of the restricted funds that have paid it in a dust cycle.
 	usedLengths map[debt]uint64
 	// isStale is true if the view may have changed since the last pass began.
@@ -45,9 +48,28 @@ type dustPassState struct {
 // getPendingCount returns the number of searches that are due.
 func (s *dustPassState) getPendingCount() int {
 	if s.isStale {
-		return len(s.queue) + len(s.accounts)
+		return len(s.queue) + len(s.suspendedQueue) + len(s.accounts)
 	}
-	return len(s.queue) + len(s.truncated)
+	return len(s.queue) + len(s.suspendedQueue) + len(s.truncated)
+}
+
+// scheduleExhaustivePass gives short cycles priority. Postings cancel an exhaustive pass. Any other change only
+// suspends it for one bounded pass, because its own cycles are such changes, and each would restart it.
+func (s *dustPassState) scheduleExhaustivePass(nowMS int64, hasPostings bool) {
+	switch {
+	case hasPostings:
+		s.suspendedQueue, s.suspendedSearch = nil, nil
+		if s.isExhaustive {
+			s.queue, s.search = nil, nil
+		}
+	case s.isExhaustive && s.isStale && nowMS >= s.nextPassAtMS:
+		s.suspendedQueue, s.suspendedSearch = s.queue, s.search
+		s.queue, s.search = nil, nil
+	case len(s.queue) == 0 && len(s.suspendedQueue) > 0:
+		s.queue, s.search = s.suspendedQueue, s.suspendedSearch
+		s.suspendedQueue, s.suspendedSearch = nil, nil
+		s.isExhaustive, s.nextPassAtMS = true, nowMS+dustPassIntervalMS
+	}
 }
 
 // forgetRoute lets dust take route again, after a refusal.
@@ -63,10 +85,7 @@ func (f *Finder) continueDustPass() {
 	if !f.isActive || state.getPendingCount() == 0 || f.nowMS < state.nextStepAtMS && f.window.postings.GetCount() > 0 {
 		return
 	}
-	if state.isExhaustive && f.window.postings.GetCount() > 0 {
-		// The short cycles of new debts go first.
-		state.queue, state.search = nil, nil
-	}
+	state.scheduleExhaustivePass(f.nowMS, f.window.postings.GetCount() > 0)
 	if len(state.queue) == 0 && !state.isStale {
 		state.queue, state.truncated, state.isExhaustive = state.truncated, nil, true
 	} else if len(state.queue) == 0 && f.nowMS >= state.nextPassAtMS {

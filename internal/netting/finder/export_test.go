@@ -79,3 +79,13 @@ func (f *Finder) QueueEverySearch(debtor, creditor int32, isClosed bool) {
 
 // PruneQueues runs the last part of Plan.
 func (f *Finder) PruneQueues() { f.pruneQueues() }
+
+// IsDustPassExhaustive reports whether the current dust pass continues its searches beyond dustScanLimit.
+func (f *Finder) IsDustPassExhaustive() bool { return f.dustPass.isExhaustive }
+
+// RunDustStep returns the cycles of one step of the dust pass at nowMS, after a ledger event if hasEvent.
+func (f *Finder) RunDustStep(nowMS int64, hasEvent bool) []Cycle {
+	f.nowMS, f.cycles.started, f.dustPass.isStale = nowMS, nil, f.dustPass.isStale || hasEvent
+	f.continueDustPass()
+	return f.cycles.started
+}
