@@ -13,9 +13,14 @@ The earlier run's clock may have been ahead, so a watermark counts only if it wa
 
 **Cost.** One more write of `replica.initialized` at a start with a silent witness. No field is added.
 
-**Limits.** Under a genesis permit, the gap is still stored afterwards. The marker overrides the permit, so a crash between it and the first entry would
-give a new group a false loss report. An open gap is dropped if a snapshot covers its entries before a run has stored its completion.
-
 **Failed attempt.** Reading the two entries from the stored log. Entries' times can decrease after an election, so the gap must begin at the maximum of all earlier ones.
 
 **Tests.** `TestOpenGapIsCompletedAfterACrash`, `TestLateWitnessIsAskedAfterACrashBeforeTheGapIsComplete`.
+
+## Still open
+
+An open gap is dropped if a snapshot covers its entries before a run has stored its completion, because the replay then omits them:
+`TestKnownIssueOpenGapIsCompletedAfterASnapshot`. Snapshots would have to wait for the completion, or carry the gap. Neither has been tried.
+
+Under a genesis permit, the gap is still stored afterwards. The marker overrides the permit, so a crash between it and the first entry would
+give a new group a false loss report. This limit follows from reading `Node.storeOpenGap`, and has no test yet.

@@ -13,6 +13,7 @@ at the same position, so a fenced member also campaigns only if its own log reac
 
 **Cost.** Beside two serving members, a longer returned disk now reports lost data and stays fenced, until their log passes it or the operator
 discards it. Before, it was quarantined after one election. No message or stored value changes.
+Meanwhile, the restart of a serving member [stops the group](bug-returned-disk-stops-group.md).
 
 **Tests.** `TestReturnedDiskAndEmptyMemberDoNotReplaceTheServedHistory`, `TestSequentialDiscardsServeNothingBeforeTheAcceptance`,
 `TestReturnedDiskWithTheSameLastPositionDoesNotCampaign`,

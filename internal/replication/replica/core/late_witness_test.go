@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 func TestLateWitnessStopsOnlyAGroupThatHasLostItsCommit(t *testing.T) {
@@ -86,4 +88,22 @@ func TestSnapshotIsNoRestartGap(t *testing.T) {
 	if gap := m.core.GetRestartGap(g.getInstant()); gap != nil {
 		t.Errorf("gap = %v after entries were skipped, expected none", gap)
 	}
+}
+
+// See journal/bug-crash-loses-restart-gap.md. TestOpenGapIsCompletedAfterACrash has no snapshot, and passes.
+func TestKnownIssueOpenGapIsCompletedAfterASnapshot(t *testing.T) {
+	g, lost := startRolledBackGroup(t)
+	openGap := g.members[0].core.GetOpenRestartGap(g.getInstant())
+	g.commitCommand()
+	g.requireNoError(g.members[0].applier.BeginSnapshot()())
+	m := g.startMember(1, g.members[0].disk)
+	g.runFor(2 * time.Second)
+	if gap, _ := m.core.CompleteRestartGap(openGap); gap != nil {
+		m.core.ReceiveLateWitnessReport(gap, &pb.WitnessReport{EarlierTimeMs: lost.TimeMs, SavedCommit: lost})
+	}
+	var err error
+	if g.runFor(testStep); !errors.Is(m.err, ErrLostCommit) {
+		err = fmt.Errorf("member 1 has error=%s, expected ErrLostCommit", fmt.Sprint(m.err))
+	}
+	knownissue.ExpectFailure(t, "error=<nil>", err)
 }
