@@ -196,6 +196,7 @@ func TestStatementsOutliveHistory(t *testing.T) {
 	})
 	lastCursor := depositFunds(t, api, "carol", "last")
 	closeDay(t, api, addDays(closedDate, 2), false)
+	closeDay(t, api, addDays(closedDate, 3), false)
 	waitUntilExpired(t, api, lastCursor-1)
 	requireTwoDays(t, api)
 

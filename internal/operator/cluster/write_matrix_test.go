@@ -225,8 +225,9 @@ func TestEveryWriteSurvivesExpiredHistory(t *testing.T) {
 	run.executeWrites(started)
 	api := started.NewOperatorClient()
 	lastCursor := depositFunds(t, api, "alice", "last")
-	// A row has closed a day, after which only history that is in a closed day expires.
+	// A row has closed a day, after which history expires only once its day and the next are closed.
 	closeDay(t, api, addDays(closedDate, 1), false)
+	closeDay(t, api, addDays(closedDate, 2), false)
 	waitUntilExpired(t, api, lastCursor-1)
 	run.requireAppliedOnce(started)
 }

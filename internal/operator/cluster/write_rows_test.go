@@ -227,7 +227,7 @@ var exemptKinds = map[string][]string{
 	"each cluster derives it from its own state": {
 		"RegistryCommand.import_members", "RegistryCommand.finish_import",
 		"LedgerCommand.announce_ledger", "LedgerCommand.inherit_controls", "LedgerCommand.note_members",
-		"DayCommand.end_reapplication",
+		"DayCommand.end_reapplication", "LedgerCommand.upgrade_markers",
 	},
 	"it logs a pay_obligation for each payment; day_close_test.go restores them":    {"DayCommand.pay_due"},
 	"it keeps its command from applying; the gateway's verdicts_test.go repeats it": {"LedgerCommand.rejection"},
