@@ -20,8 +20,10 @@ type deferredWrite struct {
 	routedCommand
 	index      uint64
 	references [2]memberReference
-	// rejection is set by checkDeposits, checkRemovedParties or checkEarlyReferences.
+	// rejection is set by checkDeposits or checkRemovedParties.
 	rejection *pb.Error
+	// earlyErrors has the result of each of references that checkEarlyReferences has resolved and cleared.
+	earlyErrors [2]*pb.Error
 }
 
 // getMemberReferences returns the names that write can give an account or funds. Unused elements are zero.
@@ -51,19 +53,21 @@ func (p *writePlan) resolveDeferredWrites(ctx context.Context, queue *resultQueu
 	}
 	p.checkDeposits(ctx)
 	p.checkRemovedParties(ctx)
+	var order additionOrder
 	if p.isOrdered {
-		p.checkEarlyReferences(ctx)
+		order = p.checkEarlyReferences(ctx)
 	}
 	references := make([]memberReference, 0, 2*len(p.deferred))
 	for index := range p.deferred {
 		references = append(references, p.deferred[index].references[:]...)
 	}
 	checkMember := p.gateway.members.resolveMembers(ctx, references)
+	order.explainLookalikes(ctx, p.gateway.members)
 	// refusals holds, by ledger - 1, the error of each further write of an ordered plan.
 	refusals := make([]*pb.Error, len(p.parts))
 	for _, write := range p.deferred {
 		err := getFirstError(refusals[write.ledger-1], write.rejection,
-			checkMember(write.references[0]), checkMember(write.references[1]))
+			write.earlyErrors[0], checkMember(write.references[0]), write.earlyErrors[1], checkMember(write.references[1]))
 		if ctx.Err() != nil {
 			err = pb.NewError(codeUnavailable, "the call has ended before the write was sent")
 		}

@@ -21,7 +21,7 @@ func TestDepositAddsNoMemberForEarlierWritesOfItsLedger(t *testing.T) {
 		}}
 	}
 	type codesByIndex = map[int]pb.ErrorCode
-	const notFound = pb.ErrorCode_ERROR_CODE_NOT_FOUND
+	const notFound, invalidArgument = pb.ErrorCode_ERROR_CODE_NOT_FOUND, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
 	for name, testCase := range map[string]struct {
 		writes        []*pb.Write
 		expectedCodes codesByIndex
@@ -40,7 +40,18 @@ func TestDepositAddsNoMemberForEarlierWritesOfItsLedger(t *testing.T) {
 		},
 		"look-alike": {
 			[]*pb.Write{buildPost(1, "c"), buildDeposit(1, "C"), buildDeposit(1, "c")},
-			codesByIndex{0: notFound, 2: pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT},
+			codesByIndex{0: notFound, 2: invalidArgument},
+		},
+		"look-alike of an earlier deposit": {
+			[]*pb.Write{buildDeposit(1, "E"), buildPost(1, "e"), buildDeposit(1, "e")},
+			codesByIndex{1: invalidArgument, 2: invalidArgument},
+		},
+		"look-alike before and after a deposit": {
+			[]*pb.Write{
+				buildDeposit(1, "g"), buildPost(1, "f"), buildDeposit(1, "F"), newPost(1, "payer", "after", "f", 1),
+				buildPost(1, "g"), buildDeposit(1, "h"),
+			},
+			codesByIndex{1: notFound, 3: invalidArgument},
 		},
 		"deposit on another ledger": {[]*pb.Write{buildPost(1, "d"), buildDeposit(2, "d")}, nil},
 	} {
