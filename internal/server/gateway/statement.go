@@ -32,21 +32,27 @@ func (g *Gateway) GetStatement(ctx context.Context, request *pb.GetStatementRequ
 		Limit: uint32(pb.GetPageSize(request.GetLimit())), PageToken: position.token,
 	}
 	deadline := time.Now().Add(statementTimeout)
+	startsAtHorizon := query.FromMs == 0 && len(query.PageToken) == 0
 	for {
 		result, err := ledger.readEndedPeriod(ctx, query, deadline)
 		if err != nil {
 			return nil, err
 		}
+		hadEntries := len(result.Statement.Entries) > 0
+		if err := ledger.completeEntries(ctx, request.Participant, result.Statement, startsAtHorizon); err != nil {
+			return nil, err
+		}
 		// A page's balances are known only once an entry, or the end of the history, has been found.
 		query.PageToken = result.NextPageToken
-		if len(query.PageToken) > 0 && len(result.Statement.Entries) == 0 {
+		if (hadEntries || len(query.PageToken) > 0) && len(result.Statement.Entries) == 0 {
+			if hadEntries {
+				// The whole page has expired, so the statement starts again at the horizon.
+				query.PageToken = nil
+			}
 			if time.Now().After(deadline) {
 				return nil, ledger.convertError(context.DeadlineExceeded)
 			}
 			continue
-		}
-		if err := ledger.addReferences(ctx, request.Participant, result.Statement.Entries); err != nil {
-			return nil, err
 		}
 		response := &pb.GetStatementResponse{Statement: result.Statement, UntilMs: query.UntilMs}
 		request.UntilMs = query.UntilMs

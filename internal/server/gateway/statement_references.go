@@ -14,7 +14,10 @@ type obligationKey struct{ debtor, id string }
 
 // addReferences sets the reference and the counterparty ID of each of participant's entries that has an
 // obligation. The journal stores them only in the records that post, change or close the obligation.
-func (l *ledgerGroup) addReferences(ctx context.Context, participant string, entries []*pb.StatementEntry) *pb.Error {
+// It returns the time of the last entry whose obligation was not found, or 0.
+func (l *ledgerGroup) addReferences(
+	ctx context.Context, participant string, entries []*pb.StatementEntry,
+) (int64, *pb.Error) {
 	entriesByKey := map[obligationKey][]*pb.StatementEntry{}
 	var keys []*pb.ObligationKey
 	for _, entry := range entries {
@@ -31,13 +34,40 @@ func (l *ledgerGroup) addReferences(ctx context.Context, participant string, ent
 		query := &pb.ObligationKeysQuery{Keys: part}
 		result, err := l.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_ObligationKeys{ObligationKeys: query}})
 		if err != nil {
-			return err
+			return 0, err
 		}
 		for _, obligation := range result.Obligations {
-			for _, entry := range entriesByKey[obligationKey{debtor: obligation.Debtor, id: obligation.Id}] {
+			key := obligationKey{debtor: obligation.Debtor, id: obligation.Id}
+			for _, entry := range entriesByKey[key] {
 				entry.Reference, entry.CounterpartyId = obligation.Reference, obligation.CounterpartyId
 			}
+			delete(entriesByKey, key)
 		}
+	}
+	var lastMissingMS int64
+	for _, missingEntries := range entriesByKey {
+		lastMissingMS = max(lastMissingMS, missingEntries[len(missingEntries)-1].TimeMs)
+	}
+	return lastMissingMS, nil
+}
+
+// completeEntries adds the references to a page of participant's statement. If entries have expired with their
+// obligation since the page was read, it fails with CURSOR_EXPIRED, or, if startsAtHorizon, starts the page after them.
+func (l *ledgerGroup) completeEntries(
+	ctx context.Context, participant string, page *pb.Statement, startsAtHorizon bool,
+) *pb.Error {
+	lastMissingMS, err := l.addReferences(ctx, participant, page.Entries)
+	if err != nil || lastMissingMS == 0 {
+		return err
+	}
+	// An entry is omitted only if the ledger confirms its expiry.
+	query := &pb.StatementQuery{Participant: participant, FromMs: lastMissingMS, UntilMs: lastMissingMS, Limit: 1}
+	_, err = l.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Statement{Statement: query}})
+	if err.GetCode() != codeCursorExpired || !startsAtHorizon {
+		return err
+	}
+	for len(page.Entries) > 0 && page.Entries[0].TimeMs <= lastMissingMS {
+		page.OpeningBalance, page.Entries = page.Entries[0].Balance, page.Entries[1:]
 	}
 	return nil
 }

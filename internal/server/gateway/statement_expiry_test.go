@@ -1,0 +1,119 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"connectrpc.com/connect"
+	"google.golang.org/grpc"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/replication/replica"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// expiringLedger is a connection to a mock ledger on which alice receives a payment of 1 at each time_ms from 1 to 4.
+// A page has two entries. The first query of obligations advances horizonMS to nextHorizonMS.
+type expiringLedger struct {
+	slowLink
+	horizonMS, nextHorizonMS int64
+	// unknownID is an obligation that no query returns, although its entry is retained.
+	unknownID string
+}
+
+func (l *expiringLedger) NewStream(
+	ctx context.Context, _ *grpc.StreamDesc, _ string, _ ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	return &expiringStream{slowStream: slowStream{ctx: ctx}, ledger: l}, nil
+}
+
+func (l *expiringLedger) answerQuery(query *pb.LedgerQuery) *pb.LedgerQueryResult {
+	if query.GetObligationKeys() != nil {
+		l.horizonMS = l.nextHorizonMS
+	}
+	fromMS := query.GetStatement().GetFromMs()
+	if token := query.GetStatement().GetPageToken(); len(token) > 0 {
+		fromMS = int64(token[0])
+	}
+	if fromMS != 0 && fromMS < l.horizonMS {
+		return &pb.LedgerQueryResult{Error: pb.NewError(codeCursorExpired, "from_ms=%d has expired", fromMS)}
+	}
+	fromMS = max(fromMS, l.horizonMS)
+	statement := &pb.Statement{OpeningBalance: fromMS - 1}
+	result := &pb.LedgerQueryResult{Statement: statement, Status: &pb.LedgerStatus{}, TimeMs: 5}
+	for timeMS := fromMS; timeMS <= 4; timeMS++ {
+		id := "abcd"[timeMS-1 : timeMS]
+		if id != l.unknownID {
+			result.Obligations = append(result.Obligations, &pb.Obligation{Debtor: "bob", Id: id, Reference: id})
+		}
+		if len(statement.Entries) < 2 {
+			statement.Entries = append(statement.Entries, &pb.StatementEntry{
+				Kind: pb.EntryKind_ENTRY_KIND_PAYMENT, Counterparty: "bob", ObligationId: id,
+				TimeMs: timeMS, BalanceChange: 1, Balance: timeMS,
+			})
+		} else if result.NextPageToken == nil {
+			result.NextPageToken = []byte{byte(timeMS)}
+		}
+	}
+	return result
+}
+
+type expiringStream struct {
+	slowStream
+	ledger *expiringLedger
+	query  pb.LedgerQuery
+}
+
+func (s *expiringStream) SendMsg(message any) error {
+	if query, isQuery := message.(*pb.GroupQuery); isQuery {
+		return s.query.UnmarshalVT(query.Payload)
+	}
+	return nil
+}
+
+func (s *expiringStream) RecvMsg(message any) error {
+	err := s.slowStream.RecvMsg(message)
+	if chunk, isChunk := message.(*pb.GroupChunk); isChunk && err == nil {
+		chunk.Data = pb.Encode(s.ledger.answerQuery(&s.query))
+	}
+	return err
+}
+
+func TestStatementHasNoEntryWhoseObligationExpiresDuringTheRead(t *testing.T) {
+	t.Parallel()
+	ctx, p := startGatewayPair(t)
+	readStatement := func(ledger *expiringLedger, fromMS int64, pageToken string) (*pb.GetStatementResponse, error) {
+		client := replica.NewClient(replica.ClientConfig{Group: "ledger", Members: []grpc.ClientConnInterface{ledger}})
+		defer client.Close()
+		p.gateways[0].ledgers[0].client = client
+		return p.operators[0].GetStatement(ctx,
+			&pb.GetStatementRequest{Ledger: 1, Participant: "alice", FromMs: fromMS, UntilMs: 5, PageToken: pageToken})
+	}
+	for name, testCase := range map[string]struct {
+		ledger             expiringLedger
+		expectedReferences []string
+	}{
+		"first entry expires": {expiringLedger{horizonMS: 1, nextHorizonMS: 2}, []string{"b"}},
+		"whole page expires":  {expiringLedger{horizonMS: 1, nextHorizonMS: 3}, []string{"c", "d"}},
+		"entry is retained":   {expiringLedger{horizonMS: 1, nextHorizonMS: 1, unknownID: "b"}, []string{"a", ""}},
+	} {
+		response, err := readStatement(&testCase.ledger, 0, "")
+		require.NoError(t, err)
+		var references []string
+		for _, entry := range response.Statement.Entries {
+			references = append(references, entry.Reference)
+		}
+		expectedBalance := testCase.ledger.nextHorizonMS - 1
+		if !slices.Equal(references, testCase.expectedReferences) || response.Statement.OpeningBalance != expectedBalance {
+			t.Errorf("%s: statement={%v}, expected references=%q and opening_balance=%d",
+				name, response.Statement, testCase.expectedReferences, expectedBalance)
+		}
+	}
+	firstPage, err := readStatement(&expiringLedger{horizonMS: 1, nextHorizonMS: 1}, 0, "")
+	require.NoError(t, err)
+	for fromMS, pageToken := range map[int64]string{0: firstPage.NextPageToken, 1: ""} {
+		_, err := readStatement(&expiringLedger{horizonMS: 1, nextHorizonMS: 4}, fromMS, pageToken)
+		expectCode(t, err, connect.CodeOutOfRange)
+	}
+}
