@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/lab/sim"
@@ -82,15 +83,25 @@ func TestRepetitionOfAReportedSettlementNeedsNoLedgerWithItsDigest(t *testing.T)
 		t.Run(name, func(t *testing.T) {
 			cluster := sim.NewCluster(t)
 			cluster.Intercept = func(message *sim.Message) {
-				if isDigestLost && hasDigests(message) {
+				if (isDigestLost || message.Ledger == 1) && hasDigests(message) {
 					// A ledger before version 5 decodes a command without a kind, and rejects it.
-					message.Payload = pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{{}}})
+					// The simulator delivers the original slice, so the command's tag is overwritten in place.
+					const unknownFieldNumber = 2047
+					command, _ := protowire.ConsumeBytes(message.Payload[1:])
+					copy(command, protowire.AppendTag(nil, unknownFieldNumber, protowire.BytesType))
 				}
 			}
 			submission := preparePair(cluster, "cycle", 1, 2)
 			submission.NoWait = true
 			cluster.Submit(submission)
 			cluster.RunUntilLegs("cycle", 2, pb.LegClaimed, time.Second)
+			query := &pb.LedgerQuery_Submissions{Submissions: &pb.SubmissionsQuery{SubmissionIds: []string{"cycle"}}}
+			for ledger, isDigestExpected := range map[uint32]bool{1: false, 2: !isDigestLost} {
+				digest := cluster.GetLedger(ledger).Query(&pb.LedgerQuery{Kind: query}).Submissions[0].SubmissionDigest
+				if (digest != 0) != isDigestExpected {
+					t.Fatalf("ledger=%d has submission_digest=%d, but is_digest_expected=%t", ledger, digest, isDigestExpected)
+				}
+			}
 			newIsolatedGateway(t, cluster).lookUpCycle("cycle")
 			newIsolatedGateway(t, cluster, 2).requireAnswer(submission, answerSettled)
 			submission.Legs[1].Allocations[0].ObligationId = "other"
