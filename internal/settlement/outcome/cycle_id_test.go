@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/lab/sim"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
@@ -67,4 +68,59 @@ func TestRefusalKeepsItsCycleIDWhenTheShardReturns(t *testing.T) {
 func TestKnownIssueRefusalKeepsItsCycleIDWithoutTheLedgerOfItsLastAttempt(t *testing.T) {
 	cluster, submission := supersedeAndStopShard(t, false)
 	knownissue.ExpectFailure(t, "the repetition has cycle_id", compareRefusals(newIsolatedGateway(t, cluster, 1), submission, 0))
+}
+
+// compareWithLoggedRefusal restarts the shard, and compares its cycle ID with those of two repetitions and a look-up without it.
+func compareWithLoggedRefusal(t *testing.T, cluster *sim.Cluster, submission *pb.CycleSubmission) error {
+	cluster.Shard.Restart()
+	logged := cluster.RequireOutcome("cycle", 5*time.Second, refused)
+	if logged.Reason != swap.ReasonAbandoned {
+		t.Fatalf("the shard has logged reason=%s, expected %s", logged.Reason, swap.ReasonAbandoned)
+	}
+	cluster.RunFor(time.Second)
+	g := newIsolatedGateway(t, cluster)
+	for index, derived := range []*pb.Cycle{
+		g.waitForAnswer(g.startSubmissions(submission)).Cycle,
+		g.waitForAnswer(g.startSubmissions(submission)).Cycle,
+		g.lookUpCycle("cycle"),
+	} {
+		if derived.GetCycleId() != logged.CycleId {
+			return fmt.Errorf("without the shard, cycle_id=%q in answer %d, expected %q", derived.GetCycleId(), index, logged.CycleId)
+		}
+	}
+	return nil
+}
+
+func TestRefusalThatIsLoggedWithoutAMarkerKeepsItsCycleID(t *testing.T) {
+	for _, isAttemptLost := range []bool{false, true} {
+		cluster, submission := supersedeAndStopShard(t, isAttemptLost)
+		// A cancellation after the first timeout writes no marker.
+		firstTimeoutMS := cluster.DeriveCycle("cycle").FirstTimeoutMs
+		cluster.RunUntil("the first timeout on both ledgers", time.Minute, func() bool {
+			return min(cluster.GetLedger(1).GetTimeMS(), cluster.GetLedger(2).GetTimeMS()) > firstTimeoutMS
+		})
+		if err := compareWithLoggedRefusal(t, cluster, submission); err != nil {
+			t.Errorf("is_attempt_lost=%t: %v", isAttemptLost, err)
+		}
+		cluster.RunFor(5 * time.Second)
+		cluster.RequireCleanAudit()
+	}
+}
+
+func TestKnownIssueRefusalThatFormat4LoggedKeepsItsCycleID(t *testing.T) {
+	cluster, submission := supersedeAndStopShard(t, true)
+	g := newIsolatedGateway(t, cluster)
+	g.waitForAnswer(g.startSubmissions(submission))
+	cluster.Intercept = func(message *sim.Message) {
+		var request pb.CoordinatorRequest
+		if message.Ledger != 0 || request.UnmarshalVT(message.Payload) != nil {
+			return
+		}
+		// A shard before version 5 ignores reported_hashlock, as a later one does if it matches no attempt.
+		for _, decision := range request.GetDriverUpdate().GetOutcomes() {
+			clear(decision.ReportedHashlock)
+			copy(message.Payload, pb.Encode(&request))
+		}
+	}
+	knownissue.ExpectFailure(t, "without the shard, cycle_id", compareWithLoggedRefusal(t, cluster, submission))
 }

@@ -67,7 +67,8 @@ func DeriveCycle(submissionID string, views map[uint32]LedgerView) *pb.Cycle {
 	facts := summarizeViews(attempts, views)
 	cycle.Status, cycle.Reason = facts.deriveStatus()
 	reported := attempts[len(attempts)-1]
-	if cycle.Status == pb.CycleStatus_CYCLE_STATUS_REFUSED && findRefusal(facts.terms.Ledgers, views) == ReasonAbandoned {
+	if cycle.Reason == ReasonAbandoned {
+		// This applies without a marker too, because a gateway may add one after the shard has logged the cycle ID.
 		reported = findAbandonedAttempt(attempts)
 	}
 	describeAttempts(cycle, attempts, reported)
