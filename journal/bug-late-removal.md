@@ -34,3 +34,15 @@ version 5. The other administrative writes have an ID or a date, except `IssueTo
 
 **Tests.** `TestRemovalThatIsDelayedBeforeItsGatewayUndoesNoLaterAddition`, `TestFinishedMemberCallUndoesNoLaterChange` and
 `TestOnlyTheAttemptsOfOneCallShareAGeneratedRequestID`.
+
+## A delay in the token list
+
+**Found by** an independent test with a round trip of 0.6 s to shard 1. A slow attempt revoked tokens that were issued after another had succeeded.
+
+**Cause.** The attempt checked that the name was still removed before it dated the revocation and listed the tokens, and ignored the call's key.
+
+**Fix.** The check follows the list. It also reads the key, as does the check before the cutoff.
+
+**Cost.** Two more reads for a removal with a request ID.
+
+**Test.** `TestRemovalThatIsDelayedInItsTokenListEndsNoLaterToken`.

@@ -19,6 +19,31 @@ list that first has to record a token.
 **Tests.** `TestCutoffNeedsAnEarlierObservationOfOneOfItsLedgers`, `TestCutoffCoversOnlyEarlierTokensOfFastClock` and
 `TestFirstObservationIsKeptFromVersion5`. The first and the last replace the tests of the removed times.
 
+## The call still exceeded 5 s
+
+**Found by** an independent test of that fix, without shard 1: a first attempt took about 6 s, as did a duplicate.
+
+**Cause.** After the token list had timed out, the call waited for the shard again to record its action, and a duplicate also for another list.
+
+**Fix.** An `unchecked` call only queues its action, and a duplicate uses the result of its first list.
+
+**Cost.** The shard has 2 s less to recover before the answer is `unchecked`.
+
+**Test.** `TestUncheckedRevocationOnlyQueuesItsAction`.
+
+## The read was seconds late
+
+**Found by** the same test. On a gateway without shard 1, a postdated token that was first used up to 3.4 s before a revocation stayed valid.
+
+**Cause.** The read shared a loop with three calls of the shard, and also waited for the previous read of an unreachable ledger.
+
+**Fix.** A separate timer starts each read in its own goroutine. The registry keeps a token's first observation, so a gateway
+records none before the read of each ledger has ended.
+
+**Cost.** Concurrent reads can repeat each other.
+
+**Tests.** `TestTokenIsObservedWhileTheRegistryLoopIsBlocked` and `TestPartialObservationIsCompletedBeforeItIsRecorded`.
+
 ## Still open
 
 A postdated token that the call's list lacks stays valid without such a read: the revocation followed its first use within about half a

@@ -57,7 +57,10 @@ func getFinishedCallID(callKey string) string {
 }
 
 // repeatFinishedRevocation answers a finished call. It stores the present revocation of participant again.
-func (g *Gateway) repeatFinishedRevocation(ctx context.Context, participant string) (*pb.RevokeTokenResponse, error) {
+// isListed is false if the registry has not answered this attempt, which then does not wait for it again.
+func (g *Gateway) repeatFinishedRevocation(
+	ctx context.Context, participant string, isListed bool,
+) (*pb.RevokeTokenResponse, error) {
 	revocation := g.tokens.getRevocation(getMemberRevocationID(participant))
 	if revocation == nil {
 		// The entries are copied between the ledgers in any order.
@@ -67,9 +70,11 @@ func (g *Gateway) repeatFinishedRevocation(ctx context.Context, participant stri
 	if err != nil {
 		return nil, err
 	}
-	_, listError := g.findTokens(ctx, &pb.TokensQuery{Subject: participant, Limit: 1})
+	if isListed {
+		g.sendRevocationAction(ctx, revocation)
+	}
 	response.Duplicate = true
-	response.Unchecked = listError != nil && slices.ContainsFunc(g.tokens.listCutoffs(), func(cutoff revocationCutoff) bool {
+	response.Unchecked = !isListed && slices.ContainsFunc(g.tokens.listCutoffs(), func(cutoff revocationCutoff) bool {
 		return cutoff.memberRevocationID == revocation.TokenId
 	})
 	return response, nil

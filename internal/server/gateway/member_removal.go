@@ -72,7 +72,7 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 	if err == nil {
 		// These steps cannot be undone, so they come last.
 		g.members.confirmRemoval(ctx, name, removalSequence)
-		err = g.revokeRemovedMember(ctx, name, earlierTokens)
+		err = g.revokeRemovedMember(ctx, name, callKey, earlierTokens)
 	}
 	if err == nil {
 		err = g.members.finishCall(ctx, callKey)
@@ -84,38 +84,43 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 	return &pb.RemoveMemberResponse{}, nil
 }
 
-// revokeRemovedMember revokes the tokens of name. If an operator has added it again, perhaps with a new token, it makes
-// only the revocations earlierTokens, which predate the removal.
-func (g *Gateway) revokeRemovedMember(ctx context.Context, name string, earlierTokens []*pb.RevokedToken) *pb.Error {
-	matches, err := g.members.matchNames(ctx, []string{name}, nil)
-	switch {
-	case err != nil:
-	case matches[name].isRemoved:
-		err = g.revokePresentTokens(ctx, name)
-	default:
+// revokeRemovedMember revokes the tokens of name. Once the removal is not pending, a new token may exist. It then makes
+// only the revocations earlierTokens, which predate the removal, and stores no cutoff.
+func (g *Gateway) revokeRemovedMember(ctx context.Context, name, callKey string, earlierTokens []*pb.RevokedToken) *pb.Error {
+	// The read of isPending must follow the date and the token list of revocations.
+	revocations, isListed := g.buildRevocations(ctx, getMemberRevocationID(name), name, removalTimeout)
+	isPending, err := g.isRemovalPending(ctx, name, callKey)
+	if err != nil {
+		return err
+	}
+	if !isPending {
 		g.addRevocations(0, earlierTokens...)
-		err = getFirstError(mapConcurrently(g.ledgers, func(ledger *ledgerGroup) *pb.Error {
+		return getFirstError(mapConcurrently(g.ledgers, func(ledger *ledgerGroup) *pb.Error {
 			return ledger.storeRevocations(earlierTokens)
 		})...)
 	}
-	return err
-}
-
-// revokePresentTokens revokes the tokens of the removed member name. It stores no cutoff if the name has been added
-// again, because a new token may then precede the revocation on the ledgers.
-func (g *Gateway) revokePresentTokens(ctx context.Context, name string) *pb.Error {
-	revocations, isListed := g.buildRevocations(ctx, getMemberRevocationID(name), name, removalTimeout)
 	response, err := g.revokeTokens(ctx, revocations, name)
 	if err != nil {
 		return err
 	}
+	g.sendRevocationAction(ctx, revocations[0])
 	if !isListed {
 		return newUnlistedTokensError(name)
 	}
-	if matches, err := g.members.matchNames(ctx, []string{name}, nil); err != nil || !matches[name].isRemoved {
+	if isPending, err := g.isRemovalPending(ctx, name, callKey); !isPending {
 		return err
 	}
 	return g.storeCutoff(revocations[0], "", response.UnreachableLedgers)
+}
+
+// isRemovalPending reports whether name is still removed and no attempt has finished the call with callKey.
+func (g *Gateway) isRemovalPending(ctx context.Context, name, callKey string) (bool, *pb.Error) {
+	matches, err := g.members.matchNames(ctx, []string{name}, nil)
+	if isRemoved := matches[name].isRemoved; !isRemoved || callKey == "" {
+		return isRemoved, err
+	}
+	state, err := g.members.readCallState(ctx, callKey)
+	return err == nil && !state.IsCallFinished, err
 }
 
 // newUnlistedTokensError reports that a token of participant from a clock that is ahead may still be valid.

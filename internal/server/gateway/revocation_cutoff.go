@@ -48,24 +48,51 @@ func (l *ledgerGroup) getMaskBit() uint64 { return 1 << (l.number - 1) }
 type observedToken struct {
 	claims      auth.Claims
 	observation *pb.TokenObservation
+	// isComplete is false until the read of each ledger has ended.
+	isComplete bool
 }
 
-// observeTokens reads the ledgers if records has a participant's token without an observation. It returns copies of
-// records with their observations.
+// observeTokens returns copies of records with their observations, after readObservations.
 func (g *Gateway) observeTokens(records []*pb.TokenRecord) []*pb.TokenRecord {
-	unobserved := slices.DeleteFunc(g.tokens.attachObservations(records), func(record *pb.TokenRecord) bool {
-		return record.Observation != nil || auth.Scope(record.Scope) != auth.ScopeParticipant
-	})
-	if len(unobserved) > 0 {
-		mapConcurrently(g.listLedgers(), func(ledger *ledgerGroup) bool {
-			isRead := g.readRevocations(context.Background(), ledger, probeTimeout)
-			if isRead {
-				g.tokens.addObservations(unobserved, ledger.getMaskBit())
-			}
-			return isRead
-		})
-	}
+	g.readObservations(context.Background(), records)
 	return g.tokens.attachObservations(records)
+}
+
+// readObservations reads the ledgers if records has a participant's token without a complete observation.
+func (g *Gateway) readObservations(ctx context.Context, records []*pb.TokenRecord) {
+	unobserved := g.tokens.listUnobserved(records)
+	if len(unobserved) == 0 {
+		return
+	}
+	mapConcurrently(g.listLedgers(), func(ledger *ledgerGroup) bool {
+		isRead := g.readRevocations(ctx, ledger, probeTimeout)
+		if isRead {
+			g.tokens.addObservations(unobserved, ledger.getMaskBit())
+		}
+		return isRead
+	})
+	if ctx.Err() == nil {
+		g.tokens.completeObservations(unobserved)
+	}
+}
+
+func (r *tokenRegistry) listUnobserved(records []*pb.TokenRecord) []*pb.TokenRecord {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(records), func(record *pb.TokenRecord) bool {
+		return r.observed[record.TokenId].isComplete || auth.Scope(record.Scope) != auth.ScopeParticipant
+	})
+}
+
+func (r *tokenRegistry) completeObservations(records []*pb.TokenRecord) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, record := range records {
+		if token, isObserved := r.observed[record.TokenId]; isObserved {
+			token.isComplete = true
+			r.observed[record.TokenId] = token
+		}
+	}
 }
 
 func (r *tokenRegistry) attachObservations(records []*pb.TokenRecord) []*pb.TokenRecord {
@@ -92,6 +119,7 @@ func (r *tokenRegistry) addObservations(records []*pb.TokenRecord, maskBit uint6
 			r.observed[record.TokenId] = observedToken{
 				claims:      convertTokenRecord(record),
 				observation: &pb.TokenObservation{LedgerMask: first.GetLedgerMask() | maskBit, RevocationExpiresAtMs: expiresAtMS},
+				isComplete:  r.observed[record.TokenId].isComplete,
 			}
 		}
 	}

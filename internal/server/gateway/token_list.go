@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
@@ -28,6 +29,12 @@ func (r *tokenRegistry) noteToken(claims auth.Claims) {
 		claims.ExpiresAt.UnixMilli() > r.unrecorded[claims.TokenID].GetExpiresAtMs() {
 		r.unrecorded[claims.TokenID] = buildTokenRecord(claims)
 	}
+}
+
+func (r *tokenRegistry) listUnrecorded() []*pb.TokenRecord {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Values(r.unrecorded))
 }
 
 func buildTokenRecord(claims auth.Claims) *pb.TokenRecord {
@@ -59,10 +66,7 @@ func (g *Gateway) recordIssue(ctx context.Context, claims auth.Claims) *pb.Error
 
 // recordTokens sends the noted tokens to the registry. They stay noted until it has answered.
 func (g *Gateway) recordTokens(ctx context.Context) *pb.Error {
-	g.tokens.mutex.Lock()
-	records := slices.Collect(maps.Values(g.tokens.unrecorded))
-	g.tokens.mutex.Unlock()
-	records = g.observeTokens(records)
+	records := g.observeTokens(g.tokens.listUnrecorded())
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
 	for batch := range slices.Chunk(records, maxRecordedTokens) {
@@ -83,6 +87,14 @@ func (g *Gateway) recordTokens(ctx context.Context) *pb.Error {
 }
 
 func (g *Gateway) recordTokensPeriodically(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() {
+		// An observation waits neither for the registry nor for an earlier read of an unreachable ledger.
+		for wait.SleepUnlessDone(ctx, revocationPollInterval) {
+			tasks.Go(func() { g.readObservations(ctx, g.tokens.listUnrecorded()) })
+		}
+	})
 	for wait.SleepUnlessDone(ctx, revocationPollInterval) {
 		// The next turn repeats what failed.
 		_ = g.recordTokens(ctx)

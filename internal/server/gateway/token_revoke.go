@@ -37,7 +37,7 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 		return nil, tokenEnd
 	}
 	if g.tokens.getRevocation(finishedCallID) != nil {
-		return g.repeatFinishedRevocation(ctx, request.Participant)
+		return g.repeatFinishedRevocation(ctx, request.Participant, isListed)
 	}
 	if finishedCallID != "" && isListed {
 		// After a restore, the registry has the key. A failed read must not prevent a revocation.
@@ -69,12 +69,16 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 				"participant=%q with a later date, which the registry has listed too late", request.Participant)
 		}
 	}
+	response.Unchecked = lookupError != nil || !isListed
+	// Another registryTimeout could exceed the client's deadline.
+	if !response.Unchecked {
+		g.sendRevocationAction(ctx, revocations[0])
+	}
 	if request.Participant != "" {
 		if err := g.storeCutoff(revocations[0], finishedCallID, response.UnreachableLedgers); err != nil {
 			return nil, newUnfinishedCallError(err)
 		}
 	}
-	response.Unchecked = lookupError != nil || !isListed
 	if lookupError != nil && !auth.HasTokenIDChecksum(revokedID) {
 		return nil, pb.NewError(codeUnavailable,
 			"the revocation is in effect, but the ID or name may be mistyped, which only the registry can tell: %s",
@@ -142,11 +146,14 @@ func (g *Gateway) revokeTokens(
 		return nil, pb.NewError(codeUnavailable,
 			"only this gateway is known to have the revocation: %s", errs[0].Message)
 	}
-	if revocation.Action != nil {
-		// After a failure, any gateway that reads the revocation sends its action.
-		_ = g.sendActions(ctx, buildRevocationBatch(revocation))
-	}
 	return response, nil
+}
+
+// sendRevocationAction may fail or be omitted, because each gateway that has revocation also queues its action.
+func (g *Gateway) sendRevocationAction(ctx context.Context, revocation *pb.RevokedToken) {
+	if revocation.Action != nil {
+		_ = g.sendActions(context.WithoutCancel(ctx), buildRevocationBatch(revocation))
+	}
 }
 
 // storeRevocations stops at the first batch that fails.
