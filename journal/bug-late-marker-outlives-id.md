@@ -1,6 +1,6 @@
 # A submission ID older than `id_retention` does not count as new
 
-**Found by** an independent test of two fixes, on separate processes.
+**Found by** an independent test of two fixes, on separate processes. Still open.
 
 **Symptom.** Two cycles were refused while a ledger was paused for 22 s. Their IDs were used again 10 s after `id_retention`. One got
 `ID_CONFLICT`, and the other was `REFUSED` with `LEDGER_UNAVAILABLE`, with every node up. No money moves, and an unused ID settles.
@@ -11,16 +11,14 @@ the ledger takes the new cycle for [a second one](bug-refunded-repetition-settle
 
 It is a regression of those two fixes. They stay, because without them an ID gets two answers within its retention.
 
-**Fix.** From version 5 on, a ledger's used ID of an unclaimed cycle stores the first timeout. The ID counts as expired once the cycle's
-beginning precedes the horizon of used IDs, which each entry now carries. The ledger takes that beginning to be its longest lead before the first
-timeout, so it can forget the ID a few seconds before the shard does.
+**Failed attempt (47d81166, reverted).** Each entry carried the horizon of used IDs, and the ledger took an ID for expired once its cycle's
+beginning preceded that. Both new uses then settled. But a ledger knows only the first timeout, and took the beginning to be the longest lead that it
+had ever seen before that. An independent test showed the ID to expire early: by 2 s with constant settings, so that a refusal changed its reason,
+and by 26 s after `first_timeout` was lowered, so that 25 of 34 refused submissions settled after a shard's loss. That is worse than the bug.
 
-**Limits.** By reading, a late record still counts while it is in history, which needs an `id_retention` within one outage of `history_retention`.
-A gateway's copy of a marker has no first timeout, and expires by the time of its write. So does a late digest, which only a gateway without the shard reads.
-
-**Test.** `TestExpiredIDIsNewAfterALateMarker` in `internal/settlement/ledger`.
+**Test.** `TestKnownIssueExpiredIDIsNewAfterALateMarker` in `internal/settlement/ledger`.
 
 ## Still open
 
-`TestKnownIssueExpiredIDIsNewAfterAGatewaysLateMarker` shows the gateway's copy; the other two limits have no test. Not tried: the copy can
-carry the time of the first marker, and expire by that.
+A gateway's copy of a marker also expires by the time of its write (`TestKnownIssueExpiredIDIsNewAfterAGatewaysLateMarker`). By reading, so does
+a late digest, and a late record counts while it is in history. Not tried: every command can carry the time of the submission, and expire by that.

@@ -18,7 +18,7 @@ claimed first cycle, the shard logs `PARTIAL`, as it would have without its own 
 (`TestReservationThatArrivesAfterItsAbortIsRefused`). The used ID then counted only during the swap's lease, so a second cycle whose ledger
 paused past it was `REFUSED` with another reason. Now the used ID stores the second of its cycle's first timeout, which tells the two apart.
 
-**Cost.** The repetition of an expired refusal or refund gets `ID_CONFLICT`, like that of an expired settlement. So did
+**Cost.** The repetition of an expired refusal or refund gets `ID_CONFLICT`, like that of an expired settlement. So can
 [an ID just past `id_retention`](bug-late-marker-outlives-id.md).
 
 **Limit.** If the shard reaches only ledgers without a trace of the first cycle, its refusal can have

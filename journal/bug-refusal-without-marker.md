@@ -14,8 +14,8 @@ A gateway's refusal had the same gap on the ledgers that the gateway missed, so 
 **Earlier fixes.** The first deferred a marker only if all of a cycle's ledgers were down. The second kept the markers in the leader's memory and
 sent them once, so a leader change or one lost call lost them.
 
-**Cost.** One more decision for each refusal at admission, and one command for each ledger of a gateway's refusal. A late marker at first
-[expired late](bug-late-marker-outlives-id.md).
+**Cost.** One more decision for each refusal at admission, and one command for each ledger of a gateway's refusal. A late marker also
+[expires late](bug-late-marker-outlives-id.md).
 
 **Limits.** The records count at most 128 MiB, at 1 KiB plus the submission each. Beyond about 100,000, a refusal gets no deferred marker, because
 an outage must not grow the state without a bound. Nor does a refusal whose ID a [withdrawn reuse](bug-reuse-overtakes-refusal.md) has had.

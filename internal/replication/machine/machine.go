@@ -43,8 +43,6 @@ type Entry struct {
 	// LossAcceptedBeforeMS is a wall time after which the operator has accepted no loss of the group's data. The state
 	// may lack commits from before it. It must not influence state or history.
 	LossAcceptedBeforeMS int64
-	// IDHorizonMS is the time before which this entry expires the used IDs, or 0 if it expires none.
-	IDHorizonMS int64
 	// NeedsResponses is false if no caller waits at this replica, which lets
 	// Apply skip encoding them. It must not influence state or history.
 	NeedsResponses bool

@@ -13,8 +13,8 @@ import (
 // A gateway's copy of a marker has no first_timeout_ms.
 func TestKnownIssueExpiredIDIsNewAfterAGatewaysLateMarker(t *testing.T) {
 	marker := &pb.AbandonCommand{SubmissionId: "s", Digest: 1}
-	require.NoError(t, reuseExpiredID(t, marker, 0, 10_000))
-	knownissue.ExpectFailure(t, "expected an empty one", reuseExpiredID(t, marker, 22_000, 10_000))
+	require.NoError(t, reuseExpiredID(t, marker, 0))
+	knownissue.ExpectFailure(t, "expected a reservation", reuseExpiredID(t, marker, 22_000))
 }
 
 // A gateway without the registry knows a member that has no account only by its note.

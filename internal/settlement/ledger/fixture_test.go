@@ -34,7 +34,6 @@ type fixture struct {
 	version      uint8
 	index        uint64
 	timeMS       int64
-	idHorizonMS  int64
 	requestCount int
 	// reportedAllocations are those of the last result for a shard.
 	reportedAllocations []*pb.Allocation
@@ -68,7 +67,6 @@ func (f *fixture) applyEntry(requests ...machine.Request) [][]byte {
 	f.index++
 	return f.history.Apply(f.ledger, &machine.Entry{
 		Version: f.version, Index: f.index, TimeMS: f.timeMS, Requests: requests, NeedsResponses: true,
-		IDHorizonMS: f.idHorizonMS,
 	})
 }
 

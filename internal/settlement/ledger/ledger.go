@@ -71,8 +71,6 @@ type Ledger struct {
 	inheritance  inheritance
 	// lossAcceptedBeforeMS is that of the latest entry, or swap.UnknownLossTimeMS before the first. It affects only answers.
 	lossAcceptedBeforeMS int64
-	// idHorizonMS is that of the latest entry, or 0 before the first.
-	idHorizonMS int64
 
 	// The remaining fields are valid only during Apply.
 	history machine.History
@@ -138,7 +136,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 		l.numberRevocations()
 	}
 	l.history, l.cursor, l.version = history, entry.Index, entry.Version
-	l.lossAcceptedBeforeMS, l.idHorizonMS = entry.LossAcceptedBeforeMS, entry.IDHorizonMS
+	l.lossAcceptedBeforeMS = entry.LossAcceptedBeforeMS
 	l.records.writer, l.journal = l.journal, nil
 	l.debts.resetEntryCounts()
 	l.startWorkers(entry)

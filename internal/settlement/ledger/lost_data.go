@@ -72,7 +72,7 @@ func (l *Ledger) hasEarlierCycle(first *swapState, terms *wire.Terms) bool {
 	if !first.hasAttempt() {
 		// A marker without an attempt refuses the legs itself. So does the end of the lease, after
 		// which an expired attempt without a claim or a stored first timeout may be one of this cycle.
-		used, isUsed := l.loadSubmissionID(terms.SubmissionID)
+		used, isUsed := l.history.GetID(getSubmissionIDKey(terms.SubmissionID))
 		hasOtherTimeout := used.Detail != 0 && used.Detail != machine.GetIDSecond(terms.FirstTimeoutMS)
 		return isUsed && first.owner.refusal == noRefusal &&
 			(used.Cursor != 0 || hasOtherTimeout || l.timeMS < terms.LeaseUntilMS)

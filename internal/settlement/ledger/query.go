@@ -200,7 +200,7 @@ func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQue
 			result.Submissions[index] = reader.buildRecord(open)
 		}
 	}
-	maxLeadMS, timeoutHorizonMS, view := l.retention.maxLeadMS, l.getTimeoutHorizonMS(), l.captureView("")
+	maxLeadMS, view := l.retention.maxLeadMS, l.captureView("")
 	return func(history machine.HistoryReader) error {
 		view.SetHistory(history)
 		// The horizon is read last, because it may advance during the reads.
@@ -212,7 +212,7 @@ func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQue
 			}
 			ids, result.Submissions = append(ids, id), append(result.Submissions, nil)
 		}
-		if err := readEndedSubmissions(&view.Lookup, ids, result.Submissions, timeoutHorizonMS); err != nil {
+		if err := readEndedSubmissions(&view.Lookup, ids, result.Submissions); err != nil {
 			return err
 		}
 		if err := addSettlements(history, ids, result.Submissions); err != nil || !query.WithAnswerTimes {

@@ -12,7 +12,7 @@ var unstoredFields = []string{
 	// Configuration.
 	"Ledger.config", "state.ledger", "termIndex.kind",
 	// Each entry sets it.
-	"Ledger.lossAcceptedBeforeMS", "Ledger.idHorizonMS",
+	"Ledger.lossAcceptedBeforeMS",
 	// Scratch space of one entry.
 	"Ledger.history", "Ledger.version", "Ledger.notify", "Ledger.notices", "Ledger.changedQueues",
 	"Ledger.touchedSubmissions", "Ledger.chunks", "Ledger.reveals", "Ledger.records", "Ledger.workerState",

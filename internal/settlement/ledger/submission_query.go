@@ -12,9 +12,7 @@ import (
 
 // readEndedSubmissions sets each nil element of records to the record of its ID, which is empty
 // for an unknown one. It reads each batch of the journal once, in whatever order the IDs are.
-func readEndedSubmissions(
-	lookup *journal.Lookup, ids []string, records []*pb.SubmissionRecord, timeoutHorizonMS int64,
-) error {
+func readEndedSubmissions(lookup *journal.Lookup, ids []string, records []*pb.SubmissionRecord) error {
 	indexesByCursor := map[uint64][]int{}
 	for index, id := range ids {
 		if records[index] != nil {
@@ -44,7 +42,7 @@ func readEndedSubmissions(
 	}
 	for index, id := range ids {
 		var err error
-		if records[index], err = addUsedID(lookup.Source, id, records[index], timeoutHorizonMS); err != nil {
+		if records[index], err = addUsedID(lookup.Source, id, records[index]); err != nil {
 			return err
 		}
 	}
@@ -52,16 +50,11 @@ func readEndedSubmissions(
 }
 
 // addUsedID completes a record, which may be nil, with what the used ID of a client's submission tells.
-func addUsedID(
-	source journal.Source, id string, record *pb.SubmissionRecord, timeoutHorizonMS int64,
-) (*pb.SubmissionRecord, error) {
+func addUsedID(source journal.Source, id string, record *pb.SubmissionRecord) (*pb.SubmissionRecord, error) {
 	if isFinderID(id) || len(record.GetSwaps()) > 0 && record.Refusal == noRefusal {
 		return cmp.Or(record, &pb.SubmissionRecord{}), nil
 	}
 	used, isUsed, err := source.GetID(getSubmissionIDKey(id))
-	if record == nil && hasExpiredTimeout(used, timeoutHorizonMS) {
-		return &pb.SubmissionRecord{}, err
-	}
 	record = cmp.Or(record, restoreMarker(id, used), &pb.SubmissionRecord{Expired: isUsed})
 	record.RefusalDigest = used.Digest
 	return record, err

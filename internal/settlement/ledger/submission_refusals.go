@@ -18,23 +18,6 @@ const (
 
 func getSubmissionIDKey(id string) machine.IDKey { return machine.NewIDKey(idSubmission, "", id) }
 
-// getTimeoutHorizonMS returns the first timeout below which a cycle began before the horizon of used IDs.
-func (l *Ledger) getTimeoutHorizonMS() int64 { return l.idHorizonMS + l.retention.maxLeadMS }
-
-// hasExpiredTimeout reports whether used, of a submission, has a first timeout below timeoutHorizonMS. It then counts
-// as expired: an outage of this ledger may have delayed its write, and the shard admits the ID as a new one.
-func hasExpiredTimeout(used machine.IDRecord, timeoutHorizonMS int64) bool {
-	return used.Detail != 0 && int64(used.Detail)*1000 < timeoutHorizonMS
-}
-
-// loadSubmissionID returns the used ID of a client's submission during Apply.
-func (l *Ledger) loadSubmissionID(id string) (used machine.IDRecord, isUsed bool) {
-	if used, isUsed = l.history.GetID(getSubmissionIDKey(id)); hasExpiredTimeout(used, l.getTimeoutHorizonMS()) {
-		return machine.IDRecord{}, false
-	}
-	return used, isUsed
-}
-
 // restoreMarker returns the record of a submission whose history has expired and whose used ID is a marker, or nil.
 func restoreMarker(id string, used machine.IDRecord) *pb.SubmissionRecord {
 	if used.Verdict == 0 {
@@ -48,7 +31,7 @@ func (l *Ledger) loadMarker(id string) *pb.SubmissionRecord {
 	if l.version < durableRefusalVersion || isFinderID(id) {
 		return nil
 	}
-	used, _ := l.loadSubmissionID(id)
+	used, _ := l.history.GetID(getSubmissionIDKey(id))
 	return restoreMarker(id, used)
 }
 
@@ -65,11 +48,8 @@ func (l *Ledger) storeMarker(command *pb.AbandonCommand, reason pb.RefusalReason
 	if l.version < durableRefusalVersion || isFinderID(command.SubmissionId) {
 		return
 	}
-	used := machine.IDRecord{Digest: command.Digest, Verdict: uint16(reason)}
-	if l.version >= earlierCycleVersion {
-		used.Detail = machine.GetIDSecond(command.FirstTimeoutMs)
-	}
-	l.history.PutID(getSubmissionIDKey(command.SubmissionId), used)
+	l.history.PutID(getSubmissionIDKey(command.SubmissionId),
+		machine.IDRecord{Digest: command.Digest, Verdict: uint16(reason)})
 	if command.Submission == nil {
 		return
 	}

@@ -25,7 +25,7 @@ const (
 	idRequest = 'r'
 	// idSubmission, submission ID: a client's cycle that this ledger took part in, or with a verdict a gateway's
 	// refusal marker; see durableRefusalVersion. It has a cursor if the journal alone holds the submission.
-	// Its detail is the second of the cycle's first timeout, or 0.
+	// Its detail is that of buildUsedID, or 0.
 	idSubmission = 's'
 	// idRestoreHold, debtor, ID: the digest of Reapplication.awaited_request_id while the debtor's hold is for that
 	// write, and otherwise 0.
@@ -90,7 +90,7 @@ func recordSubmissionID(history machine.History, record *pb.SubmissionRecord, us
 
 // hasJoinedSubmission reports whether recordSubmissionID has recorded id.
 func (l *Ledger) hasJoinedSubmission(id string) bool {
-	_, isUsed := l.loadSubmissionID(id)
+	_, isUsed := l.history.GetID(machine.NewIDKey(idSubmission, "", id))
 	return isUsed
 }
 

@@ -1,6 +1,7 @@
 package outcome_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -166,6 +167,39 @@ func TestExpiredRefusalGetsNoOtherReasonAfterAShardsLoss(t *testing.T) {
 	if answer := describeResult(g.waitForAnswer(received)); answer != answerConflict {
 		t.Errorf("answer=%s, expected %s as without the outage", answer, answerConflict)
 	}
+}
+
+func TestKnownIssueRefusalIsReadWithoutItsShardAfterALossAndAReuse(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	submission := postCycleOnLedger2(cluster)
+	submission.Legs[0].Allocations[0].ObligationId = "unknown"
+	expected := loseUnsettledCycle(cluster, submission, 0, time.Second)
+	newIsolatedGateway(t, cluster).requireAnswer(submission, expected)
+	newGateway(t, cluster).requireAnswer(halveAmount(submission), answerConflict)
+	answer := newIsolatedGateway(t, cluster).submitCycle(submission)
+	knownissue.ExpectFailure(t, "has answer="+answerConflict, compareAnswers(expected, answer))
+}
+
+func TestKnownIssueRefusalWithOnlyMarkersKeepsItsCycleIDAfterAShardsLoss(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	submission := postCycleOnLedger2(cluster)
+	rollBack := cluster.Shard.SaveState()
+	cluster.GetLedger(2).IsDown = true
+	cluster.RunFor(10 * time.Second)
+	g := newGateway(t, cluster)
+	g.requireAnswer(submission, answerLedgerUnavailable)
+	expected := cluster.Shard.GetCycle(submission.SubmissionId).CycleId
+	cluster.GetLedger(2).IsDown = false
+	cluster.RunFor(20 * time.Second)
+	rollBack()
+	cluster.Shard.Restart()
+	cluster.RunFor(3 * time.Second)
+	newGateway(t, cluster).requireAnswer(submission, answerLedgerUnavailable)
+	var err error
+	if cycleID := cluster.Shard.GetCycle(submission.SubmissionId).CycleId; cycleID != expected {
+		err = fmt.Errorf("the repetition has cycle_id=%s, expected %s", cycleID, expected)
+	}
+	knownissue.ExpectFailure(t, "the repetition has cycle_id", err)
 }
 
 // loseUnsettledCycle runs a cycle without its claims, and without downLedger unless that is 0. After shardUptime,

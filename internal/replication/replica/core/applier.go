@@ -197,8 +197,7 @@ func (a *Applier) runStateMachine(entry *machine.Entry, horizonMS int64) ([][]by
 	history := a.store.History
 	history.BeginEntry(entry.Index, entry.TimeMS, machine.LimitHorizonMS(a.config.StateMachine, horizonMS))
 	if retentionMS := a.position.Settings.GetIdRetentionMs(); retentionMS > 0 {
-		entry.IDHorizonMS = entry.TimeMS - retentionMS - a.position.Gaps.IDs.SkippedMS
-		history.ExpireIDs(entry.IDHorizonMS)
+		history.ExpireIDs(entry.TimeMS - retentionMS - a.position.Gaps.IDs.SkippedMS)
 	}
 	if err := a.raiseVersion(entry.Version); err != nil {
 		return nil, err
