@@ -317,7 +317,8 @@ func (c *Closer) fenceDay(ctx context.Context, calendar *Calendar, day *pb.Ledge
 			}
 		}
 		if calendar.States[0].FindPreviousDay(day.Date) == nil {
-			day.CompleteFromMs = max(day.CompleteFromMs, calendar.completeFromMS)
+			// A positive value marks the first day, also if no ledger has a horizon yet.
+			day.CompleteFromMs = max(day.CompleteFromMs, calendar.completeFromMS, 1)
 		}
 	}
 	day, err := advanceDay(ctx, c.environment, 1, buildAdvance(day, pb.DayFenced))

@@ -244,3 +244,14 @@ func TestInvalidScheduleNamesItsField(t *testing.T) {
 		}
 	}
 }
+
+// A ledger's horizon is 0 until a shard has told it what to retain.
+func TestFirstDayExpiresAfterItsOwnCloseWithoutAHorizon(t *testing.T) {
+	f := newFixture(t)
+	f.depositFunds(0, 1)
+	f.timeMS += 1000
+	f.closeDay(monday)
+	if retainedFromMS := f.getRetainedFromMS(); retainedFromMS <= startTimeMS {
+		t.Errorf("the history is retained from time_ms=%d, expected above %d", retainedFromMS, startTimeMS)
+	}
+}
