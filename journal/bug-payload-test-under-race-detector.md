@@ -17,3 +17,9 @@ other test's heartbeats.
 **Cost.** Elections during the largest payload are not checked for data races.
 
 **Test.** `TestPayloadSizeLimitWithAStableLeader` stayed in term 1 in 10 of 10 runs with `-race` on two cores.
+
+## A second failure in that package
+
+`TestExportStartsWithManifestAlone` failed once with `-race`: its group took 3 s to start, and its leader resigned during the export, which
+then returned an error. The tests of `storage/history` were writing their largest records to the same disk. That cause is inferred from the log and
+was not reproduced. CI now runs the storage tests apart from those with real elections. No test has changed.
