@@ -22,4 +22,5 @@ other test's heartbeats.
 
 `TestExportStartsWithManifestAlone` failed once with `-race`: its group took 3 s to start, and its leader resigned during the export, which
 then returned an error. The tests of `storage/history` were writing their largest records to the same disk. That cause is inferred from the log and
-was not reproduced. CI now runs the storage tests apart from those with real elections. No test has changed.
+was not reproduced: a later probe saw no sync above 53 ms.
+CI now runs the storage tests apart from those with real elections. No test has changed.
