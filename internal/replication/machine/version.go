@@ -9,7 +9,7 @@ const (
 	// OldestVersion is the first version that the state machines implement. A Migration covers the earlier one.
 	OldestVersion = 2
 	// NewestVersion is the last version that they implement.
-	NewestVersion = 5
+	NewestVersion = 6
 )
 
 // Rewriter is implemented by the History that Migration.Convert receives.
