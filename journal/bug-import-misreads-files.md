@@ -20,7 +20,8 @@ And rows of equal length were trusted before `at_ms` even if every one could be 
 
 **Cannot be detected from one file:** a row that both has an unquoted separator and omits its last cell, if the shifted values are
 valid and all other rows are whole; a cut inside the last cell of the last row; IDs that have lost leading zeros. Each is
-byte for byte a valid file with another meaning.
+byte for byte a valid file with another meaning, as is one with a subtotal under an invoice's ID, or with `Net 30` and no invoice date.
+`TestKnownIssueFaultThatLeavesAValidFileIsRefused` shows three of them.
 
 Labels are recognised from a short list. A subtotal with another label is [found by its amount](bug-import-unknown-spellings.md).
 

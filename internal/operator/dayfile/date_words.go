@@ -67,6 +67,16 @@ func buildWordReplacements() map[string]string {
 	return replacements
 }
 
+// buildMonthPrefixPattern returns the alternation of the first three letters of each of monthSpellings.
+func buildMonthPrefixPattern() string {
+	var prefixes []string
+	for spelling := range strings.FieldsSeq(monthSpellings) {
+		prefixes = append(prefixes, string([]rune(spelling)[:3]))
+	}
+	slices.Sort(prefixes)
+	return strings.Join(slices.Compact(prefixes), "|")
+}
+
 // normalizeCharacter returns the lower case of a letter, a hyphen for any dash or connector, a slash for a backslash,
 // and a space for any other punctuation or symbol that occurs in no date. It keeps "%", because "1 net 30"
 // has the form of a date.

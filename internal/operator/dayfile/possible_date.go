@@ -2,6 +2,7 @@ package dayfile
 
 import (
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -45,6 +46,7 @@ var datePatterns = []datePattern{
 	newDatePattern(contextText, `(\d\d?)_MONTH_(\d{4})|MONTH_(\d\d?)[-/. ]+(\d{4})`, "$1$5 $2$4 $3$6"),
 	newDatePattern(contextText, `(\d\d?) / (\d\d?) / (\d{4})`, "$1/$2/$3"),
 	newDatePattern(contextText, `(\d\d?)[-/. ]+\pL{3,}[-/. ]+(\d{4})`, "$1 dec $2"),
+	newDatePattern(contextText, `(\d{4})\. \pL{3,}\.? (\d\d?)\.`, "$2 dec $1"),
 
 	newDatePattern(contextCellStart, `(\d\d?[-/.]\d\d?[-/.]\d\d)`, "$1"),
 	newDatePattern(contextCellStart, `(\d\d?)_MONTH_(\d\d)|MONTH_(\d\d?)[-/. ]+(\d\d)`, "$1$5 $2$4 $3$6"),
@@ -57,6 +59,7 @@ var datePatterns = []datePattern{
 	newDatePattern(contextWholeCell, `(\d\d)(\d\d)(\d{4})`, "$1/$2/$3"),
 	newDatePattern(contextWholeCell, `(\d\d?)_\pL+_(\d{4})|(\d{4})_\pL{3,}_(\d\d?)`, "$1$4 dec $2$3"),
 	newDatePattern(contextWholeCell, `(\d\d?)[-/. ]+\pL{3,}[-/. ]+(\d\d)`, "$1 dec $2"),
+	newDatePattern(contextWholeCell, `(\d\d)\pL{3}(\d\d)|(\d\d?) \pL{3} (\d\d) \pL{3}`, "$1$3 dec $2$4"),
 	newDatePattern(contextWholeCell, `(\d\d?)/(\d\d?)`, "$1/$2/NEXT"),
 	// These Portuguese and Italian abbreviations are also English words, so they need a year.
 	newDatePattern(contextWholeCell, `(\d\d?)_(?:set|out)_(\d\d)`, "$1 oct $2"),
@@ -79,6 +82,33 @@ var (
 			` ?\p{Thai}{1,3}\. ?[คพย]\.| (?:تشرين|كانون|मई) )`,
 		"NAME", strings.Join(strings.Fields(monthSpellings), "|")))
 )
+
+// datePhrase matches a date by its structure, in NFC text. The groups are the day, the month and the year. The month is
+// any word after a genitive preposition, or one that starts like a known month. Only short words separate it from the
+// year, which excludes a quantity with a description.
+var datePhrase = regexp.MustCompile(`(?i)\b(\d\d?)(?:` +
+	`\.?[\pL°]{0,3} (?:d\pL |of |\pL{1,2}['’] ?)(\pL{3,})|\.?[ºª°]? ((?:` + buildMonthPrefixPattern() + `)\pL*))` +
+	`[., ]+(?:\pL{1,4}[.,'’ ]+){0,3}(20\d\d)\b`)
+
+// monthFirstDate matches a whole cell in the format "MMM d, y" of any locale.
+var monthFirstDate = regexp.MustCompile(`^(\pL{3})\.? (\d\d?), (20\d\d)$`)
+
+// parseDatePhrases returns the readings of all matches of datePhrase and monthFirstDate in text.
+func parseDatePhrases(text string, today time.Time) (readings []dateReading) {
+	if !strings.Contains(text, "20") {
+		return nil
+	}
+	text = strings.Join(strings.Fields(norm.NFC.String(removeDateExtras(text))), " ")
+	matches := datePhrase.FindAllStringSubmatch(text, -1)
+	if match := monthFirstDate.FindStringSubmatch(text); match != nil {
+		match[1], match[2] = match[2], match[1]
+		matches = append(matches, match)
+	}
+	for _, match := range matches {
+		readings = append(readings, parseMultiwordDates(normalizeWords(strings.Join(match[1:], " ")), today)...)
+	}
+	return readings
+}
 
 // parseMultiwordDates returns the readings of all matches of multiwordDate in text. An unknown month is December.
 func parseMultiwordDates(text string, today time.Time) (readings []dateReading) {
@@ -135,7 +165,7 @@ func parsePossibleDate(text string, hasDateHeader bool, today time.Time) (cell d
 		(hasDateHeader || multiwordDateSyntax.MatchString(strings.Join(strings.Fields(norm.NFC.String(text)), " "))) {
 		cell.readings = readings
 	}
-	cell.readings = append(cell.readings, parseAffixedDates(tail, today)...)
+	cell.readings = slices.Concat(cell.readings, parseAffixedDates(tail, today), parseDatePhrases(text, today))
 	if isInstalment(tail) || netPaymentTerms.MatchString(tail) {
 		context = contextText
 	}

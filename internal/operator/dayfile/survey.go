@@ -33,7 +33,7 @@ type columnSurvey struct {
 	// excludedOrders holds the orders under which some date has no reading.
 	excludedOrders DateOrder
 	// futureDates holds a cell that is after today, for each order that reads one so.
-	futureDates map[DateOrder]string
+	futureDates map[DateOrder]futureDate
 }
 
 // surveyRows stops at a syntax error, which the main pass reports.
@@ -61,9 +61,10 @@ func (t *table) surveyRows() *survey {
 			result.minCellCount = min(cmp.Or(result.minCellCount, len(cells)), len(cells))
 			result.maxCellCount = max(result.maxCellCount, len(cells))
 		}
+		termDays := t.findPaymentTermDays(cells, unusedIndexes)
 		for _, index := range unusedIndexes {
 			if index < len(cells) && cells[index] != "" {
-				result.columns[index].addValue(t, cells[index])
+				result.columns[index].addValue(t, cells[index], termDays)
 			}
 		}
 	}
@@ -88,7 +89,7 @@ func (s *survey) addDate(cell dateCell) {
 	s.dateOrders[cell.shape] = orders
 }
 
-func (s *columnSurvey) addValue(t *table, value string) {
+func (s *columnSurvey) addValue(t *table, value string, termDays int) {
 	s.valueCount++
 	if value == t.options.Debtor {
 		s.debtorCount++
@@ -96,7 +97,7 @@ func (s *columnSurvey) addValue(t *table, value string) {
 		s.currencyCount++
 	}
 	if t.needsUnusedDates() {
-		s.addDate(t, value)
+		s.addDate(t, value, termDays)
 	}
 }
 

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -13,13 +15,41 @@ import (
 // maxPossibleDateYears is the distance from today beyond which a number, or text with numbers, is no date.
 const maxPossibleDateYears = 10
 
-// addDate counts value, a cell of an unused column, if it may be a date.
-func (s *columnSurvey) addDate(t *table, value string) {
+// futureDate is a cell that is after today once termDays, the payment term of its row, are added.
+type futureDate struct {
+	cell     string
+	termDays int
+}
+
+// paymentTerm matches the end of a cell such as "2/10 net 30". Exactly one group has the number of days.
+var paymentTerm = regexp.MustCompile(`(?i)\b(?:(?:net[- ]?|n/)(\d{1,3})(?: days| eom)?|` +
+	`(\d{1,3}) (?:days|tage|jours) net(?:to)?|(?:due|payable) (?:with)?in (\d{1,3}) days)$`)
+
+// findPaymentTermDays returns the longest payment term in the cells at unusedIndexes, or 0.
+func (t *table) findPaymentTermDays(cells []string, unusedIndexes []int) (termDays int) {
+	for _, index := range unusedIndexes {
+		if index >= len(cells) || !t.needsUnusedDates() || !strings.ContainsAny(cells[index], "0123456789") {
+			continue
+		}
+		if match := paymentTerm.FindStringSubmatch(cells[index]); match != nil {
+			dayCount, _ := strconv.Atoi(strings.Join(match[1:], ""))
+			termDays = max(termDays, dayCount)
+		}
+	}
+	return termDays
+}
+
+// addDate counts value, a cell of an unused column, if it may be a date. termDays is the payment term of its row.
+func (s *columnSurvey) addDate(t *table, value string, termDays int) {
 	// Exports write zeros for no date.
 	if value == "00000000" || !strings.ContainsAny(value, "0123456789") {
 		return
 	}
 	s.numberCount++
+	lastDueDate := t.today
+	if termDays > 0 {
+		lastDueDate = t.options.Now.AddDate(0, 0, -termDays).Format(time.DateOnly)
+	}
 	var cell dateCell
 	if !isTextWithOneNumber(value) {
 		cell = parseDate(value, t.options.Now)
@@ -33,23 +63,23 @@ func (s *columnSurvey) addDate(t *table, value string) {
 			cell = parsePossibleDate(value, s.hasDateHeader, t.options.Now)
 		}
 		cell.readings = slices.DeleteFunc(cell.readings, t.isDistantDate)
-		isFuture := func(reading dateReading) bool { return reading.text > t.today }
+		isFuture := func(reading dateReading) bool { return reading.text > lastDueDate }
 		s.hasCertainDate = s.hasCertainDate || !isNumber && slices.ContainsFunc(cell.readings, isFuture)
 	}
 	s.dateCount += min(len(cell.readings), 1)
 	statedOrder := cmp.Or(t.options.DateOrder, allDateOrders)
 	hasStatedOrder := slices.ContainsFunc(cell.readings, func(r dateReading) bool { return r.order&statedOrder != 0 })
 	for _, reading := range cell.readings {
-		if reading.text <= t.today {
+		if reading.text <= lastDueDate {
 			continue
 		}
 		if s.futureDates == nil {
-			s.futureDates = map[DateOrder]string{}
+			s.futureDates = map[DateOrder]futureDate{}
 		}
 		if reading.order == 0 || !hasStatedOrder {
 			reading.order = allDateOrders
 		}
-		s.futureDates[reading.order] = value
+		s.futureDates[reading.order] = futureDate{value, termDays}
 	}
 }
 
@@ -65,7 +95,7 @@ func (t *table) isDistantDate(reading dateReading) bool {
 	return reading.text < getDate(-maxPossibleDateYears) || reading.text > getDate(maxPossibleDateYears)
 }
 
-// findFutureDate returns a cell that is after today under statedOrder or, without one, under an order that the
+// findFutureDate describes a cell that is after today under statedOrder or, without one, under an order that the
 // column permits. It returns "" if there is none, or the column holds no dates.
 func (s *columnSurvey) findFutureDate(statedOrder DateOrder) string {
 	// A plain number counts only if most cells with a digit may be dates.
@@ -74,8 +104,12 @@ func (s *columnSurvey) findFutureDate(statedOrder DateOrder) string {
 	}
 	permittedOrders := cmp.Or(statedOrder, allDateOrders&^s.excludedOrders, allDateOrders)
 	for _, orders := range slices.Sorted(maps.Keys(s.futureDates)) {
-		if orders&permittedOrders != 0 {
-			return s.futureDates[orders]
+		switch date := s.futureDates[orders]; {
+		case orders&permittedOrders == 0:
+		case date.termDays > 0:
+			return fmt.Sprintf("%q plus %d days of its payment term", date.cell, date.termDays)
+		default:
+			return strconv.Quote(date.cell)
 		}
 	}
 	return ""
@@ -92,7 +126,7 @@ func (t *table) checkUnusedDates() (err error) {
 	}
 	for _, cellIndex := range t.listUnusedIndexes() {
 		if date := t.getSurvey().columns[cellIndex].findFutureDate(t.options.DateOrder); date != "" {
-			err = errors.Join(err, fmt.Errorf("%s: the column %q has the future date %q, in at least one reading; "+
+			err = errors.Join(err, fmt.Errorf("%s: the column %q has the future date %s, in at least one reading; "+
 				"pass --column value_date=HEADER if it holds the due dates, "+
 				"or --column value_date= if the debts are due now", t.fileName, t.header[cellIndex], date))
 		}

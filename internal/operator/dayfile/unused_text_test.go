@@ -84,10 +84,7 @@ func TestDueDateWithAnAffixIsRefused(t *testing.T) {
 
 // See journal/bug-import-misses-short-dates.md.
 func TestKnownIssueDueDateInTheFormOfOtherDataIsRefused(t *testing.T) {
-	for _, cell := range []string{
-		"9/15", "270915", "15 Eyl 27 Çar", "15EYL27", "Eyl 15, 2027", "2027. szept. 15., szerda",
-		"15 de setembre del 2027",
-	} {
+	for _, cell := range []string{"9/15", "270915", "15 Eylül 27 Çar", "Eylül 15, 2027", "15 desembre del 2027"} {
 		t.Run(cell, func(t *testing.T) {
 			options := ReadOptions{Now: testNow, HasAttributes: true}
 			_, err := mixedFormat.NewReader(options).LoadObligations(writeFile(t, buildUnusedColumnFile(cell)))
