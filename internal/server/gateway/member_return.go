@@ -10,17 +10,18 @@ import (
 // A command can reach the registry long after its call has ended. One that adds a removed name therefore says which
 // removals its gateway knew of, and undoes no later one.
 
-// addRemovedNames registers those of names that matches has as removed, and updates matches. A member's own token,
+// addRemovedNames registers those of members that matches has as removed, and updates matches. A member's own token,
 // which lasts until the end of its removal, adds none.
 func (d *memberDirectory) addRemovedNames(
-	ctx context.Context, names []string, additions map[string]memberReference, matches map[string]memberMatch,
+	ctx context.Context, members []*pb.MemberName, additions map[string]memberReference, matches map[string]memberMatch,
 ) *pb.Error {
-	var removedNames []string
+	var removedNames []*pb.MemberName
 	returns := map[string]memberReference{}
-	for _, name := range names {
+	for _, member := range members {
+		name := member.Name
 		if addition, isNew := additions[name]; isNew && matches[name].isRemoved {
 			addition.knownRemovalSequence = new(matches[name].removalSequence)
-			removedNames, returns[name] = append(removedNames, name), addition
+			removedNames, returns[name] = append(removedNames, member), addition
 		}
 	}
 	if len(removedNames) == 0 || newActionTemplate(ctx) == nil {
@@ -40,7 +41,7 @@ func (d *memberDirectory) addRemovedNames(
 func (d *memberDirectory) undoRemoval(ctx context.Context, name string, removalSequence uint64) *pb.Error {
 	addition := newMemberAddition(name)
 	addition.knownRemovalSequence = &removalSequence
-	matches, err := d.matchPage(ctx, []string{name}, map[string]memberReference{name: addition})
+	matches, err := d.matchPage(ctx, []*pb.MemberName{newMemberName(name)}, map[string]memberReference{name: addition})
 	switch match := matches[name]; {
 	case err != nil || match.member == name:
 		return err

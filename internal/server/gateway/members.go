@@ -100,17 +100,23 @@ func (d *memberDirectory) resolveMembers(
 ) func(memberReference) *pb.Error {
 	// additions has the first reference that may register each name. The other names are looked up.
 	additions, isUncached := map[string]memberReference{}, map[string]bool{}
-	var names []string
+	var names, uncachedNames []string
 	for _, reference := range references {
 		if !reference.isAddition && d.cache.hasNames(reference.name) {
 			continue
 		}
 		if !isUncached[reference.name] {
-			names, isUncached[reference.name] = append(names, reference.name), true
+			uncachedNames, isUncached[reference.name] = append(uncachedNames, reference.name), true
 		}
 		if _, isListed := additions[reference.name]; !isListed &&
 			d.mayRegister(reference) && swap.ValidateNewName(reference.field, reference.name) == nil {
-			additions[reference.name] = reference
+			names, additions[reference.name] = append(names, reference.name), reference
+		}
+	}
+	// The look-ups follow the additions, whose order decides between look-alikes.
+	for _, name := range uncachedNames {
+		if _, isNew := additions[name]; !isNew {
+			names = append(names, name)
 		}
 	}
 	var matches map[string]memberMatch
@@ -121,6 +127,8 @@ func (d *memberDirectory) resolveMembers(
 			// A name with an account is a member, so known members need no registry, even on a new gateway.
 			d.cacheAccountNames(ctx)
 			d.cacheNotedMembers(ctx, names)
+		} else {
+			d.markRemovedPayees(ctx, references, additions, matches)
 		}
 	}
 	return func(reference memberReference) *pb.Error {
@@ -211,33 +219,51 @@ func (d *memberDirectory) matchNames(
 	}
 	matches := make(map[string]memberMatch, len(names))
 	for page := range slices.Chunk(names, maxMatchedNames) {
-		pageMatches, err := d.matchPage(ctx, page, additions)
-		if err == nil {
-			err = d.addRemovedNames(ctx, page, additions, pageMatches)
-		}
-		if err != nil {
+		if err := d.matchSegments(ctx, page, additions, matches); err != nil {
 			if len(matches) > 0 {
-				// The earlier pages may have added members.
+				// The earlier segments may have added members.
 				err = pb.NewError(codeUnavailable, "%s", err.Message)
 			}
 			return nil, err
 		}
-		maps.Copy(matches, pageMatches)
 	}
 	return matches, nil
 }
 
+// matchSegments adds the answers for one page of names to matches.
+func (d *memberDirectory) matchSegments(
+	ctx context.Context, names []string, additions map[string]memberReference, matches map[string]memberMatch,
+) *pb.Error {
+	members, err := d.buildMemberNames(ctx, names)
+	if err != nil {
+		return err
+	}
+	segments, err := d.splitPage(ctx, members, additions)
+	if err != nil {
+		return err
+	}
+	for _, segment := range segments {
+		segmentMatches, err := d.matchPage(ctx, segment, additions)
+		if err == nil {
+			err = d.addRemovedNames(ctx, segment, additions, segmentMatches)
+		}
+		if err != nil {
+			return err
+		}
+		maps.Copy(matches, segmentMatches)
+	}
+	return nil
+}
+
 func (d *memberDirectory) matchPage(
-	ctx context.Context, names []string, additions map[string]memberReference,
+	ctx context.Context, members []*pb.MemberName, additions map[string]memberReference,
 ) (map[string]memberMatch, *pb.Error) {
 	action := newActionTemplate(ctx)
 	var newNames, lookupNames []*pb.MemberName
 	var callKey string
-	members, err := d.buildMemberNames(ctx, names)
-	if err != nil {
-		return nil, err
-	}
-	for _, member := range members {
+	names := make([]string, len(members))
+	for index, member := range members {
+		names[index] = member.Name
 		if addition, isNew := additions[member.Name]; isNew {
 			member.RequestKey = addition.requestKey
 			member.ListsAddition = addition.isAddition || addition.listsAddition
@@ -254,6 +280,7 @@ func (d *memberDirectory) matchPage(
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
 	var registered, found *pb.RegistryResult
+	var err *pb.Error
 	if len(newNames) > 0 {
 		kind := &pb.RegistryCommand_RegisterMembers{RegisterMembers: &pb.MemberNames{Names: newNames}}
 		registered, err = d.executeCommand(ctx, &pb.RegistryCommand{Kind: kind, Action: action, CallKey: callKey})

@@ -1,11 +1,10 @@
 package gateway_test
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // startWithRemovedMember funds "payer", and removes "acme", which keeps its empty accounts.
@@ -19,33 +18,41 @@ func startWithRemovedMember(t *testing.T) *fixture {
 	return f
 }
 
-func TestKnownIssueRejectedDepositAdmitsNoTransferToARemovedMember(t *testing.T) {
-	f, ctx := startWithRemovedMember(t), newTestContext(t)
-	f.applyWrites(t, newDeposit(1, "Acme", "look-alike", 1))
-	response, err := f.operator.WriteBatch(ctx, &pb.WriteBatchRequest{Writes: []*pb.Write{
-		newDeposit(1, "acme", "rejected", 1),
-		{Kind: &pb.Write_Transfer{
-			Transfer: &pb.TransferRequest{Ledger: 1, Payer: "payer", Payee: "acme", Amount: 70, RequestId: "transfer"},
-		}},
-	}})
-	requireNoError(t, err)
-	if response.Results[0].Error == nil {
-		t.Fatalf("results=%v, expected the rejection of the deposit", response.Results)
-	}
-	if response.Results[1].Error == nil {
-		err = fmt.Errorf("results=%v, expected the rejection of the transfer", response.Results)
-	}
-	knownissue.ExpectFailure(t, "expected the rejection of the transfer", err)
+func newTransferTo(ledger uint32, payee string) *pb.Write {
+	transfer := &pb.TransferRequest{Ledger: ledger, Payer: "payer", Payee: payee, Amount: 1, RequestId: "to " + payee}
+	return &pb.Write{Kind: &pb.Write_Transfer{Transfer: transfer}}
 }
 
-func TestKnownIssueBatchAddsARemovedNameBeforeALaterLookalike(t *testing.T) {
-	f, ctx := startWithRemovedMember(t), newTestContext(t)
-	response, err := f.operator.WriteBatch(ctx, &pb.WriteBatchRequest{
-		Writes: []*pb.Write{newDeposit(1, "acme", "first", 1), newDeposit(1, "Acme", "second", 1)},
-	})
+// expectBatchCodes sends writes as one batch. The code of an accepted write is ERROR_CODE_UNSPECIFIED.
+func (f *fixture) expectBatchCodes(t *testing.T, writes []*pb.Write, expected ...pb.ErrorCode) {
+	t.Helper()
+	response, err := f.operator.WriteBatch(newTestContext(t), &pb.WriteBatchRequest{Writes: writes})
 	requireNoError(t, err)
-	if response.Results[0].Error != nil || response.Results[1].Error == nil {
-		err = fmt.Errorf("results=%v, expected only the first deposit", response.Results)
+	hasCode := func(result *pb.WriteResult, code pb.ErrorCode) bool { return result.Error.GetCode() == code }
+	if !slices.EqualFunc(response.Results, expected, hasCode) {
+		t.Errorf("results=%v, expected codes=%v", response.Results, expected)
 	}
-	knownissue.ExpectFailure(t, "expected only the first deposit", err)
+}
+
+func TestRejectedDepositAdmitsNoTransferToARemovedMember(t *testing.T) {
+	const invalidArgument = pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+	f := startWithRemovedMember(t)
+	f.applyWrites(t, newDeposit(1, "Acme", "look-alike", 1))
+	// "ACME" has never been a member, so the ledger rejects its transfer.
+	f.expectBatchCodes(t, []*pb.Write{
+		newDeposit(1, "acme", "removed", 1), newTransferTo(1, "acme"),
+		newDeposit(1, "ACME", "unknown", 1), newTransferTo(1, "ACME"),
+	}, invalidArgument, invalidArgument, invalidArgument, pb.ErrorCode_ERROR_CODE_NOT_FOUND)
+}
+
+func TestBatchAddsARemovedNameBeforeALaterLookalike(t *testing.T) {
+	const accepted, invalidArgument = pb.ErrorCode_ERROR_CODE_UNSPECIFIED, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+	f := startWithRemovedMember(t)
+	f.expectBatchCodes(t, []*pb.Write{
+		newDeposit(1, "acme", "first", 1), newDeposit(1, "Acme", "second", 1), newDeposit(1, "other", "third", 1),
+	}, accepted, invalidArgument, accepted)
+	// A reference on another ledger does not change the order of the additions.
+	f.expectBatchCodes(t, []*pb.Write{
+		newTransferTo(2, "Beta"), newDeposit(1, "beta", "fourth", 1), newDeposit(1, "Beta", "fifth", 1),
+	}, pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS, accepted, invalidArgument)
 }
