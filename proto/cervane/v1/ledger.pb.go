@@ -604,9 +604,12 @@ type Reapplication struct {
 	AwaitedRequestId string `protobuf:"bytes,4,opt,name=awaited_request_id,json=awaitedRequestId,proto3" json:"awaited_request_id,omitempty"`
 	// For configure_account: the ledgers beyond its ledger_count have inherited the change from another ledger. From
 	// version 5 on, it then applies although the cluster has grown.
-	IsInherited   bool `protobuf:"varint,5,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsInherited bool `protobuf:"varint,5,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
+	// For configure_account on an added ledger. From version 6 on, the command is a duplicate if another one has set any
+	// of its controls since the ledger inherited them.
+	KeepsChangedControls bool `protobuf:"varint,6,opt,name=keeps_changed_controls,json=keepsChangedControls,proto3" json:"keeps_changed_controls,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Reapplication) Reset() {
@@ -670,6 +673,13 @@ func (x *Reapplication) GetAwaitedRequestId() string {
 func (x *Reapplication) GetIsInherited() bool {
 	if x != nil {
 		return x.IsInherited
+	}
+	return false
+}
+
+func (x *Reapplication) GetKeepsChangedControls() bool {
+	if x != nil {
+		return x.KeepsChangedControls
 	}
 	return false
 }
@@ -5215,13 +5225,14 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\trejection\x18F \x01(\v2\x11.cervane.v1.ErrorR\trejection\x12?\n" +
 	"\rreapplication\x18P \x01(\v2\x19.cervane.v1.ReapplicationR\rreapplicationB\x06\n" +
 	"\x04kindJ\x04\b\t\x10\n" +
-	"J\x04\b\f\x10\r\"\xe4\x01\n" +
+	"J\x04\b\f\x10\r\"\x9a\x02\n" +
 	"\rReapplication\x12'\n" +
 	"\x05actor\x18\x01 \x01(\v2\x11.cervane.v1.ActorR\x05actor\x125\n" +
 	"\boriginal\x18\x02 \x01(\v2\x19.cervane.v1.LedgerCommandR\boriginal\x12\"\n" +
 	"\rhas_no_effect\x18\x03 \x01(\bR\vhasNoEffect\x12,\n" +
 	"\x12awaited_request_id\x18\x04 \x01(\tR\x10awaitedRequestId\x12!\n" +
-	"\fis_inherited\x18\x05 \x01(\bR\visInherited\"\xf0\x03\n" +
+	"\fis_inherited\x18\x05 \x01(\bR\visInherited\x124\n" +
+	"\x16keeps_changed_controls\x18\x06 \x01(\bR\x14keepsChangedControls\"\xf0\x03\n" +
 	"\fLedgerResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x126\n" +

@@ -690,6 +690,16 @@ func (m *Reapplication) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsChangedControls {
+		i--
+		if m.KeepsChangedControls {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsInherited {
 		i--
 		if m.IsInherited {
@@ -5298,6 +5308,9 @@ func (m *Reapplication) SizeVT() (n int) {
 	if m.IsInherited {
 		n += 2
 	}
+	if m.KeepsChangedControls {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8583,6 +8596,26 @@ func (m *Reapplication) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsInherited = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsChangedControls", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsChangedControls = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
