@@ -45,10 +45,7 @@ the ledger's used ID, and answer with it if the digest matches.
 ## Still open
 
 - An independent test found that a reuse overwrites the digest of an unclaimed cycle, and a gateway learns of the withdrawal only from the shard
-  (`TestKnownIssueRefusalIsReadWithoutItsShardAfterALossAndAReuse`). The shard also adopts a deferred marker's reason without reading its digest;
-  that case has no test. Not tried: keep the first digest, and read the marker's.
+  (`TestKnownIssueRefusalIsReadWithoutItsShardAfterALossAndAReuse`). Not tried: keep the first digest.
 - A deferred marker has no hashlock, so its repetition gets a new cycle ID (`TestKnownIssueRefusalWithOnlyMarkersKeepsItsCycleIDAfterAShardsLoss`).
   Not tried: store it in the marker.
-- A reuse wholly on other ledgers meets no trace of the first cycle, and takes the ID
-  (`TestKnownIssueReuseOnOtherLedgersAfterAShardsLossIsAConflict`). Only the first cycle's ledgers know the ID. So the shard would have to ask every
-  ledger about every submission for `id_retention`, and one ledger's outage would stop them all, although other ledgers must keep settling.
+- A reuse wholly on other ledgers [takes the ID](bug-refusal-lost-with-shard.md#still-open) while all of the first cycle's are unreachable.

@@ -22,16 +22,10 @@ paused past it was `REFUSED` with another reason. Now the used ID stores the sec
 [an ID just past `id_retention`](bug-late-marker-outlives-id.md).
 
 **Limit.** If the shard reaches only ledgers without a trace of the first cycle, its refusal can have
-[another reason](bug-one-id-two-verdicts.md). A refusal that reached no ledger is lost with the shard's data.
+[another reason](bug-one-id-two-verdicts.md). A refusal that reached none of its ledgers needed [another fix](bug-refusal-lost-with-shard.md).
 
 **Tests.** `TestRepetitionAfterAShardsLossKeepsAnUnsettledOutcome`, `TestRepetitionEndsAfterTheShardAndALedgerLostTheCycle`,
 `TestExpiredRefusalGetsNoOtherReasonAfterAShardsLoss`.
 
 **Unreproduced lead** of an independent test, by reading. After a shard's accepted loss, `joinAttempts` may merge two cycles' locks into
 `REFUNDED` if the shard stops before it cancels the second.
-
-## Still open
-
-The repetition of a refusal that reached no ledger settles (`TestKnownIssueRefusalWithoutALedgerSurvivesTheShardsLoss`). No surviving group
-has a trace of it, so it equals a new submission. Only a copy outside the shard before the answer would prevent that, which has not been
-tried.

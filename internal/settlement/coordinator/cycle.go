@@ -41,6 +41,9 @@ type cycle struct {
 	record    Record
 	// allocations has those that the ledgers chose for the pair legs. They alias the ledgers' answers.
 	allocations [swap.MaxHops]wire.Allocations
+	// earlierUse and otherMarkers are nil unless readEarlierUse or markOtherLedgers needs them.
+	earlierUse   *earlierUse
+	otherMarkers *broadcast
 }
 
 // attemptProgress is the part of a cycle that starts afresh with each attempt.

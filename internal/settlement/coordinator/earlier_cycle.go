@@ -37,12 +37,17 @@ func (d *Driver) withdrawReuse(c *cycle, derived *pb.Cycle) (isWithdrawn bool) {
 			c.isEarlierCycle(derived) && stored != 0 && stored != digest && swap.HasLegInState(view.Record, pb.LegClaimed)
 	}
 	if isWithdrawn {
-		d.proposeDecision(c, proposal{
-			kind: proposalOutcome, status: pb.CycleStatus_CYCLE_STATUS_REFUSED, reason: c.record.reason,
-			rivalDigest: wire.BuildLostCycleDigest(digest),
-		})
+		d.proposeWithdrawal(c)
 	}
 	return isWithdrawn
+}
+
+// proposeWithdrawal withdraws c, whose ID is that of a cycle that the shard has lost.
+func (d *Driver) proposeWithdrawal(c *cycle) {
+	d.proposeDecision(c, proposal{
+		kind: proposalOutcome, status: pb.CycleStatus_CYCLE_STATUS_REFUSED, reason: c.record.reason,
+		rivalDigest: wire.BuildLostCycleDigest(c.record.computeMarkerDigest()),
+	})
 }
 
 // resolveLostLegs is endLostCycle for derived, an earlier cycle on the ledgers of c. It makes the

@@ -44,6 +44,8 @@ type Call struct {
 	markers []task
 	// digests replaces tasks in a call of takeDigestCalls.
 	digests []task
+	// broadcasts replaces tasks in a call of appendBroadcastCalls.
+	broadcasts []task
 }
 
 // link is the Driver's connection to one ledger.
@@ -60,6 +62,8 @@ type link struct {
 	markers []task
 	// digests holds those of sendDigests that have yet to be sent.
 	digests []*digestBatch
+	// broadcasts holds the tasks of advanceBroadcast that have yet to be sent.
+	broadcasts [callKindCount][]task
 }
 
 // appendCalls appends what may be sent to target now. An unavailable ledger
@@ -74,7 +78,7 @@ func (d *Driver) appendCalls(calls []*Call, target *link) []*Call {
 		queue.retried = d.resumeTasks(target, kind, queue.retried)
 		queue.deferred = d.resumeTasks(target, kind, queue.deferred)
 		queue.closeCall()
-		calls = append(calls, target.takeDigestCalls()...)
+		calls = target.appendBroadcastCalls(append(calls, target.takeDigestCalls()...), kind)
 		for _, call := range queue.closedCalls {
 			call.Ledger, call.deadlineMS = target.ledger, d.nowMS+CallTimeoutMS+target.commitDelayMS
 		}
@@ -136,6 +140,9 @@ func (d *Driver) HandleResponse(call *Call, response []byte, nowMS int64) error 
 	case len(call.digests) > 0:
 		call.isFinished = true
 		return d.confirmDigests(call, response)
+	case len(call.broadcasts) > 0:
+		call.isFinished = true
+		return d.confirmBroadcasts(call, response)
 	case len(call.tasks) == 0:
 		call.isFinished = true
 		return d.handleStatus(source, response)

@@ -45,13 +45,17 @@ func newLossCluster(t *testing.T) *lossCluster {
 	c := &lossCluster{t: t, nowMS: 1_800_000_000_000, isCallLost: func(*coordinator.Call) bool { return false }}
 	for _, leg := range lossSubmission.Legs {
 		c.resetLedger(leg.Ledger, 0)
-		deposit := &pb.TransferCommand{RequestId: "deposit", Payer: swap.Issuer, Payee: leg.Payer, Amount: 10}
-		c.executeCommand(leg.Ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Transfer{Transfer: deposit}})
-		post := &pb.PostCommand{Debtor: leg.Payer, Id: "debt", Creditor: leg.Payee, Amount: 10}
-		c.executeCommand(leg.Ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: post}})
+		c.fundLeg(leg)
 	}
 	c.resetShard(0)
 	return c
+}
+
+func (c *lossCluster) fundLeg(leg *pb.Leg) {
+	deposit := &pb.TransferCommand{RequestId: "deposit-" + leg.Payer, Payer: swap.Issuer, Payee: leg.Payer, Amount: 10}
+	c.executeCommand(leg.Ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Transfer{Transfer: deposit}})
+	post := &pb.PostCommand{Debtor: leg.Payer, Id: "debt", Creditor: leg.Payee, Amount: 10}
+	c.executeCommand(leg.Ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: post}})
 }
 
 func (c *lossCluster) resetLedger(id uint32, lossMS int64) {

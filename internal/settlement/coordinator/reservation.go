@@ -41,6 +41,12 @@ func (d *Driver) advanceUndecided(c *cycle) {
 		return
 	}
 	switch allLegs := c.allLegs; {
+	case !d.readEarlierUse(c):
+	case c.getEarlierRefusal() != reasonNone:
+		d.proposeDecision(c, proposal{kind: proposalAbort, reason: c.getEarlierRefusal()})
+	case c.isReuseOnOtherLedgers():
+		// This is also the reason of a reuse that a ledger rejects. advanceAborted withdraws the cycle.
+		d.proposeDecision(c, proposal{kind: proposalAbort, reason: pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE})
 	case c.selectLegs(pb.LegLocked, pb.LegLocked) == allLegs:
 		// A ledger ignores a digest that follows its claim.
 		if d.sendDigests(c, allLegs) {

@@ -79,6 +79,11 @@ func (d *Driver) selectRevealLegs(c *cycle) legSet {
 
 // advanceAborted cancels the legs, reports the outcome and retires the cycle.
 func (d *Driver) advanceAborted(c *cycle) {
+	awaitsEarlierUse := !c.record.hasOutcome() && !d.readEarlierUse(c)
+	if awaitsEarlierUse && c.record.isUnadmitted {
+		// The cycle holds nothing, and its markers need the reason of an earlier refusal.
+		return
+	}
 	if c.record.hasDistantClocks {
 		// The timeouts of a cancellation would make a ledger retain its history for longer.
 		if !d.endUnreachableRefusal(c) {
@@ -95,6 +100,9 @@ func (d *Driver) advanceAborted(c *cycle) {
 		if isReleased && d.sendDigests(c, allLegs) {
 			d.proposeDecision(c, proposal{kind: proposalRetire})
 		}
+	case awaitsEarlierUse:
+	case c.isReuseOnOtherLedgers():
+		d.proposeWithdrawal(c)
 	case d.endUnreachableRefusal(c):
 	case c.refusalMarker == swap.ReasonAbandoned && !c.losses.hasEarlierCycle &&
 		(c.attempt > 0 || !isFinderID(c.record.terms.SubmissionID)):

@@ -116,6 +116,8 @@ func (d *Driver) appendCommand(batch []byte, t task) []byte {
 		if record.reason == reasonNone {
 			// The cycle was revealed too late.
 			command.Reason, command.HasAllLocks = pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED, true
+		} else if record.isUnadmitted {
+			command.Reason = cmp.Or(t.cycle.getEarlierRefusal(), record.reason)
 		}
 	default:
 		command.Kind, command.Reason, command.Superseded = wire.CommandCancel, reasonContention, true

@@ -64,7 +64,7 @@ func (d *Driver) endUnreachableRefusal(c *cycle) (isHandled bool) {
 	}
 	if d.mayHaveLostUsedIDs() {
 		d.flagIfOverdue(c, c.allLegs)
-	} else if c.unreachableDeadline.hasPassed(d.nowMS, unreachableWaitMS) {
+	} else if c.unreachableDeadline.hasPassed(d.nowMS, unreachableWaitMS) && d.markOtherLedgers(c) {
 		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUSED, c.record.reason)
 	}
 	return true

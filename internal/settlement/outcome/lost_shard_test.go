@@ -131,14 +131,6 @@ func TestReuseAfterAShardsLossDoesNotTakeTheID(t *testing.T) {
 	}
 }
 
-func TestKnownIssueReuseOnOtherLedgersAfterAShardsLossIsAConflict(t *testing.T) {
-	cluster, _ := loseClaimedCycle(t, 3, 40*time.Second)
-	reuse := cluster.PostCycle("cycle", 1, sim.Hop{Payer: "erin", Ledger: 4}, sim.Hop{Payer: "frank", Ledger: 4})
-	reuse.DeadlineMs = 1
-	answer := newGateway(t, cluster).submitCycle(reuse)
-	knownissue.ExpectFailure(t, "has answer="+answerDeadline, compareAnswers(answerConflict, answer))
-}
-
 func TestRepetitionAfterAWithdrawnReuseAwaitsItsLedgers(t *testing.T) {
 	cluster, submission := loseClaimedCycle(t, 3, 40*time.Second)
 	g := newGateway(t, cluster)

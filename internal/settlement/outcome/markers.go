@@ -24,6 +24,7 @@ type markerSummary struct {
 }
 
 func (d *derivation) summarizeMarkers(views ledgerViews) (summary markerSummary) {
+	isSameOnOwnLedger := false
 	for _, ledger := range slices.Sorted(maps.Keys(views)) {
 		record, isOwn := views[ledger].Record, slices.Contains(d.ledgers, ledger)
 		summary.hasExpiredOnOwnLedger = summary.hasExpiredOnOwnLedger || isOwn && record.GetExpired()
@@ -34,7 +35,10 @@ func (d *derivation) summarizeMarkers(views ledgerViews) (summary markerSummary)
 		summary.isBlocked = summary.isBlocked || isOwn
 		switch {
 		case record.RefusalDigest == d.digest:
-			summary.same = record
+			// The shard marks other ledgers before it has read a gateway's reason on the submission's own.
+			if isOwn || !isSameOnOwnLedger {
+				summary.same, isSameOnOwnLedger = record, isOwn
+			}
 		case record.RefusalDigest != 0:
 			summary.rival = record
 		}
@@ -96,6 +100,9 @@ func (d *derivation) hasWithdrawnAttempt(cycle *pb.Cycle, views ledgerViews) boo
 		// The caller of a look-up by ID knows no content. It needs the legs if some ledger may hold an escrow.
 		return isStopped && d.ledgers == nil && !isAnyAdmitted
 	}
+	// After a loss, the shard also withdraws a cycle for the waiter's marker on another ledger.
+	isStopped = isStopped || d.withdrawnDigest != 0 && cycle.GetStatus() == pb.CycleStatus_CYCLE_STATUS_REFUSED &&
+		d.summarizeMarkers(views).same != nil
 	return isStopped &&
 		(d.hasRivalMarker(views) || d.hasOtherContent(views) || !swap.MatchesSubmission(cycle, d.submission))
 }

@@ -1,7 +1,6 @@
 package outcome_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -22,19 +21,31 @@ func refuseWithoutLedger2(t *testing.T, cluster *sim.Cluster) *pb.CycleSubmissio
 	return submission
 }
 
-func TestKnownIssueReuseOnALedgerWithoutTheMarkerKeepsTheRefusal(t *testing.T) {
-	repeatAfterReuse := func(g *gateway, submission *pb.CycleSubmission) string {
-		g.submitCycle(halveAmount(submission))
-		return newIsolatedGateway(g.t, g.cluster, g.unreachableLedgers...).submitCycle(submission)
+func repeatAfterReuse(g *gateway, submission *pb.CycleSubmission) string {
+	g.submitCycle(halveAmount(submission))
+	return newIsolatedGateway(g.t, g.cluster, g.unreachableLedgers...).submitCycle(submission)
+}
+
+// checkRefusalAfterTheLedgersReturn has ledger 2 return while the shard is down, so that it gets no deferred marker.
+func checkRefusalAfterTheLedgersReturn(t *testing.T, unreachableLedgers ...uint32) error {
+	cluster := sim.NewCluster(t)
+	submission := refuseWithoutLedger2(t, cluster)
+	cluster.Shard.Kill()
+	cluster.GetLedger(2).IsDown = false
+	cluster.RunFor(10 * time.Second)
+	g := newIsolatedGateway(t, cluster, unreachableLedgers...)
+	return compareAnswers(answerLedgerUnavailable, repeatAfterReuse(g, submission))
+}
+
+func TestRefusalWithoutALedgerIsReadFromTheOtherLedgers(t *testing.T) {
+	if err := checkRefusalAfterTheLedgersReturn(t); err != nil {
+		t.Error(err)
 	}
+}
+
+func TestKnownIssueReuseOnALedgerWithoutTheMarkerKeepsTheRefusal(t *testing.T) {
 	t.Run("the ledger returns while the shard is down", func(t *testing.T) {
-		cluster := sim.NewCluster(t)
-		submission := refuseWithoutLedger2(t, cluster)
-		cluster.Shard.Kill()
-		cluster.GetLedger(2).IsDown = false
-		cluster.RunFor(10 * time.Second)
-		answer := repeatAfterReuse(newIsolatedGateway(t, cluster), submission)
-		knownissue.ExpectFailure(t, "has answer="+answerConflict, compareAnswers(answerLedgerUnavailable, answer))
+		knownissue.ExpectFailure(t, "has answer="+answerConflict, checkRefusalAfterTheLedgersReturn(t, 1, 3, 4))
 	})
 	t.Run("the shard has withdrawn a reuse", func(t *testing.T) {
 		cluster, submission := prepareRefusal(t, 2)
@@ -51,28 +62,6 @@ func TestKnownIssueExpiredOutcomeIsRepeatedAfterAShardsLoss(t *testing.T) {
 	expireLedgerHistory(cluster)
 	answer := newGateway(t, cluster).submitCycle(submission)
 	knownissue.ExpectFailure(t, "has answer="+answerConflict, compareAnswers(answerSettled, answer))
-}
-
-// expectedViolation makes a violation of the simulator's invariants the expected failure, if it contains message.
-type expectedViolation struct {
-	testing.TB
-	message string
-}
-
-func (e expectedViolation) Fatal(arguments ...any) {
-	knownissue.ExpectFailure(e.TB, e.message, errors.New(fmt.Sprint(arguments...)))
-}
-
-func TestKnownIssueRefusalWithoutALedgerSurvivesTheShardsLoss(t *testing.T) {
-	cluster := sim.NewCluster(expectedViolation{t, "is CYCLE_STATUS_SETTLED after it was CYCLE_STATUS_REFUSED"})
-	rollBack := cluster.Shard.SaveState()
-	submission := refuseWithoutLedger2(t, cluster)
-	rollBack()
-	cluster.GetLedger(2).IsDown = false
-	cluster.Shard.Restart()
-	cluster.RunFor(10 * time.Second)
-	answer := newGateway(t, cluster).submitCycle(submission)
-	knownissue.ExpectFailure(t, "has answer="+answerSettled, compareAnswers(answerLedgerUnavailable, answer))
 }
 
 // The audit fails outcome_bound for a cycle that has neither of the two times within its bound.

@@ -1,0 +1,87 @@
+package coordinator_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/outcome"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// lossGateway is the outcome.Environment and outcome.Receiver of one submission to a lossCluster.
+type lossGateway struct {
+	*lossCluster
+	result *pb.SubmitResult
+}
+
+func (g *lossGateway) AddResult(result *pb.SubmitResult) { g.result = result }
+
+func (g *lossGateway) GetTime() time.Time { return time.UnixMilli(g.nowMS) }
+
+func (g *lossGateway) Sleep(_ context.Context, duration time.Duration) { g.runFor(duration) }
+
+func (g *lossGateway) RunConcurrently(taskCount, _ int, run func(index int)) {
+	for index := range taskCount {
+		run(index)
+	}
+}
+
+func (g *lossGateway) QueryLedger(_ context.Context, id uint32, query *pb.LedgerQuery, _ time.Duration) *pb.LedgerQueryResult {
+	result := &pb.LedgerQueryResult{}
+	require.NoError(g.t, result.UnmarshalVT(g.runQuery(id, machine.RoleGateway, pb.Encode(query))))
+	return result
+}
+
+func (g *lossGateway) QueryShard(
+	_ context.Context, _ int, query *pb.CoordinatorQuery, _ time.Duration,
+) *pb.CoordinatorQueryResult {
+	result := &pb.CoordinatorQueryResult{}
+	require.NoError(g.t, result.UnmarshalVT(g.runQuery(0, machine.RoleGateway, pb.Encode(query))))
+	return result
+}
+
+func (g *lossGateway) ExecuteOnLedger(_ context.Context, id uint32, commands []*pb.LedgerCommand, _ time.Duration) {
+	g.applyRequest(id, machine.RoleGateway, pb.Encode(&pb.LedgerRequest{Commands: commands}))
+}
+
+func (g *lossGateway) SubmitToShard(_ int, request *pb.CoordinatorRequest, done func(*pb.CoordinatorResponse, bool)) {
+	response := &pb.CoordinatorResponse{}
+	require.NoError(g.t, response.UnmarshalVT(g.applyRequest(0, machine.RoleGateway, pb.Encode(request))))
+	done(response, false)
+}
+
+// submitThroughGateway returns nil without an answer within a minute.
+func (c *lossCluster) submitThroughGateway(submission *pb.CycleSubmission) *pb.SubmitResult {
+	g := &lossGateway{lossCluster: c}
+	settings := outcome.Settings{FirstTimeout: 30 * time.Second, Stagger: 30 * time.Second, MaxInFlightCycles: 10}
+	tracker := outcome.NewResolver(g, 2, swap.Shards{Count: 1}).NewTracker(outcome.TrackerConfig{
+		Shard: 1, GetSettings: func() outcome.Settings { return settings },
+		OnRegistered: func(int) {}, OnAnswered: func(time.Duration) {}, OnDerived: func() {},
+	})
+	batch := &outcome.Batch{Receiver: g}
+	batch.AddSubmission(submission, 0)
+	tracker.TrackBatch(batch)
+	for deadlineMS := c.nowMS + 60_000; g.result == nil && c.nowMS < deadlineMS; c.runFor(outcome.CheckInterval) {
+		tracker.CheckWaiters(c.t.Context())
+	}
+	return g.result
+}
+
+func TestLostRefusalIsRepeatedAfterAReuse(t *testing.T) {
+	for name, id := range map[string]uint32{"on the marked ledger": 1, "on the refused cycle's ledger": 2} {
+		t.Run(name, func(t *testing.T) {
+			c, submission := loseRefusal(t)
+			reuse := c.prepareLocalCycle(id)
+			reuse.NoWait = true
+			require.NoError(t, c.checkAnswer(reuse, time.Second, answerConflict))
+			result := c.submitThroughGateway(submission)
+			if result.GetCycle().GetReason() != pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE {
+				t.Errorf("result={%v}, expected %s", result, answerRefused)
+			}
+		})
+	}
+}
