@@ -21,6 +21,15 @@ other test's heartbeats.
 ## A second failure in that package
 
 `TestExportStartsWithManifestAlone` failed once with `-race`: its group took 3 s to start, and its leader resigned during the export, which
-then returned an error. The tests of `storage/history` were writing their largest records to the same disk. That cause is inferred from the log and
-was not reproduced: a later probe saw no sync above 53 ms.
-CI now runs the storage tests apart from those with real elections. No test has changed.
+then returned an error.
+
+**First attempt.** The tests of `storage/history` were writing their largest records to the same disk, so CI now runs them apart. A probe saw no
+sync above 53 ms, so that cause is unconfirmed.
+
+**Likely cause.** `TestLargeRecordIsSentInPartsAndDeliveredWhole` ran in parallel in the same process. In three alternating pairs of runs on a loaded
+machine, the longest stop-the-world pause was 198 to 209 ms with that test, and 25 to 37 ms without it. The export test took 2.4 to 6.6 s, against
+1.1 to 2.3 s. The failure itself did not repeat.
+Alone, that test had three to five elections in each of 12 runs with `-race`.
+
+**Fix.** As above: the test is unchanged and runs without the detector. `TestLargeRecordIsDeliveredWithAStableLeader` makes the same assertions
+with it, and is not parallel.

@@ -12,7 +12,15 @@ import (
 
 func TestLargeRecordIsSentInPartsAndDeliveredWhole(t *testing.T) {
 	t.Parallel()
-	g := startGroup(t, nil)
+	checkLargeRecordDelivery(t, startGroup(t, nil))
+}
+
+// This test is not parallel, for the same reason as TestPayloadSizeLimitWithAStableLeader.
+func TestLargeRecordIsDeliveredWithAStableLeader(t *testing.T) {
+	checkLargeRecordDelivery(t, startGroup(t, configureStableLeader))
+}
+
+func checkLargeRecordDelivery(t *testing.T, g *testGroup) {
 	// The record is the payload and a line break, one byte above maxWholeRecordBytes.
 	payload := bytes.Repeat([]byte("01234567"), maxWholeRecordBytes/8)
 	g.addKey("before")

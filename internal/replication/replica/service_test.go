@@ -201,8 +201,10 @@ func TestPayloadSizeLimit(t *testing.T) {
 // Under the race detector, copies of the largest payload stall the whole process for longer than
 // defaultElectionTimeout. This test is therefore not parallel, and its leader does not change.
 func TestPayloadSizeLimitWithAStableLeader(t *testing.T) {
-	checkPayloadSizeLimit(t, startGroup(t, func(config *Config) { config.ElectionTimeout = 20 * time.Second }))
+	checkPayloadSizeLimit(t, startGroup(t, configureStableLeader))
 }
+
+func configureStableLeader(config *Config) { config.ElectionTimeout = 20 * time.Second }
 
 func checkPayloadSizeLimit(t *testing.T, g *testGroup) {
 	if ordinal := g.addKey(strings.Repeat("x", MaxPayloadBytes)); ordinal != 1 {
