@@ -1811,6 +1811,7 @@ type RecordAnswersCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SubmissionIds []string               `protobuf:"bytes,1,rep,name=submission_ids,json=submissionIds,proto3" json:"submission_ids,omitempty"`
 	Settlements   []*SettlementRecord    `protobuf:"bytes,3,rep,name=settlements,proto3" json:"settlements,omitempty"`
+	Refunds       []*RefundRecord        `protobuf:"bytes,4,rep,name=refunds,proto3" json:"refunds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1859,6 +1860,66 @@ func (x *RecordAnswersCommand) GetSettlements() []*SettlementRecord {
 	return nil
 }
 
+func (x *RecordAnswersCommand) GetRefunds() []*RefundRecord {
+	if x != nil {
+		return x.Refunds
+	}
+	return nil
+}
+
+// RefundRecord names a cycle that a gateway has derived as REFUNDED. Any ledger may hold it, and only reads use it.
+type RefundRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CycleId       string                 `protobuf:"bytes,1,opt,name=cycle_id,json=cycleId,proto3" json:"cycle_id,omitempty"`
+	FinishedAtMs  int64                  `protobuf:"varint,2,opt,name=finished_at_ms,json=finishedAtMs,proto3" json:"finished_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefundRecord) Reset() {
+	*x = RefundRecord{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefundRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefundRecord) ProtoMessage() {}
+
+func (x *RefundRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefundRecord.ProtoReflect.Descriptor instead.
+func (*RefundRecord) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RefundRecord) GetCycleId() string {
+	if x != nil {
+		return x.CycleId
+	}
+	return ""
+}
+
+func (x *RefundRecord) GetFinishedAtMs() int64 {
+	if x != nil {
+		return x.FinishedAtMs
+	}
+	return 0
+}
+
 // SettlementRecord names a cycle of which the sender has read a claim of every leg.
 type SettlementRecord struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1871,7 +1932,7 @@ type SettlementRecord struct {
 
 func (x *SettlementRecord) Reset() {
 	*x = SettlementRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1944,7 @@ func (x *SettlementRecord) String() string {
 func (*SettlementRecord) ProtoMessage() {}
 
 func (x *SettlementRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1957,7 @@ func (x *SettlementRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlementRecord.ProtoReflect.Descriptor instead.
 func (*SettlementRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SettlementRecord) GetSubmissionId() string {
@@ -1925,7 +1986,7 @@ type RecordDigestsCommand struct {
 
 func (x *RecordDigestsCommand) Reset() {
 	*x = RecordDigestsCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +1998,7 @@ func (x *RecordDigestsCommand) String() string {
 func (*RecordDigestsCommand) ProtoMessage() {}
 
 func (x *RecordDigestsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2011,7 @@ func (x *RecordDigestsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordDigestsCommand.ProtoReflect.Descriptor instead.
 func (*RecordDigestsCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecordDigestsCommand) GetSubmissionIds() []string {
@@ -1979,7 +2040,7 @@ type LegacyMarkers struct {
 
 func (x *LegacyMarkers) Reset() {
 	*x = LegacyMarkers{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2052,7 @@ func (x *LegacyMarkers) String() string {
 func (*LegacyMarkers) ProtoMessage() {}
 
 func (x *LegacyMarkers) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2065,7 @@ func (x *LegacyMarkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyMarkers.ProtoReflect.Descriptor instead.
 func (*LegacyMarkers) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LegacyMarkers) GetSubmissionIds() []string {
@@ -2033,7 +2094,7 @@ type RefusalPosition struct {
 
 func (x *RefusalPosition) Reset() {
 	*x = RefusalPosition{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2106,7 @@ func (x *RefusalPosition) String() string {
 func (*RefusalPosition) ProtoMessage() {}
 
 func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2119,7 @@ func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalPosition.ProtoReflect.Descriptor instead.
 func (*RefusalPosition) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RefusalPosition) GetShard() uint32 {
@@ -2086,7 +2147,7 @@ type RefusalQueueRecord struct {
 
 func (x *RefusalQueueRecord) Reset() {
 	*x = RefusalQueueRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2159,7 @@ func (x *RefusalQueueRecord) String() string {
 func (*RefusalQueueRecord) ProtoMessage() {}
 
 func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2172,7 @@ func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalQueueRecord.ProtoReflect.Descriptor instead.
 func (*RefusalQueueRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RefusalQueueRecord) GetAddedCount() uint64 {
@@ -2143,7 +2204,7 @@ type RetainCommand struct {
 
 func (x *RetainCommand) Reset() {
 	*x = RetainCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2216,7 @@ func (x *RetainCommand) String() string {
 func (*RetainCommand) ProtoMessage() {}
 
 func (x *RetainCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2229,7 @@ func (x *RetainCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainCommand.ProtoReflect.Descriptor instead.
 func (*RetainCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RetainCommand) GetShard() uint32 {
@@ -2213,7 +2274,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2286,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2299,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LockCommand) GetHashlock() []byte {
@@ -2285,7 +2346,7 @@ type ClaimCommand struct {
 
 func (x *ClaimCommand) Reset() {
 	*x = ClaimCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2358,7 @@ func (x *ClaimCommand) String() string {
 func (*ClaimCommand) ProtoMessage() {}
 
 func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2371,7 @@ func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommand.ProtoReflect.Descriptor instead.
 func (*ClaimCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ClaimCommand) GetSecret() []byte {
@@ -2360,7 +2421,7 @@ type RelayCommand struct {
 
 func (x *RelayCommand) Reset() {
 	*x = RelayCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2433,7 @@ func (x *RelayCommand) String() string {
 func (*RelayCommand) ProtoMessage() {}
 
 func (x *RelayCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2446,7 @@ func (x *RelayCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCommand.ProtoReflect.Descriptor instead.
 func (*RelayCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RelayCommand) GetSourceLedger() uint32 {
@@ -2453,7 +2514,7 @@ type ReleaseHeldCommand struct {
 
 func (x *ReleaseHeldCommand) Reset() {
 	*x = ReleaseHeldCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2526,7 @@ func (x *ReleaseHeldCommand) String() string {
 func (*ReleaseHeldCommand) ProtoMessage() {}
 
 func (x *ReleaseHeldCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2539,7 @@ func (x *ReleaseHeldCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHeldCommand.ProtoReflect.Descriptor instead.
 func (*ReleaseHeldCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReleaseHeldCommand) GetSecrets() [][]byte {
@@ -2517,7 +2578,7 @@ type LockEvidence struct {
 
 func (x *LockEvidence) Reset() {
 	*x = LockEvidence{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2590,7 @@ func (x *LockEvidence) String() string {
 func (*LockEvidence) ProtoMessage() {}
 
 func (x *LockEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2603,7 @@ func (x *LockEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockEvidence.ProtoReflect.Descriptor instead.
 func (*LockEvidence) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LockEvidence) GetLockedLegs() uint32 {
@@ -2601,7 +2662,7 @@ type LedgerQuery struct {
 
 func (x *LedgerQuery) Reset() {
 	*x = LedgerQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2674,7 @@ func (x *LedgerQuery) String() string {
 func (*LedgerQuery) ProtoMessage() {}
 
 func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2687,7 @@ func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQuery.ProtoReflect.Descriptor instead.
 func (*LedgerQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LedgerQuery) GetKind() isLedgerQuery_Kind {
@@ -3035,7 +3096,7 @@ type HeldSwapsQuery struct {
 
 func (x *HeldSwapsQuery) Reset() {
 	*x = HeldSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3108,7 @@ func (x *HeldSwapsQuery) String() string {
 func (*HeldSwapsQuery) ProtoMessage() {}
 
 func (x *HeldSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3121,7 @@ func (x *HeldSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwapsQuery.ProtoReflect.Descriptor instead.
 func (*HeldSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HeldSwapsQuery) GetSwaps() []*HeldSwap {
@@ -3090,7 +3151,7 @@ type HeldSwap struct {
 
 func (x *HeldSwap) Reset() {
 	*x = HeldSwap{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3163,7 @@ func (x *HeldSwap) String() string {
 func (*HeldSwap) ProtoMessage() {}
 
 func (x *HeldSwap) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3176,7 @@ func (x *HeldSwap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwap.ProtoReflect.Descriptor instead.
 func (*HeldSwap) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *HeldSwap) GetHashlock() []byte {
@@ -3157,7 +3218,7 @@ type HeldSwapsAnswer struct {
 
 func (x *HeldSwapsAnswer) Reset() {
 	*x = HeldSwapsAnswer{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3230,7 @@ func (x *HeldSwapsAnswer) String() string {
 func (*HeldSwapsAnswer) ProtoMessage() {}
 
 func (x *HeldSwapsAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +3243,7 @@ func (x *HeldSwapsAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwapsAnswer.ProtoReflect.Descriptor instead.
 func (*HeldSwapsAnswer) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HeldSwapsAnswer) GetLedger() uint32 {
@@ -3215,7 +3276,7 @@ type SwapEvidence struct {
 
 func (x *SwapEvidence) Reset() {
 	*x = SwapEvidence{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3288,7 @@ func (x *SwapEvidence) String() string {
 func (*SwapEvidence) ProtoMessage() {}
 
 func (x *SwapEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3301,7 @@ func (x *SwapEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapEvidence.ProtoReflect.Descriptor instead.
 func (*SwapEvidence) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SwapEvidence) GetSecret() []byte {
@@ -3286,7 +3347,7 @@ type ForwardedQuery struct {
 
 func (x *ForwardedQuery) Reset() {
 	*x = ForwardedQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3298,7 +3359,7 @@ func (x *ForwardedQuery) String() string {
 func (*ForwardedQuery) ProtoMessage() {}
 
 func (x *ForwardedQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3311,7 +3372,7 @@ func (x *ForwardedQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedQuery.ProtoReflect.Descriptor instead.
 func (*ForwardedQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ForwardedQuery) GetLedger() uint32 {
@@ -3353,7 +3414,7 @@ type LegProgressQuery struct {
 
 func (x *LegProgressQuery) Reset() {
 	*x = LegProgressQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3426,7 @@ func (x *LegProgressQuery) String() string {
 func (*LegProgressQuery) ProtoMessage() {}
 
 func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3439,7 @@ func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegProgressQuery.ProtoReflect.Descriptor instead.
 func (*LegProgressQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LegProgressQuery) GetHashlocks() []byte {
@@ -3399,7 +3460,7 @@ type LedgerStatusQuery struct {
 
 func (x *LedgerStatusQuery) Reset() {
 	*x = LedgerStatusQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +3472,7 @@ func (x *LedgerStatusQuery) String() string {
 func (*LedgerStatusQuery) ProtoMessage() {}
 
 func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3424,7 +3485,7 @@ func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatusQuery.ProtoReflect.Descriptor instead.
 func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LedgerStatusQuery) GetAfterRevocationSequence() uint64 {
@@ -3444,7 +3505,7 @@ type PostsQuery struct {
 
 func (x *PostsQuery) Reset() {
 	*x = PostsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3456,7 +3517,7 @@ func (x *PostsQuery) String() string {
 func (*PostsQuery) ProtoMessage() {}
 
 func (x *PostsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3469,7 +3530,7 @@ func (x *PostsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostsQuery.ProtoReflect.Descriptor instead.
 func (*PostsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PostsQuery) GetPosts() []*PostCommand {
@@ -3489,7 +3550,7 @@ type DepositsQuery struct {
 
 func (x *DepositsQuery) Reset() {
 	*x = DepositsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3501,7 +3562,7 @@ func (x *DepositsQuery) String() string {
 func (*DepositsQuery) ProtoMessage() {}
 
 func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3514,7 +3575,7 @@ func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositsQuery.ProtoReflect.Descriptor instead.
 func (*DepositsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DepositsQuery) GetDeposits() []*TransferCommand {
@@ -3534,7 +3595,7 @@ type OpenStateQuery struct {
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3546,7 +3607,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3559,7 +3620,7 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *OpenStateQuery) GetAsDebtGraph() bool {
@@ -3581,7 +3642,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3654,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3667,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -3655,7 +3716,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3667,7 +3728,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3680,7 +3741,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -3770,7 +3831,7 @@ type ObligationKey struct {
 
 func (x *ObligationKey) Reset() {
 	*x = ObligationKey{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3782,7 +3843,7 @@ func (x *ObligationKey) String() string {
 func (*ObligationKey) ProtoMessage() {}
 
 func (x *ObligationKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3795,7 +3856,7 @@ func (x *ObligationKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKey.ProtoReflect.Descriptor instead.
 func (*ObligationKey) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ObligationKey) GetDebtor() string {
@@ -3821,7 +3882,7 @@ type ObligationKeysQuery struct {
 
 func (x *ObligationKeysQuery) Reset() {
 	*x = ObligationKeysQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3833,7 +3894,7 @@ func (x *ObligationKeysQuery) String() string {
 func (*ObligationKeysQuery) ProtoMessage() {}
 
 func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3846,7 +3907,7 @@ func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKeysQuery.ProtoReflect.Descriptor instead.
 func (*ObligationKeysQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ObligationKeysQuery) GetKeys() []*ObligationKey {
@@ -3865,13 +3926,15 @@ type SubmissionsQuery struct {
 	CursorsOnly bool `protobuf:"varint,60,opt,name=cursors_only,json=cursorsOnly,proto3" json:"cursors_only,omitempty"`
 	// Fills SubmissionRecord.answered_at_ms, at the cost of a read of the history for each ID.
 	WithAnswerTimes bool `protobuf:"varint,61,opt,name=with_answer_times,json=withAnswerTimes,proto3" json:"with_answer_times,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Answered with refunds, for the cycle IDs that have a record.
+	RefundCycleIds []string `protobuf:"bytes,62,rep,name=refund_cycle_ids,json=refundCycleIds,proto3" json:"refund_cycle_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3883,7 +3946,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3896,7 +3959,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -3927,6 +3990,13 @@ func (x *SubmissionsQuery) GetWithAnswerTimes() bool {
 	return false
 }
 
+func (x *SubmissionsQuery) GetRefundCycleIds() []string {
+	if x != nil {
+		return x.RefundCycleIds
+	}
+	return nil
+}
+
 type OpenSwapsQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The payer or the payee of an open leg; empty for all.
@@ -3940,7 +4010,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3952,7 +4022,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3965,7 +4035,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -4008,7 +4078,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4020,7 +4090,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4033,7 +4103,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -4071,7 +4141,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +4153,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +4166,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -4137,7 +4207,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4149,7 +4219,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4162,7 +4232,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -4210,7 +4280,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4222,7 +4292,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4235,7 +4305,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -4259,7 +4329,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4271,7 +4341,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4284,7 +4354,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -4329,7 +4399,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4341,7 +4411,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4354,7 +4424,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -4425,14 +4495,15 @@ type LedgerQueryResult struct {
 	LegacyMarkers   *LegacyMarkers   `protobuf:"bytes,164,opt,name=legacy_markers,json=legacyMarkers,proto3" json:"legacy_markers,omitempty"`
 	HeldSwaps       *HeldSwapsAnswer `protobuf:"bytes,130,opt,name=held_swaps,json=heldSwaps,proto3" json:"held_swaps,omitempty"`
 	// With submissions: a wall time after which the operator has accepted no loss of the ledger's data.
-	LossAcceptedBeforeMs int64 `protobuf:"varint,131,opt,name=loss_accepted_before_ms,json=lossAcceptedBeforeMs,proto3" json:"loss_accepted_before_ms,omitempty"`
+	LossAcceptedBeforeMs int64           `protobuf:"varint,131,opt,name=loss_accepted_before_ms,json=lossAcceptedBeforeMs,proto3" json:"loss_accepted_before_ms,omitempty"`
+	Refunds              []*RefundRecord `protobuf:"bytes,180,rep,name=refunds,proto3" json:"refunds,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4444,7 +4515,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4457,7 +4528,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -4663,6 +4734,13 @@ func (x *LedgerQueryResult) GetLossAcceptedBeforeMs() int64 {
 	return 0
 }
 
+func (x *LedgerQueryResult) GetRefunds() []*RefundRecord {
+	if x != nil {
+		return x.Refunds
+	}
+	return nil
+}
+
 type LedgerStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -4704,7 +4782,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4716,7 +4794,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4729,7 +4807,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -4919,13 +4997,15 @@ type SubmissionRecord struct {
 	IsSettled bool `protobuf:"varint,64,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
 	// Only with is_settled: SettlementRecord.digests.
 	SettledDigests []uint64 `protobuf:"fixed64,65,rep,packed,name=settled_digests,json=settledDigests,proto3" json:"settled_digests,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only with expired: the ledger has claimed each of its legs. submission_digest is then set too, if it is known.
+	HasExpiredClaim bool `protobuf:"varint,66,opt,name=has_expired_claim,json=hasExpiredClaim,proto3" json:"has_expired_claim,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4937,7 +5017,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4950,7 +5030,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -5016,6 +5096,13 @@ func (x *SubmissionRecord) GetSettledDigests() []uint64 {
 	return nil
 }
 
+func (x *SubmissionRecord) GetHasExpiredClaim() bool {
+	if x != nil {
+		return x.HasExpiredClaim
+	}
+	return false
+}
+
 type SwapRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Terms     *SwapTerms             `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
@@ -5032,7 +5119,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5044,7 +5131,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5057,7 +5144,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -5111,7 +5198,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5123,7 +5210,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5136,7 +5223,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -5344,10 +5431,14 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"submission\x18= \x01(\v2\x1b.cervane.v1.CycleSubmissionR\n" +
 	"submission\x12\x14\n" +
-	"\x05shard\x18> \x01(\rR\x05shard\"\x83\x01\n" +
+	"\x05shard\x18> \x01(\rR\x05shard\"\xb7\x01\n" +
 	"\x14RecordAnswersCommand\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12>\n" +
-	"\vsettlements\x18\x03 \x03(\v2\x1c.cervane.v1.SettlementRecordR\vsettlementsJ\x04\b\x02\x10\x03\"Q\n" +
+	"\vsettlements\x18\x03 \x03(\v2\x1c.cervane.v1.SettlementRecordR\vsettlements\x122\n" +
+	"\arefunds\x18\x04 \x03(\v2\x18.cervane.v1.RefundRecordR\arefundsJ\x04\b\x02\x10\x03\"O\n" +
+	"\fRefundRecord\x12\x19\n" +
+	"\bcycle_id\x18\x01 \x01(\tR\acycleId\x12$\n" +
+	"\x0efinished_at_ms\x18\x02 \x01(\x03R\ffinishedAtMs\"Q\n" +
 	"\x10SettlementRecord\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\"W\n" +
@@ -5486,12 +5577,13 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06debtor\x18\x01 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"D\n" +
 	"\x13ObligationKeysQuery\x12-\n" +
-	"\x04keys\x18\x01 \x03(\v2\x19.cervane.v1.ObligationKeyR\x04keys\"\xa4\x01\n" +
+	"\x04keys\x18\x01 \x03(\v2\x19.cervane.v1.ObligationKeyR\x04keys\"\xce\x01\n" +
 	"\x10SubmissionsQuery\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x1a\n" +
 	"\bhashlock\x18\x02 \x01(\fR\bhashlock\x12!\n" +
 	"\fcursors_only\x18< \x01(\bR\vcursorsOnly\x12*\n" +
-	"\x11with_answer_times\x18= \x01(\bR\x0fwithAnswerTimes\"\x8a\x01\n" +
+	"\x11with_answer_times\x18= \x01(\bR\x0fwithAnswerTimes\x12(\n" +
+	"\x10refund_cycle_ids\x18> \x03(\tR\x0erefundCycleIds\"\x8a\x01\n" +
 	"\x0eOpenSwapsQuery\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12!\n" +
 	"\foverdue_only\x18\x02 \x01(\bR\voverdueOnly\x12\x14\n" +
@@ -5527,7 +5619,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xf3\v\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xa8\f\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -5560,7 +5652,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0elegacy_markers\x18\xa4\x01 \x01(\v2\x19.cervane.v1.LegacyMarkersR\rlegacyMarkers\x12;\n" +
 	"\n" +
 	"held_swaps\x18\x82\x01 \x01(\v2\x1b.cervane.v1.HeldSwapsAnswerR\theldSwaps\x126\n" +
-	"\x17loss_accepted_before_ms\x18\x83\x01 \x01(\x03R\x14lossAcceptedBeforeMs\"\x88\t\n" +
+	"\x17loss_accepted_before_ms\x18\x83\x01 \x01(\x03R\x14lossAcceptedBeforeMs\x123\n" +
+	"\arefunds\x18\xb4\x01 \x03(\v2\x18.cervane.v1.RefundRecordR\arefunds\"\x88\t\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -5590,7 +5683,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x11WatermarksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x18\n" +
-	"\x16_day_retention_from_ms\"\xf6\x02\n" +
+	"\x16_day_retention_from_ms\"\xa2\x03\n" +
 	"\x10SubmissionRecord\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12,\n" +
 	"\x05swaps\x18\x02 \x03(\v2\x16.cervane.v1.SwapRecordR\x05swaps\x123\n" +
@@ -5601,7 +5694,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x11submission_digest\x18? \x01(\x06R\x10submissionDigest\x12\x1d\n" +
 	"\n" +
 	"is_settled\x18@ \x01(\bR\tisSettled\x12'\n" +
-	"\x0fsettled_digests\x18A \x03(\x06R\x0esettledDigests\"\xd4\x01\n" +
+	"\x0fsettled_digests\x18A \x03(\x06R\x0esettledDigests\x12*\n" +
+	"\x11has_expired_claim\x18B \x01(\bR\x0fhasExpiredClaim\"\xd4\x01\n" +
 	"\n" +
 	"SwapRecord\x12+\n" +
 	"\x05terms\x18\x01 \x01(\v2\x15.cervane.v1.SwapTermsR\x05terms\x12)\n" +
@@ -5633,7 +5727,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -5653,67 +5747,68 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*RevokedToken)(nil),            // 15: cervane.v1.RevokedToken
 	(*AbandonCommand)(nil),          // 16: cervane.v1.AbandonCommand
 	(*RecordAnswersCommand)(nil),    // 17: cervane.v1.RecordAnswersCommand
-	(*SettlementRecord)(nil),        // 18: cervane.v1.SettlementRecord
-	(*RecordDigestsCommand)(nil),    // 19: cervane.v1.RecordDigestsCommand
-	(*LegacyMarkers)(nil),           // 20: cervane.v1.LegacyMarkers
-	(*RefusalPosition)(nil),         // 21: cervane.v1.RefusalPosition
-	(*RefusalQueueRecord)(nil),      // 22: cervane.v1.RefusalQueueRecord
-	(*RetainCommand)(nil),           // 23: cervane.v1.RetainCommand
-	(*LockCommand)(nil),             // 24: cervane.v1.LockCommand
-	(*ClaimCommand)(nil),            // 25: cervane.v1.ClaimCommand
-	(*RelayCommand)(nil),            // 26: cervane.v1.RelayCommand
-	(*ReleaseHeldCommand)(nil),      // 27: cervane.v1.ReleaseHeldCommand
-	(*LockEvidence)(nil),            // 28: cervane.v1.LockEvidence
-	(*LedgerQuery)(nil),             // 29: cervane.v1.LedgerQuery
-	(*HeldSwapsQuery)(nil),          // 30: cervane.v1.HeldSwapsQuery
-	(*HeldSwap)(nil),                // 31: cervane.v1.HeldSwap
-	(*HeldSwapsAnswer)(nil),         // 32: cervane.v1.HeldSwapsAnswer
-	(*SwapEvidence)(nil),            // 33: cervane.v1.SwapEvidence
-	(*ForwardedQuery)(nil),          // 34: cervane.v1.ForwardedQuery
-	(*LegProgressQuery)(nil),        // 35: cervane.v1.LegProgressQuery
-	(*LedgerStatusQuery)(nil),       // 36: cervane.v1.LedgerStatusQuery
-	(*PostsQuery)(nil),              // 37: cervane.v1.PostsQuery
-	(*DepositsQuery)(nil),           // 38: cervane.v1.DepositsQuery
-	(*OpenStateQuery)(nil),          // 39: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 40: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 41: cervane.v1.ObligationsQuery
-	(*ObligationKey)(nil),           // 42: cervane.v1.ObligationKey
-	(*ObligationKeysQuery)(nil),     // 43: cervane.v1.ObligationKeysQuery
-	(*SubmissionsQuery)(nil),        // 44: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 45: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 46: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 47: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 48: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 49: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 50: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),          // 51: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),       // 52: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 53: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 54: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 55: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 56: cervane.v1.LegRecord
-	nil,                             // 57: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*DayCommand)(nil),              // 58: cervane.v1.DayCommand
-	(*Error)(nil),                   // 59: cervane.v1.Error
-	(*Actor)(nil),                   // 60: cervane.v1.Actor
-	(*Obligation)(nil),              // 61: cervane.v1.Obligation
-	(*Account)(nil),                 // 62: cervane.v1.Account
-	(*LegStatus)(nil),               // 63: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 64: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 65: cervane.v1.ObligationState
-	(*DayResult)(nil),               // 66: cervane.v1.DayResult
-	(*OperatorAction)(nil),          // 67: cervane.v1.OperatorAction
-	(*CycleSubmission)(nil),         // 68: cervane.v1.CycleSubmission
-	(*OperatorActionsQuery)(nil),    // 69: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                // 70: cervane.v1.DayQuery
-	(ObligationEligibility)(0),      // 71: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),        // 72: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 73: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 74: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 75: cervane.v1.Position
-	(*DerivedRefusal)(nil),          // 76: cervane.v1.DerivedRefusal
-	(*SwapTerms)(nil),               // 77: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 78: cervane.v1.Leg
+	(*RefundRecord)(nil),            // 18: cervane.v1.RefundRecord
+	(*SettlementRecord)(nil),        // 19: cervane.v1.SettlementRecord
+	(*RecordDigestsCommand)(nil),    // 20: cervane.v1.RecordDigestsCommand
+	(*LegacyMarkers)(nil),           // 21: cervane.v1.LegacyMarkers
+	(*RefusalPosition)(nil),         // 22: cervane.v1.RefusalPosition
+	(*RefusalQueueRecord)(nil),      // 23: cervane.v1.RefusalQueueRecord
+	(*RetainCommand)(nil),           // 24: cervane.v1.RetainCommand
+	(*LockCommand)(nil),             // 25: cervane.v1.LockCommand
+	(*ClaimCommand)(nil),            // 26: cervane.v1.ClaimCommand
+	(*RelayCommand)(nil),            // 27: cervane.v1.RelayCommand
+	(*ReleaseHeldCommand)(nil),      // 28: cervane.v1.ReleaseHeldCommand
+	(*LockEvidence)(nil),            // 29: cervane.v1.LockEvidence
+	(*LedgerQuery)(nil),             // 30: cervane.v1.LedgerQuery
+	(*HeldSwapsQuery)(nil),          // 31: cervane.v1.HeldSwapsQuery
+	(*HeldSwap)(nil),                // 32: cervane.v1.HeldSwap
+	(*HeldSwapsAnswer)(nil),         // 33: cervane.v1.HeldSwapsAnswer
+	(*SwapEvidence)(nil),            // 34: cervane.v1.SwapEvidence
+	(*ForwardedQuery)(nil),          // 35: cervane.v1.ForwardedQuery
+	(*LegProgressQuery)(nil),        // 36: cervane.v1.LegProgressQuery
+	(*LedgerStatusQuery)(nil),       // 37: cervane.v1.LedgerStatusQuery
+	(*PostsQuery)(nil),              // 38: cervane.v1.PostsQuery
+	(*DepositsQuery)(nil),           // 39: cervane.v1.DepositsQuery
+	(*OpenStateQuery)(nil),          // 40: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),           // 41: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),        // 42: cervane.v1.ObligationsQuery
+	(*ObligationKey)(nil),           // 43: cervane.v1.ObligationKey
+	(*ObligationKeysQuery)(nil),     // 44: cervane.v1.ObligationKeysQuery
+	(*SubmissionsQuery)(nil),        // 45: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 46: cervane.v1.OpenSwapsQuery
+	(*RevealsQuery)(nil),            // 47: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 48: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 49: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 50: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 51: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),          // 52: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),       // 53: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 54: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 55: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 56: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 57: cervane.v1.LegRecord
+	nil,                             // 58: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*DayCommand)(nil),              // 59: cervane.v1.DayCommand
+	(*Error)(nil),                   // 60: cervane.v1.Error
+	(*Actor)(nil),                   // 61: cervane.v1.Actor
+	(*Obligation)(nil),              // 62: cervane.v1.Obligation
+	(*Account)(nil),                 // 63: cervane.v1.Account
+	(*LegStatus)(nil),               // 64: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 65: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 66: cervane.v1.ObligationState
+	(*DayResult)(nil),               // 67: cervane.v1.DayResult
+	(*OperatorAction)(nil),          // 68: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),         // 69: cervane.v1.CycleSubmission
+	(*OperatorActionsQuery)(nil),    // 70: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                // 71: cervane.v1.DayQuery
+	(ObligationEligibility)(0),      // 72: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),        // 73: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 74: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 75: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 76: cervane.v1.Position
+	(*DerivedRefusal)(nil),          // 77: cervane.v1.DerivedRefusal
+	(*SwapTerms)(nil),               // 78: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 79: cervane.v1.Leg
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -5730,97 +5825,99 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	9,   // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
 	12,  // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
 	13,  // 13: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
-	58,  // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
-	21,  // 15: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
-	20,  // 16: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
+	59,  // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	22,  // 15: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
+	21,  // 16: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
 	17,  // 17: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
-	24,  // 18: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	25,  // 19: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	26,  // 20: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	27,  // 21: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
-	23,  // 22: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	19,  // 23: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
-	59,  // 24: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	25,  // 18: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	26,  // 19: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	27,  // 20: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	28,  // 21: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
+	24,  // 22: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	20,  // 23: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
+	60,  // 24: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
 	3,   // 25: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
-	60,  // 26: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
+	61,  // 26: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
 	2,   // 27: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
-	59,  // 28: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	61,  // 29: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	62,  // 30: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	63,  // 31: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	64,  // 32: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	65,  // 33: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	66,  // 34: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	59,  // 35: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	62,  // 36: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	67,  // 37: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
-	64,  // 38: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	68,  // 39: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
-	18,  // 40: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
-	28,  // 41: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
-	64,  // 42: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
-	36,  // 43: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	40,  // 44: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	41,  // 45: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	44,  // 46: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	45,  // 47: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	46,  // 48: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	39,  // 49: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	47,  // 50: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	48,  // 51: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	49,  // 52: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	50,  // 53: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	51,  // 54: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	37,  // 55: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	38,  // 56: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	69,  // 57: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	43,  // 58: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	70,  // 59: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	35,  // 60: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	11,  // 61: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
-	13,  // 62: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
-	30,  // 63: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
-	34,  // 64: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
-	31,  // 65: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
-	33,  // 66: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
-	28,  // 67: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
-	5,   // 68: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10,  // 69: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	65,  // 70: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	71,  // 71: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	42,  // 72: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	59,  // 73: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	53,  // 74: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	62,  // 75: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	61,  // 76: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	54,  // 77: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	26,  // 78: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	72,  // 79: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	73,  // 80: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	74,  // 81: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	75,  // 82: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	75,  // 83: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,   // 84: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	67,  // 85: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13,  // 86: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	66,  // 87: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	76,  // 88: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	21,  // 89: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	20,  // 90: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
-	32,  // 91: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
-	57,  // 92: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	15,  // 93: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	55,  // 94: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	64,  // 95: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	77,  // 96: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	56,  // 97: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	78,  // 98: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	63,  // 99: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	100, // [100:100] is the sub-list for method output_type
-	100, // [100:100] is the sub-list for method input_type
-	100, // [100:100] is the sub-list for extension type_name
-	100, // [100:100] is the sub-list for extension extendee
-	0,   // [0:100] is the sub-list for field type_name
+	60,  // 28: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	62,  // 29: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	63,  // 30: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	64,  // 31: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	65,  // 32: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	66,  // 33: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	67,  // 34: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	60,  // 35: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	63,  // 36: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	68,  // 37: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	65,  // 38: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	69,  // 39: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	19,  // 40: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
+	18,  // 41: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
+	29,  // 42: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
+	65,  // 43: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
+	37,  // 44: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	41,  // 45: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	42,  // 46: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	45,  // 47: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	46,  // 48: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	47,  // 49: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	40,  // 50: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	48,  // 51: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	49,  // 52: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	50,  // 53: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	51,  // 54: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	52,  // 55: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	38,  // 56: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	39,  // 57: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	70,  // 58: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	44,  // 59: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	71,  // 60: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	36,  // 61: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	11,  // 62: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	13,  // 63: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
+	31,  // 64: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
+	35,  // 65: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
+	32,  // 66: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
+	34,  // 67: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
+	29,  // 68: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
+	5,   // 69: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10,  // 70: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	66,  // 71: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	72,  // 72: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	43,  // 73: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	60,  // 74: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	54,  // 75: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	63,  // 76: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	62,  // 77: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	55,  // 78: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	27,  // 79: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	73,  // 80: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	74,  // 81: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	75,  // 82: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	76,  // 83: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	76,  // 84: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,   // 85: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	68,  // 86: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13,  // 87: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	67,  // 88: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	77,  // 89: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	22,  // 90: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	21,  // 91: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
+	33,  // 92: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
+	18,  // 93: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
+	58,  // 94: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	15,  // 95: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	56,  // 96: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	65,  // 97: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	78,  // 98: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	57,  // 99: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	79,  // 100: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	64,  // 101: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	102, // [102:102] is the sub-list for method output_type
+	102, // [102:102] is the sub-list for method input_type
+	102, // [102:102] is the sub-list for extension type_name
+	102, // [102:102] is the sub-list for extension extendee
+	0,   // [0:102] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -5860,7 +5957,7 @@ func file_cervane_v1_ledger_proto_init() {
 	}
 	file_cervane_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	file_cervane_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[29].OneofWrappers = []any{
+	file_cervane_v1_ledger_proto_msgTypes[30].OneofWrappers = []any{
 		(*LedgerQuery_Status)(nil),
 		(*LedgerQuery_Accounts)(nil),
 		(*LedgerQuery_Obligations)(nil),
@@ -5886,15 +5983,15 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_HeldSwaps)(nil),
 		(*LedgerQuery_Forwarded)(nil),
 	}
-	file_cervane_v1_ledger_proto_msgTypes[36].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[53].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[37].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   58,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
