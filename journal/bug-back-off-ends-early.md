@@ -15,16 +15,13 @@ repeats all of them in order.
 
 **Cost.** `LockRecord` has `earlier_miss_ages_ms`, in bytes of an account that were padding. History is unchanged.
 
-**Left.** A miss without a stored time counts only for its own ledger, which can shorten a back-off after a restart. That takes
-misses from before version 5, or more than five on one ledger with hours between them
-(`TestKnownIssueRestartKeepsABackOffFromMissesOfManyHours`).
+**More than five misses.** A miss without a stored time counted only for its own ledger, which shortened a back-off after a restart.
+The active finder now stores its count over all ledgers in a [checkpoint](bug-rejected-cycle.md)
+(`TestRestartKeepsABackOffFromMissesOfManyHours`). Its successor adds the last miss that has followed it
+(`TestMissesBeforeAndAfterACheckpointCountOnce`).
 
 No loading rule can be exact with the last k times. In E1 a participant misses on ledger 1, then on ledger 2, and then k times on
 ledger 1 at intervals of an hour. E2 lacks the first miss. Each hour forgives one miss, so the count over all ledgers stays 2 in E1
 and 1 in E2, which means 20 s and 5 s. In both, each ledger has the count 1 and the same k times. A larger k only moves the limit.
 
 **Tests.** `TestConfigurationAfterAMissedProbeEndsNoBackOff`, `TestRestartKeepsABackOffFromSeveralLedgers`.
-
-## A prototype that is not merged
-
-With the finder's own count [stored in shard 1](bug-rejected-cycle.md#a-prototype-that-is-not-merged), the known issue's test passed.

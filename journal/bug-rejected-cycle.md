@@ -15,8 +15,19 @@ not missed. The first window is 16 cycles for each second.
 **Cost.** A debt waits two hours if its agent fails three times while a cycle pays it, unless the member gives a mandate or an
 operator resumes it. A new finder starts a busy agent slowly: 8,000 cycles with locks of 700 ms drain in 10.6 s instead of under 6 s.
 
-**Left.** Each newly rejected debt costs three back-offs, and so does each takeover, because only the active finder remembers
-the debts (`TestKnownIssueRejectedDebtStaysWithheldAfterARestart`).
+**Restarts.** Only the active finder knew the debts, so each takeover cost three more back-offs. From version 6 on, it stores a
+checkpoint of its counts with the lease once a second, and the next holder merges it (`TestRejectedDebtStaysWithheldAfterARestart`).
+That adds the names of up to 1,000 participants and 1,000 debts to shard 1's log each second. A successor that does not reach shard 1
+starts without it, and a checkpoint from before an outage of that shard lacks the debts' misses and locks since.
+
+A review of the first prototype changed four things (`miss_checkpoint_test.go` in `finder` and `coordinator`):
+
+- It stored nothing while one ledger was not loaded. The counts that wait for a ledger are now passed on.
+- An old checkpoint undid a resumption if a miss had followed that, and replaced the back-off of a later miss by one that had ended.
+- A finder could overwrite the checkpoint with the request that acquired the lease. It must now name the epoch in which it has read it.
+- Every answer to a lease request carried the checkpoint. Now only a new holder's does.
+
+**Left.** Each newly rejected debt costs three back-offs.
 The withheld debt is the agent's own, also if it objects to the party that pays it. The cycles in flight when an
 agent or its gateway stops are still refused.
 
@@ -25,9 +36,3 @@ passed, but the rule also withholds the account's approved debts, and turns a ba
 
 **Tests.** `TestRejectionOfOneCycleBlocksNoOtherCycle`, `TestRejectedDebtIsExplainedAndOfferedAgain`, and the slow agent of
 `TestAgentDrainsABacklogWithoutAMiss`.
-
-## A prototype that is not merged
-
-The active finder stored its miss counts, of participants and of debts, with its lease in shard 1 once a second, and its successor
-merged them. The known issue's test then passed. It changes the lease protocol and the shard's state, and has had no independent
-test. Each answer to a lease request carries the counts, so it keeps only the highest 1,000 of each kind.

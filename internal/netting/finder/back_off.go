@@ -32,6 +32,10 @@ type backOff struct {
 	misses swap.MissHistory
 	// loadedMisses holds what each ledger had counted when the finder loaded it, and the later misses until all are.
 	loadedMisses []swap.LedgerMisses
+	// clearedAtMS is the time of the last known resumption by an operator.
+	clearedAtMS int64
+	// firstMissAtMS is the time of the earliest miss that a ledger has reported since then, or neverMS.
+	firstMissAtMS int64
 	// An unresponsive participant has not locked since its last miss. Where it
 	// has no mandate, it takes part only in probes, one at a time, from probeAtMS on.
 	isUnresponsive                 bool
@@ -57,6 +61,8 @@ type lockReport struct {
 	isUnresponsive, isLoaded bool
 	// isCleared tells that an operator has just cleared the record.
 	isCleared bool
+	// hasClearTime tells that missAgeMS counts from such a clearing.
+	hasClearTime bool
 }
 
 type participantReport struct {
@@ -71,6 +77,7 @@ type backOffTable struct {
 	// nextChangeMS is at most the next end of a back-off or start of a probe.
 	nextChangeMS int64
 	retractions  retractionTable
+	imported     checkpointImport
 }
 
 // getBackOffLedgers returns the ledgers on which participant is left out for missed locks.
@@ -100,13 +107,16 @@ func (f *Finder) queueLockReport(participant int32, report lockReport) {
 func (f *Finder) applyLockReport(report participantReport) {
 	record := f.backOffs.records[report.participant]
 	if record == nil {
-		record = &backOff{otherProbeAtMS: neverMS}
+		record = &backOff{otherProbeAtMS: neverMS, clearedAtMS: math.MinInt64, firstMissAtMS: neverMS}
 		f.backOffs.records[report.participant] = record
 		// From now on it sees only rounded funds, also with a mandate.
 		f.participants.selfLocking[report.participant] |= 0
 	}
+	if report.hasClearTime {
+		record.clearedAtMS = max(record.clearedAtMS, f.nowMS-report.missAgeMS)
+	}
 	if report.isCleared {
-		record.misses, record.loadedMisses = swap.MissHistory{}, nil
+		record.misses, record.loadedMisses, record.firstMissAtMS = swap.MissHistory{}, nil, neverMS
 		f.forgiveMissedDebts(report.participant)
 	} else if report.missCount > 0 {
 		f.countMisses(record, report.lockReport)
@@ -139,6 +149,7 @@ func (f *Finder) applyLockReport(report participantReport) {
 // countMisses counts across ledgers, which denies the participant a fresh start on each.
 func (f *Finder) countMisses(record *backOff, report lockReport) {
 	reported := swap.MissHistory{Count: report.missCount, LastAtMS: f.nowMS - report.missAgeMS}
+	record.firstMissAtMS = min(record.firstMissAtMS, reported.LastAtMS-int64(slices.Max(report.earlierMisses[:])))
 	if report.isLoaded || report.missAgeMS == 0 && f.loadedLedgers.GetCount() < len(f.ledgers) {
 		loaded := swap.LedgerMisses{MissHistory: reported, Earlier: report.earlierMisses}
 		record.loadedMisses = append(record.loadedMisses, loaded)
@@ -169,6 +180,7 @@ func (f *Finder) advanceBackOffs() {
 		f.applyLockReport(report)
 	}
 	f.backOffs.reports = f.backOffs.reports[:0]
+	f.continueImport()
 	if f.nowMS >= f.backOffs.nextChangeMS {
 		f.backOffs.nextChangeMS = neverMS
 		for _, participant := range slices.Sorted(maps.Keys(f.backOffs.records)) {

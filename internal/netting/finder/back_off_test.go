@@ -7,7 +7,6 @@ import (
 	"time"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 func newSelfLockingFixture(t *testing.T) *fixture {
@@ -92,7 +91,7 @@ func TestRestartKeepsABackOffFromSeveralLedgers(t *testing.T) {
 }
 
 // The first miss on ledger 1 is not among its last five, and those are too far apart to raise the count.
-func TestKnownIssueRestartKeepsABackOffFromMissesOfManyHours(t *testing.T) {
+func TestRestartKeepsABackOffFromMissesOfManyHours(t *testing.T) {
 	f := newSelfLockingFixture(t)
 	f.missLocks(true, 1)
 	f.missLocks(true, 2)
@@ -100,8 +99,10 @@ func TestKnownIssueRestartKeepsABackOffFromMissesOfManyHours(t *testing.T) {
 		f.nowMS += time.Hour.Milliseconds()
 		f.missLocks(true, 1)
 	}
-	f.restartFinder()
-	knownissue.ExpectFailure(t, "expected 20s", f.checkBackOff(20*time.Second))
+	f.restartWithCheckpoint()
+	if err := f.checkBackOff(20 * time.Second); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestFinderThatDoesNotHearALedgerIsNotIdle(t *testing.T) {

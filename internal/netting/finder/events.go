@@ -119,6 +119,7 @@ func (f *Finder) applyAccount(account graph.Account, figures *journal.Account, i
 		}
 		if figures.MissedAtMS != 0 {
 			report.missAgeMS = input.header.TimeMS - figures.MissedAtMS
+			report.hasClearTime = report.missCount == 0
 			// Before version 3, only the time of a record without misses marks a resumption.
 			report.isCleared = report.missCount == 0 && report.missAgeMS == 0 && !report.isLoaded
 		}

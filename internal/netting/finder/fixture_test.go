@@ -77,22 +77,32 @@ func (f *fixture) newID() string {
 }
 
 func (f *fixture) restartFinder() {
+	f.replaceFinder()
+	for index := range f.ledgers {
+		f.loadOpenState(uint32(index + 1))
+	}
+	f.finder.SetActive(true)
+	f.planCycles()
+}
+
+// replaceFinder creates a standby that has loaded no ledger.
+func (f *fixture) replaceFinder() {
 	f.config.Incarnation = f.newID()
 	f.finder = finder.New(f.config)
 	f.finder.UseEveryWorker()
 	if f.hubDegree > 0 {
 		f.finder.ForceSweeps(f.hubDegree)
 	}
-	for index, source := range f.ledgers {
-		source.decoder = f.finder.NewDecoder(uint32(index + 1))
-		answer := f.queryLedger(uint32(index+1), finder.EncodeOpenStateQuery())
-		if _, err := source.decoder.DecodeOpenState(answer, f.finder.Apply); err != nil {
-			f.t.Fatal(err)
-		}
-		source.deliveredIndex = source.index
+}
+
+func (f *fixture) loadOpenState(ledgerID uint32) {
+	source := f.ledgers[ledgerID-1]
+	source.decoder = f.finder.NewDecoder(ledgerID)
+	answer := f.queryLedger(ledgerID, finder.EncodeOpenStateQuery())
+	if _, err := source.decoder.DecodeOpenState(answer, f.finder.Apply); err != nil {
+		f.t.Fatal(err)
 	}
-	f.finder.SetActive(true)
-	f.planCycles()
+	source.deliveredIndex = source.index
 }
 
 func (f *fixture) decodeMessage(encoded []byte, message interface{ UnmarshalVT([]byte) error }) {

@@ -62,14 +62,20 @@ func (t *rejectionTable) isProbeMissed(owed debt) bool {
 	return t.debts[owed] != nil && t.debts[owed].isProbeMissed
 }
 
+// addDebt returns the record of owed, which it creates if necessary.
+func (t *rejectionTable) addDebt(owed debt) *missedDebt {
+	missed := t.debts[owed]
+	if missed == nil {
+		missed = &missedDebt{debt: owed}
+		t.debts[owed], t.byDebtor[owed.Debtor] = missed, append(t.byDebtor[owed.Debtor], missed)
+	}
+	return missed
+}
+
 // countMissedDebt notes that the debtor of owed has not locked its leg of refused.
 func (f *Finder) countMissedDebt(refused *cycleRecord, owed debt) {
 	table := &f.rejections
-	missed := table.debts[owed]
-	if missed == nil {
-		missed = &missedDebt{debt: owed}
-		table.debts[owed], table.byDebtor[owed.Debtor] = missed, append(table.byDebtor[owed.Debtor], missed)
-	}
+	missed := table.addDebt(owed)
 	if refused.amount == swap.ProbeAmount {
 		missed.isProbeMissed = true
 	} else if missed.missCount == 0 || int32(refused.startedAtMS-uint32(missed.missedAtMS)) > 0 {

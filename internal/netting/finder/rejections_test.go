@@ -7,7 +7,6 @@ import (
 	"time"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // newRejectingFixture has an agent of "member" that locks only on ledger 2, and probes if locksProbes is true.
@@ -63,19 +62,12 @@ func TestRejectionOfOneCycleBlocksNoOtherCycle(t *testing.T) {
 	}
 }
 
-// Only the active finder learns which debt a miss concerns.
-func TestKnownIssueRejectedDebtStaysWithheldAfterARestart(t *testing.T) {
+func TestRejectedDebtStaysWithheldAfterARestart(t *testing.T) {
 	f, _ := newRejectingFixture(t, true)
 	f.runFor(3 * time.Minute)
-	f.restartFinder()
+	f.restartWithCheckpoint()
 	f.runFor(2 * time.Minute)
-	id := f.postApprovedCycle()
-	f.runFor(time.Second)
-	var err error
-	if amount := f.getOpenAmount(2, id); amount > 0 {
-		err = fmt.Errorf("open amount=%d, although the agent approves the cycle", amount)
-	}
-	knownissue.ExpectFailure(t, "although the agent approves", err)
+	f.expectSettledWithin(time.Second, 2, f.postApprovedCycle())
 }
 
 func TestRejectedDebtIsExplainedAndOfferedAgain(t *testing.T) {

@@ -90,10 +90,10 @@ func (r *finderRole) renewLease(ctx context.Context) error {
 			r.releaseLease(ctx, shard)
 		} else if view := r.view.Load(); view.isStarted.Load() && view.heardLedgerCount.Load() > 0 {
 			var err error
-			holdsLease, err = pollLease(ctx, shard, &lease)
+			holdsLease, err = pollLease(ctx, shard, &lease, &view.checkpoints)
 			if err == nil && !holdsLease && lease.IsRequested() {
 				// A takeover does not wait for the next tick.
-				holdsLease, err = pollLease(ctx, shard, &lease)
+				holdsLease, err = pollLease(ctx, shard, &lease, &view.checkpoints)
 			}
 			if err != nil {
 				continue
@@ -115,11 +115,16 @@ func (r *finderRole) setActive(isActive bool) {
 	}
 }
 
-func pollLease(ctx context.Context, shard *replica.Client, lease *finder.Lease) (isHeld bool, err error) {
-	response, err := requestLease(ctx, shard, lease.BuildRequest())
+func pollLease(
+	ctx context.Context, shard *replica.Client, lease *finder.Lease, checkpoints *checkpointExchange,
+) (isHeld bool, err error) {
+	request := lease.BuildRequest()
+	checkpoints.fillRequest(request, time.Now())
+	response, err := requestLease(ctx, shard, request)
 	if err != nil {
 		return false, err
 	}
+	checkpoints.observeResponse(request, response, time.Now())
 	return lease.ObserveAnswer(response.FinderLease, response.TimeMs), nil
 }
 

@@ -54,7 +54,8 @@ type finderView struct {
 	// hearsOtherShard is about the shards after the first.
 	hearsOtherShard atomic.Bool
 	// status is a recent status, for readers that must not wait.
-	status atomic.Pointer[pb.FinderStatus]
+	status      atomic.Pointer[pb.FinderStatus]
+	checkpoints checkpointExchange
 
 	// The planning goroutine owns these.
 	ledgers, shards []finderSource
@@ -223,6 +224,7 @@ func (v *finderView) planCycles() error {
 		v.applyInputs()
 		v.checkSources()
 		v.core.SetActive(v.isStarted.Load() && v.role.holdsLease.Load())
+		v.checkpoints.synchronizeFinder(v.core, v.now)
 		v.dispatchWork(v.core.Plan(time.Since(v.startTime).Milliseconds()), v.core.TakeJob())
 		if v.now.Sub(statusTime) >= finderIdleInterval {
 			statusTime = v.now

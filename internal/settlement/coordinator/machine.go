@@ -118,8 +118,7 @@ func (m *Machine) applyRequest(encoded machine.Request, response *pb.Coordinator
 		m.applyUpdate(request.DriverUpdate)
 	}
 	if request.FinderLease != nil {
-		m.applyFinderLease(request.FinderLease)
-		response.FinderLease = m.finderLease
+		response.FinderLease = m.applyFinderLease(request.FinderLease)
 	}
 	firstSequence := m.submittedCount + 1
 	for _, refusal := range request.Refusals {
@@ -145,13 +144,28 @@ func authorizeRequest(request *pb.CoordinatorRequest, caller machine.Role) *pb.E
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "role=%d may not set %s", caller, deniedField)
 }
 
-func (m *Machine) applyFinderLease(request *pb.FinderLeaseRequest) {
+// missCheckpointVersion is the first version that stores a pb.MissCheckpoint.
+const missCheckpointVersion = 6
+
+// applyFinderLease returns the answer to request.
+func (m *Machine) applyFinderLease(request *pb.FinderLeaseRequest) *pb.FinderLease {
 	epoch := m.finderLease.GetEpoch()
 	if request.Holder != m.finderLease.GetHolder() {
 		if m.timeMS < m.finderLease.GetExpiresAtMs() || request.DurationMs <= 0 {
-			return
+			return m.describeFinderLease()
 		}
 		epoch++
 	}
-	m.finderLease = &pb.FinderLease{Holder: request.Holder, ExpiresAtMs: m.timeMS + request.DurationMs, Epoch: epoch}
+	m.finderLease = &pb.FinderLease{
+		Holder: request.Holder, ExpiresAtMs: m.timeMS + request.DurationMs, Epoch: epoch,
+		Checkpoint: m.finderLease.GetCheckpoint(), CheckpointAtMs: m.finderLease.GetCheckpointAtMs(),
+	}
+	if request.KnownEpoch != epoch {
+		// The holder must merge the stored checkpoint before it replaces it.
+		return m.finderLease
+	}
+	if request.Checkpoint != nil && m.entry.Version >= missCheckpointVersion {
+		m.finderLease.Checkpoint, m.finderLease.CheckpointAtMs = request.Checkpoint, m.timeMS
+	}
+	return m.describeFinderLease()
 }

@@ -89,7 +89,7 @@ func (m *Machine) GetStatus() *pb.CoordinatorStatus {
 		SupersededAttemptCount: m.supersededAttemptCount,
 		Outcomes:               m.outcomeCounts.listCounts(),
 		Admission:              m.admission,
-		FinderLease:            m.finderLease,
+		FinderLease:            m.describeFinderLease(),
 		EventCursor:            m.eventCursor,
 	}
 	var available []uint8
@@ -135,4 +135,12 @@ func (v inFlightView) describeCycle(record *Record, renderer *wire.Renderer) *pb
 		v.inspect(cycle)
 	}
 	return cycle
+}
+
+// describeFinderLease omits the checkpoint, which names participants.
+func (m *Machine) describeFinderLease() *pb.FinderLease {
+	if lease := m.finderLease; lease != nil {
+		return &pb.FinderLease{Holder: lease.Holder, ExpiresAtMs: lease.ExpiresAtMs, Epoch: lease.Epoch}
+	}
+	return nil
 }

@@ -563,7 +563,11 @@ type FinderLeaseRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Holder string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
 	// 0 releases the lease.
-	DurationMs    int64 `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	DurationMs int64 `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	// From version 6: if present, it replaces that of the lease, provided that holder has the lease in known_epoch.
+	Checkpoint *MissCheckpoint `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// The epoch in which holder last received the stored checkpoint. If it has the lease in another, the answer has that.
+	KnownEpoch    uint64 `protobuf:"varint,4,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -612,20 +616,169 @@ func (x *FinderLeaseRequest) GetDurationMs() int64 {
 	return 0
 }
 
+func (x *FinderLeaseRequest) GetCheckpoint() *MissCheckpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *FinderLeaseRequest) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
+	}
+	return 0
+}
+
+// MissCheckpoint is what the active finder knows of missed locks beyond the ledgers' lock records.
+type MissCheckpoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Participants  []*MissCount           `protobuf:"bytes,1,rep,name=participants,proto3" json:"participants,omitempty"`
+	Debts         []*MissCount           `protobuf:"bytes,2,rep,name=debts,proto3" json:"debts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissCheckpoint) Reset() {
+	*x = MissCheckpoint{}
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissCheckpoint) ProtoMessage() {}
+
+func (x *MissCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissCheckpoint.ProtoReflect.Descriptor instead.
+func (*MissCheckpoint) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *MissCheckpoint) GetParticipants() []*MissCount {
+	if x != nil {
+		return x.Participants
+	}
+	return nil
+}
+
+func (x *MissCheckpoint) GetDebts() []*MissCount {
+	if x != nil {
+		return x.Debts
+	}
+	return nil
+}
+
+// MissCount counts the misses of a participant on all ledgers, or those of one of its debts.
+type MissCount struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Participant string                 `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	// creditor and ledger are set only for a debt.
+	Creditor string `protobuf:"bytes,2,opt,name=creditor,proto3" json:"creditor,omitempty"`
+	Ledger   uint32 `protobuf:"varint,3,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Count    uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	// The time from the last miss to the checkpoint.
+	AgeMs         int64 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissCount) Reset() {
+	*x = MissCount{}
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissCount) ProtoMessage() {}
+
+func (x *MissCount) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissCount.ProtoReflect.Descriptor instead.
+func (*MissCount) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *MissCount) GetParticipant() string {
+	if x != nil {
+		return x.Participant
+	}
+	return ""
+}
+
+func (x *MissCount) GetCreditor() string {
+	if x != nil {
+		return x.Creditor
+	}
+	return ""
+}
+
+func (x *MissCount) GetLedger() uint32 {
+	if x != nil {
+		return x.Ledger
+	}
+	return 0
+}
+
+func (x *MissCount) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *MissCount) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 type FinderLease struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Holder string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
 	// On the shard's clock.
 	ExpiresAtMs int64 `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	// Increases whenever the holder changes.
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The last one of any holder, and its time on the shard's clock.
+	Checkpoint     *MissCheckpoint `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	CheckpointAtMs int64           `protobuf:"varint,5,opt,name=checkpoint_at_ms,json=checkpointAtMs,proto3" json:"checkpoint_at_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FinderLease) Reset() {
 	*x = FinderLease{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[6]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +790,7 @@ func (x *FinderLease) String() string {
 func (*FinderLease) ProtoMessage() {}
 
 func (x *FinderLease) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[6]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +803,7 @@ func (x *FinderLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinderLease.ProtoReflect.Descriptor instead.
 func (*FinderLease) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FinderLease) GetHolder() string {
@@ -674,6 +827,20 @@ func (x *FinderLease) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *FinderLease) GetCheckpoint() *MissCheckpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *FinderLease) GetCheckpointAtMs() int64 {
+	if x != nil {
+		return x.CheckpointAtMs
+	}
+	return 0
+}
+
 // CycleBatch is a record of a shard's streams in format 1.
 type CycleBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -684,7 +851,7 @@ type CycleBatch struct {
 
 func (x *CycleBatch) Reset() {
 	*x = CycleBatch{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[7]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +863,7 @@ func (x *CycleBatch) String() string {
 func (*CycleBatch) ProtoMessage() {}
 
 func (x *CycleBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[7]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +876,7 @@ func (x *CycleBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleBatch.ProtoReflect.Descriptor instead.
 func (*CycleBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CycleBatch) GetCycles() []*Cycle {
@@ -746,7 +913,7 @@ type DriverUpdate struct {
 
 func (x *DriverUpdate) Reset() {
 	*x = DriverUpdate{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[8]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +925,7 @@ func (x *DriverUpdate) String() string {
 func (*DriverUpdate) ProtoMessage() {}
 
 func (x *DriverUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[8]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +938,7 @@ func (x *DriverUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DriverUpdate.ProtoReflect.Descriptor instead.
 func (*DriverUpdate) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DriverUpdate) GetAdmission() *AdmissionConditions {
@@ -851,7 +1018,7 @@ type AbortDecision struct {
 
 func (x *AbortDecision) Reset() {
 	*x = AbortDecision{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[9]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +1030,7 @@ func (x *AbortDecision) String() string {
 func (*AbortDecision) ProtoMessage() {}
 
 func (x *AbortDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[9]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +1043,7 @@ func (x *AbortDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortDecision.ProtoReflect.Descriptor instead.
 func (*AbortDecision) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AbortDecision) GetSequence() uint64 {
@@ -933,7 +1100,7 @@ type OutcomeDecision struct {
 
 func (x *OutcomeDecision) Reset() {
 	*x = OutcomeDecision{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[10]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1112,7 @@ func (x *OutcomeDecision) String() string {
 func (*OutcomeDecision) ProtoMessage() {}
 
 func (x *OutcomeDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[10]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1125,7 @@ func (x *OutcomeDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeDecision.ProtoReflect.Descriptor instead.
 func (*OutcomeDecision) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OutcomeDecision) GetSequence() uint64 {
@@ -1014,7 +1181,7 @@ type OverdueDecision struct {
 
 func (x *OverdueDecision) Reset() {
 	*x = OverdueDecision{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[11]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1193,7 @@ func (x *OverdueDecision) String() string {
 func (*OverdueDecision) ProtoMessage() {}
 
 func (x *OverdueDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[11]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1206,7 @@ func (x *OverdueDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueDecision.ProtoReflect.Descriptor instead.
 func (*OverdueDecision) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OverdueDecision) GetSequence() uint64 {
@@ -1080,7 +1247,7 @@ type CoordinatorPolicy struct {
 
 func (x *CoordinatorPolicy) Reset() {
 	*x = CoordinatorPolicy{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[12]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1259,7 @@ func (x *CoordinatorPolicy) String() string {
 func (*CoordinatorPolicy) ProtoMessage() {}
 
 func (x *CoordinatorPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[12]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1272,7 @@ func (x *CoordinatorPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorPolicy.ProtoReflect.Descriptor instead.
 func (*CoordinatorPolicy) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CoordinatorPolicy) GetCurrencies() []string {
@@ -1206,7 +1373,7 @@ type AdmissionConditions struct {
 
 func (x *AdmissionConditions) Reset() {
 	*x = AdmissionConditions{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[13]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1385,7 @@ func (x *AdmissionConditions) String() string {
 func (*AdmissionConditions) ProtoMessage() {}
 
 func (x *AdmissionConditions) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[13]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1398,7 @@ func (x *AdmissionConditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmissionConditions.ProtoReflect.Descriptor instead.
 func (*AdmissionConditions) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AdmissionConditions) GetLedgers() []*LedgerCondition {
@@ -1262,7 +1429,7 @@ type LedgerCondition struct {
 
 func (x *LedgerCondition) Reset() {
 	*x = LedgerCondition{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[14]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1441,7 @@ func (x *LedgerCondition) String() string {
 func (*LedgerCondition) ProtoMessage() {}
 
 func (x *LedgerCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[14]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1454,7 @@ func (x *LedgerCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCondition.ProtoReflect.Descriptor instead.
 func (*LedgerCondition) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LedgerCondition) GetUnavailable() bool {
@@ -1329,7 +1496,7 @@ type CoordinatorQuery struct {
 
 func (x *CoordinatorQuery) Reset() {
 	*x = CoordinatorQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[15]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1508,7 @@ func (x *CoordinatorQuery) String() string {
 func (*CoordinatorQuery) ProtoMessage() {}
 
 func (x *CoordinatorQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[15]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1521,7 @@ func (x *CoordinatorQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorQuery.ProtoReflect.Descriptor instead.
 func (*CoordinatorQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CoordinatorQuery) GetKind() isCoordinatorQuery_Kind {
@@ -1486,7 +1653,7 @@ type CoordinatorStatusQuery struct {
 
 func (x *CoordinatorStatusQuery) Reset() {
 	*x = CoordinatorStatusQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[16]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1665,7 @@ func (x *CoordinatorStatusQuery) String() string {
 func (*CoordinatorStatusQuery) ProtoMessage() {}
 
 func (x *CoordinatorStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[16]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1678,7 @@ func (x *CoordinatorStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatusQuery.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CoordinatorStatusQuery) GetUnfinishedPrefix() string {
@@ -1551,7 +1718,7 @@ type CyclesQuery struct {
 
 func (x *CyclesQuery) Reset() {
 	*x = CyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[17]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1730,7 @@ func (x *CyclesQuery) String() string {
 func (*CyclesQuery) ProtoMessage() {}
 
 func (x *CyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[17]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1743,7 @@ func (x *CyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CyclesQuery.ProtoReflect.Descriptor instead.
 func (*CyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CyclesQuery) GetSubmissionIds() []string {
@@ -1645,7 +1812,7 @@ type InFlightCyclesQuery struct {
 
 func (x *InFlightCyclesQuery) Reset() {
 	*x = InFlightCyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[18]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1824,7 @@ func (x *InFlightCyclesQuery) String() string {
 func (*InFlightCyclesQuery) ProtoMessage() {}
 
 func (x *InFlightCyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[18]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1837,7 @@ func (x *InFlightCyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InFlightCyclesQuery.ProtoReflect.Descriptor instead.
 func (*InFlightCyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *InFlightCyclesQuery) GetParticipant() string {
@@ -1722,7 +1889,7 @@ type FinishedCyclesQuery struct {
 
 func (x *FinishedCyclesQuery) Reset() {
 	*x = FinishedCyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[19]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1901,7 @@ func (x *FinishedCyclesQuery) String() string {
 func (*FinishedCyclesQuery) ProtoMessage() {}
 
 func (x *FinishedCyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[19]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1914,7 @@ func (x *FinishedCyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishedCyclesQuery.ProtoReflect.Descriptor instead.
 func (*FinishedCyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FinishedCyclesQuery) GetParticipant() string {
@@ -1791,7 +1958,7 @@ type AllCyclesQuery struct {
 
 func (x *AllCyclesQuery) Reset() {
 	*x = AllCyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[20]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1970,7 @@ func (x *AllCyclesQuery) String() string {
 func (*AllCyclesQuery) ProtoMessage() {}
 
 func (x *AllCyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[20]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1983,7 @@ func (x *AllCyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllCyclesQuery.ProtoReflect.Descriptor instead.
 func (*AllCyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AllCyclesQuery) GetParticipant() string {
@@ -1871,7 +2038,7 @@ type CycleListPosition struct {
 
 func (x *CycleListPosition) Reset() {
 	*x = CycleListPosition{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[21]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +2050,7 @@ func (x *CycleListPosition) String() string {
 func (*CycleListPosition) ProtoMessage() {}
 
 func (x *CycleListPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[21]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +2063,7 @@ func (x *CycleListPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleListPosition.ProtoReflect.Descriptor instead.
 func (*CycleListPosition) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CycleListPosition) GetLastSequence() uint64 {
@@ -1978,7 +2145,7 @@ type InFlightListStep struct {
 
 func (x *InFlightListStep) Reset() {
 	*x = InFlightListStep{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2157,7 @@ func (x *InFlightListStep) String() string {
 func (*InFlightListStep) ProtoMessage() {}
 
 func (x *InFlightListStep) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2170,7 @@ func (x *InFlightListStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InFlightListStep.ProtoReflect.Descriptor instead.
 func (*InFlightListStep) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *InFlightListStep) GetCursor() uint64 {
@@ -2048,7 +2215,7 @@ type RecentCyclesQuery struct {
 
 func (x *RecentCyclesQuery) Reset() {
 	*x = RecentCyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2227,7 @@ func (x *RecentCyclesQuery) String() string {
 func (*RecentCyclesQuery) ProtoMessage() {}
 
 func (x *RecentCyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2240,7 @@ func (x *RecentCyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentCyclesQuery.ProtoReflect.Descriptor instead.
 func (*RecentCyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecentCyclesQuery) GetParticipant() string {
@@ -2131,7 +2298,7 @@ type CoordinatorQueryResult struct {
 
 func (x *CoordinatorQueryResult) Reset() {
 	*x = CoordinatorQueryResult{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2310,7 @@ func (x *CoordinatorQueryResult) String() string {
 func (*CoordinatorQueryResult) ProtoMessage() {}
 
 func (x *CoordinatorQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2323,7 @@ func (x *CoordinatorQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorQueryResult.ProtoReflect.Descriptor instead.
 func (*CoordinatorQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CoordinatorQueryResult) GetError() *Error {
@@ -2271,7 +2438,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2450,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2463,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CoordinatorStatus) GetShard() uint32 {
@@ -2401,7 +2568,7 @@ type OutcomeCount struct {
 
 func (x *OutcomeCount) Reset() {
 	*x = OutcomeCount{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2580,7 @@ func (x *OutcomeCount) String() string {
 func (*OutcomeCount) ProtoMessage() {}
 
 func (x *OutcomeCount) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2593,7 @@ func (x *OutcomeCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeCount.ProtoReflect.Descriptor instead.
 func (*OutcomeCount) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OutcomeCount) GetStatus() CycleStatus {
@@ -2481,7 +2648,7 @@ type CycleRecord struct {
 
 func (x *CycleRecord) Reset() {
 	*x = CycleRecord{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[27]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2660,7 @@ func (x *CycleRecord) String() string {
 func (*CycleRecord) ProtoMessage() {}
 
 func (x *CycleRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[27]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2673,7 @@ func (x *CycleRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleRecord.ProtoReflect.Descriptor instead.
 func (*CycleRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CycleRecord) GetSequence() uint64 {
@@ -2639,7 +2806,7 @@ type CoordinatorSnapshot struct {
 
 func (x *CoordinatorSnapshot) Reset() {
 	*x = CoordinatorSnapshot{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[28]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2818,7 @@ func (x *CoordinatorSnapshot) String() string {
 func (*CoordinatorSnapshot) ProtoMessage() {}
 
 func (x *CoordinatorSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[28]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +2831,7 @@ func (x *CoordinatorSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorSnapshot.ProtoReflect.Descriptor instead.
 func (*CoordinatorSnapshot) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CoordinatorSnapshot) GetFormatVersion() uint32 {
@@ -2821,15 +2988,33 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x05index\x18\x04 \x01(\rR\x05index\x12\x1f\n" +
 	"\vwrong_shard\x18\x05 \x01(\bR\n" +
 	"wrongShard\x12 \n" +
-	"\vprovisional\x18\x06 \x01(\bR\vprovisional\"M\n" +
+	"\vprovisional\x18\x06 \x01(\bR\vprovisional\"\xaa\x01\n" +
 	"\x12FinderLeaseRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x03R\n" +
-	"durationMs\"_\n" +
+	"durationMs\x12:\n" +
+	"\n" +
+	"checkpoint\x18\x03 \x01(\v2\x1a.cervane.v1.MissCheckpointR\n" +
+	"checkpoint\x12\x1f\n" +
+	"\vknown_epoch\x18\x04 \x01(\x04R\n" +
+	"knownEpoch\"x\n" +
+	"\x0eMissCheckpoint\x129\n" +
+	"\fparticipants\x18\x01 \x03(\v2\x15.cervane.v1.MissCountR\fparticipants\x12+\n" +
+	"\x05debts\x18\x02 \x03(\v2\x15.cervane.v1.MissCountR\x05debts\"\x8e\x01\n" +
+	"\tMissCount\x12 \n" +
+	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12\x1a\n" +
+	"\bcreditor\x18\x02 \x01(\tR\bcreditor\x12\x16\n" +
+	"\x06ledger\x18\x03 \x01(\rR\x06ledger\x12\x14\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\x12\x15\n" +
+	"\x06age_ms\x18\x05 \x01(\x03R\x05ageMs\"\xc5\x01\n" +
 	"\vFinderLease\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"7\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12:\n" +
+	"\n" +
+	"checkpoint\x18\x04 \x01(\v2\x1a.cervane.v1.MissCheckpointR\n" +
+	"checkpoint\x12(\n" +
+	"\x10checkpoint_at_ms\x18\x05 \x01(\x03R\x0echeckpointAtMs\"7\n" +
 	"\n" +
 	"CycleBatch\x12)\n" +
 	"\x06cycles\x18\x01 \x03(\v2\x11.cervane.v1.CycleR\x06cycles\"\xa4\x03\n" +
@@ -3048,7 +3233,7 @@ func file_cervane_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_cervane_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_cervane_v1_coordinator_proto_goTypes = []any{
 	(ReservationStrategy)(0),       // 0: cervane.v1.ReservationStrategy
 	(CyclePhase)(0),                // 1: cervane.v1.CyclePhase
@@ -3058,98 +3243,104 @@ var file_cervane_v1_coordinator_proto_goTypes = []any{
 	(*CoordinatorResponse)(nil),    // 5: cervane.v1.CoordinatorResponse
 	(*SubmissionResult)(nil),       // 6: cervane.v1.SubmissionResult
 	(*FinderLeaseRequest)(nil),     // 7: cervane.v1.FinderLeaseRequest
-	(*FinderLease)(nil),            // 8: cervane.v1.FinderLease
-	(*CycleBatch)(nil),             // 9: cervane.v1.CycleBatch
-	(*DriverUpdate)(nil),           // 10: cervane.v1.DriverUpdate
-	(*AbortDecision)(nil),          // 11: cervane.v1.AbortDecision
-	(*OutcomeDecision)(nil),        // 12: cervane.v1.OutcomeDecision
-	(*OverdueDecision)(nil),        // 13: cervane.v1.OverdueDecision
-	(*CoordinatorPolicy)(nil),      // 14: cervane.v1.CoordinatorPolicy
-	(*AdmissionConditions)(nil),    // 15: cervane.v1.AdmissionConditions
-	(*LedgerCondition)(nil),        // 16: cervane.v1.LedgerCondition
-	(*CoordinatorQuery)(nil),       // 17: cervane.v1.CoordinatorQuery
-	(*CoordinatorStatusQuery)(nil), // 18: cervane.v1.CoordinatorStatusQuery
-	(*CyclesQuery)(nil),            // 19: cervane.v1.CyclesQuery
-	(*InFlightCyclesQuery)(nil),    // 20: cervane.v1.InFlightCyclesQuery
-	(*FinishedCyclesQuery)(nil),    // 21: cervane.v1.FinishedCyclesQuery
-	(*AllCyclesQuery)(nil),         // 22: cervane.v1.AllCyclesQuery
-	(*CycleListPosition)(nil),      // 23: cervane.v1.CycleListPosition
-	(*InFlightListStep)(nil),       // 24: cervane.v1.InFlightListStep
-	(*RecentCyclesQuery)(nil),      // 25: cervane.v1.RecentCyclesQuery
-	(*CoordinatorQueryResult)(nil), // 26: cervane.v1.CoordinatorQueryResult
-	(*CoordinatorStatus)(nil),      // 27: cervane.v1.CoordinatorStatus
-	(*OutcomeCount)(nil),           // 28: cervane.v1.OutcomeCount
-	(*CycleRecord)(nil),            // 29: cervane.v1.CycleRecord
-	(*CoordinatorSnapshot)(nil),    // 30: cervane.v1.CoordinatorSnapshot
-	(*Actor)(nil),                  // 31: cervane.v1.Actor
-	(*CycleSubmission)(nil),        // 32: cervane.v1.CycleSubmission
-	(RefusalReason)(0),             // 33: cervane.v1.RefusalReason
-	(*Error)(nil),                  // 34: cervane.v1.Error
-	(*Cycle)(nil),                  // 35: cervane.v1.Cycle
-	(CycleStatus)(0),               // 36: cervane.v1.CycleStatus
-	(*ShardDayStatus)(nil),         // 37: cervane.v1.ShardDayStatus
-	(*SwapTerms)(nil),              // 38: cervane.v1.SwapTerms
-	(*Leg)(nil),                    // 39: cervane.v1.Leg
+	(*MissCheckpoint)(nil),         // 8: cervane.v1.MissCheckpoint
+	(*MissCount)(nil),              // 9: cervane.v1.MissCount
+	(*FinderLease)(nil),            // 10: cervane.v1.FinderLease
+	(*CycleBatch)(nil),             // 11: cervane.v1.CycleBatch
+	(*DriverUpdate)(nil),           // 12: cervane.v1.DriverUpdate
+	(*AbortDecision)(nil),          // 13: cervane.v1.AbortDecision
+	(*OutcomeDecision)(nil),        // 14: cervane.v1.OutcomeDecision
+	(*OverdueDecision)(nil),        // 15: cervane.v1.OverdueDecision
+	(*CoordinatorPolicy)(nil),      // 16: cervane.v1.CoordinatorPolicy
+	(*AdmissionConditions)(nil),    // 17: cervane.v1.AdmissionConditions
+	(*LedgerCondition)(nil),        // 18: cervane.v1.LedgerCondition
+	(*CoordinatorQuery)(nil),       // 19: cervane.v1.CoordinatorQuery
+	(*CoordinatorStatusQuery)(nil), // 20: cervane.v1.CoordinatorStatusQuery
+	(*CyclesQuery)(nil),            // 21: cervane.v1.CyclesQuery
+	(*InFlightCyclesQuery)(nil),    // 22: cervane.v1.InFlightCyclesQuery
+	(*FinishedCyclesQuery)(nil),    // 23: cervane.v1.FinishedCyclesQuery
+	(*AllCyclesQuery)(nil),         // 24: cervane.v1.AllCyclesQuery
+	(*CycleListPosition)(nil),      // 25: cervane.v1.CycleListPosition
+	(*InFlightListStep)(nil),       // 26: cervane.v1.InFlightListStep
+	(*RecentCyclesQuery)(nil),      // 27: cervane.v1.RecentCyclesQuery
+	(*CoordinatorQueryResult)(nil), // 28: cervane.v1.CoordinatorQueryResult
+	(*CoordinatorStatus)(nil),      // 29: cervane.v1.CoordinatorStatus
+	(*OutcomeCount)(nil),           // 30: cervane.v1.OutcomeCount
+	(*CycleRecord)(nil),            // 31: cervane.v1.CycleRecord
+	(*CoordinatorSnapshot)(nil),    // 32: cervane.v1.CoordinatorSnapshot
+	(*Actor)(nil),                  // 33: cervane.v1.Actor
+	(*CycleSubmission)(nil),        // 34: cervane.v1.CycleSubmission
+	(RefusalReason)(0),             // 35: cervane.v1.RefusalReason
+	(*Error)(nil),                  // 36: cervane.v1.Error
+	(*Cycle)(nil),                  // 37: cervane.v1.Cycle
+	(CycleStatus)(0),               // 38: cervane.v1.CycleStatus
+	(*ShardDayStatus)(nil),         // 39: cervane.v1.ShardDayStatus
+	(*SwapTerms)(nil),              // 40: cervane.v1.SwapTerms
+	(*Leg)(nil),                    // 41: cervane.v1.Leg
 }
 var file_cervane_v1_coordinator_proto_depIdxs = []int32{
 	7,  // 0: cervane.v1.CoordinatorRequest.finder_lease:type_name -> cervane.v1.FinderLeaseRequest
-	10, // 1: cervane.v1.CoordinatorRequest.driver_update:type_name -> cervane.v1.DriverUpdate
+	12, // 1: cervane.v1.CoordinatorRequest.driver_update:type_name -> cervane.v1.DriverUpdate
 	4,  // 2: cervane.v1.CoordinatorRequest.refusals:type_name -> cervane.v1.DerivedRefusal
-	31, // 3: cervane.v1.CoordinatorRequest.actor:type_name -> cervane.v1.Actor
-	31, // 4: cervane.v1.SubmitterRecord.actor:type_name -> cervane.v1.Actor
-	32, // 5: cervane.v1.DerivedRefusal.submission:type_name -> cervane.v1.CycleSubmission
-	33, // 6: cervane.v1.DerivedRefusal.reason:type_name -> cervane.v1.RefusalReason
+	33, // 3: cervane.v1.CoordinatorRequest.actor:type_name -> cervane.v1.Actor
+	33, // 4: cervane.v1.SubmitterRecord.actor:type_name -> cervane.v1.Actor
+	34, // 5: cervane.v1.DerivedRefusal.submission:type_name -> cervane.v1.CycleSubmission
+	35, // 6: cervane.v1.DerivedRefusal.reason:type_name -> cervane.v1.RefusalReason
 	6,  // 7: cervane.v1.CoordinatorResponse.results:type_name -> cervane.v1.SubmissionResult
-	8,  // 8: cervane.v1.CoordinatorResponse.finder_lease:type_name -> cervane.v1.FinderLease
-	34, // 9: cervane.v1.CoordinatorResponse.error:type_name -> cervane.v1.Error
-	34, // 10: cervane.v1.SubmissionResult.error:type_name -> cervane.v1.Error
-	35, // 11: cervane.v1.SubmissionResult.cycle:type_name -> cervane.v1.Cycle
-	35, // 12: cervane.v1.CycleBatch.cycles:type_name -> cervane.v1.Cycle
-	15, // 13: cervane.v1.DriverUpdate.admission:type_name -> cervane.v1.AdmissionConditions
-	11, // 14: cervane.v1.DriverUpdate.aborts:type_name -> cervane.v1.AbortDecision
-	12, // 15: cervane.v1.DriverUpdate.outcomes:type_name -> cervane.v1.OutcomeDecision
-	13, // 16: cervane.v1.DriverUpdate.overdue:type_name -> cervane.v1.OverdueDecision
-	14, // 17: cervane.v1.DriverUpdate.policy:type_name -> cervane.v1.CoordinatorPolicy
-	33, // 18: cervane.v1.AbortDecision.reason:type_name -> cervane.v1.RefusalReason
-	36, // 19: cervane.v1.OutcomeDecision.status:type_name -> cervane.v1.CycleStatus
-	33, // 20: cervane.v1.OutcomeDecision.reason:type_name -> cervane.v1.RefusalReason
-	0,  // 21: cervane.v1.CoordinatorPolicy.reservation:type_name -> cervane.v1.ReservationStrategy
-	16, // 22: cervane.v1.AdmissionConditions.ledgers:type_name -> cervane.v1.LedgerCondition
-	18, // 23: cervane.v1.CoordinatorQuery.status:type_name -> cervane.v1.CoordinatorStatusQuery
-	19, // 24: cervane.v1.CoordinatorQuery.cycles:type_name -> cervane.v1.CyclesQuery
-	20, // 25: cervane.v1.CoordinatorQuery.in_flight:type_name -> cervane.v1.InFlightCyclesQuery
-	21, // 26: cervane.v1.CoordinatorQuery.finished:type_name -> cervane.v1.FinishedCyclesQuery
-	25, // 27: cervane.v1.CoordinatorQuery.recent:type_name -> cervane.v1.RecentCyclesQuery
-	22, // 28: cervane.v1.CoordinatorQuery.all:type_name -> cervane.v1.AllCyclesQuery
-	36, // 29: cervane.v1.InFlightCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	36, // 30: cervane.v1.FinishedCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	36, // 31: cervane.v1.AllCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	24, // 32: cervane.v1.CycleListPosition.step:type_name -> cervane.v1.InFlightListStep
-	36, // 33: cervane.v1.RecentCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	34, // 34: cervane.v1.CoordinatorQueryResult.error:type_name -> cervane.v1.Error
-	27, // 35: cervane.v1.CoordinatorQueryResult.status:type_name -> cervane.v1.CoordinatorStatus
-	35, // 36: cervane.v1.CoordinatorQueryResult.cycles:type_name -> cervane.v1.Cycle
-	37, // 37: cervane.v1.CoordinatorQueryResult.day:type_name -> cervane.v1.ShardDayStatus
-	28, // 38: cervane.v1.CoordinatorStatus.outcomes:type_name -> cervane.v1.OutcomeCount
-	15, // 39: cervane.v1.CoordinatorStatus.admission:type_name -> cervane.v1.AdmissionConditions
-	8,  // 40: cervane.v1.CoordinatorStatus.finder_lease:type_name -> cervane.v1.FinderLease
-	36, // 41: cervane.v1.OutcomeCount.status:type_name -> cervane.v1.CycleStatus
-	33, // 42: cervane.v1.OutcomeCount.reason:type_name -> cervane.v1.RefusalReason
-	1,  // 43: cervane.v1.CycleRecord.phase:type_name -> cervane.v1.CyclePhase
-	38, // 44: cervane.v1.CycleRecord.terms:type_name -> cervane.v1.SwapTerms
-	39, // 45: cervane.v1.CycleRecord.legs:type_name -> cervane.v1.Leg
-	0,  // 46: cervane.v1.CycleRecord.reservation:type_name -> cervane.v1.ReservationStrategy
-	33, // 47: cervane.v1.CycleRecord.reason:type_name -> cervane.v1.RefusalReason
-	28, // 48: cervane.v1.CoordinatorSnapshot.outcomes:type_name -> cervane.v1.OutcomeCount
-	14, // 49: cervane.v1.CoordinatorSnapshot.policy:type_name -> cervane.v1.CoordinatorPolicy
-	15, // 50: cervane.v1.CoordinatorSnapshot.admission:type_name -> cervane.v1.AdmissionConditions
-	8,  // 51: cervane.v1.CoordinatorSnapshot.finder_lease:type_name -> cervane.v1.FinderLease
-	29, // 52: cervane.v1.CoordinatorSnapshot.records:type_name -> cervane.v1.CycleRecord
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	10, // 8: cervane.v1.CoordinatorResponse.finder_lease:type_name -> cervane.v1.FinderLease
+	36, // 9: cervane.v1.CoordinatorResponse.error:type_name -> cervane.v1.Error
+	36, // 10: cervane.v1.SubmissionResult.error:type_name -> cervane.v1.Error
+	37, // 11: cervane.v1.SubmissionResult.cycle:type_name -> cervane.v1.Cycle
+	8,  // 12: cervane.v1.FinderLeaseRequest.checkpoint:type_name -> cervane.v1.MissCheckpoint
+	9,  // 13: cervane.v1.MissCheckpoint.participants:type_name -> cervane.v1.MissCount
+	9,  // 14: cervane.v1.MissCheckpoint.debts:type_name -> cervane.v1.MissCount
+	8,  // 15: cervane.v1.FinderLease.checkpoint:type_name -> cervane.v1.MissCheckpoint
+	37, // 16: cervane.v1.CycleBatch.cycles:type_name -> cervane.v1.Cycle
+	17, // 17: cervane.v1.DriverUpdate.admission:type_name -> cervane.v1.AdmissionConditions
+	13, // 18: cervane.v1.DriverUpdate.aborts:type_name -> cervane.v1.AbortDecision
+	14, // 19: cervane.v1.DriverUpdate.outcomes:type_name -> cervane.v1.OutcomeDecision
+	15, // 20: cervane.v1.DriverUpdate.overdue:type_name -> cervane.v1.OverdueDecision
+	16, // 21: cervane.v1.DriverUpdate.policy:type_name -> cervane.v1.CoordinatorPolicy
+	35, // 22: cervane.v1.AbortDecision.reason:type_name -> cervane.v1.RefusalReason
+	38, // 23: cervane.v1.OutcomeDecision.status:type_name -> cervane.v1.CycleStatus
+	35, // 24: cervane.v1.OutcomeDecision.reason:type_name -> cervane.v1.RefusalReason
+	0,  // 25: cervane.v1.CoordinatorPolicy.reservation:type_name -> cervane.v1.ReservationStrategy
+	18, // 26: cervane.v1.AdmissionConditions.ledgers:type_name -> cervane.v1.LedgerCondition
+	20, // 27: cervane.v1.CoordinatorQuery.status:type_name -> cervane.v1.CoordinatorStatusQuery
+	21, // 28: cervane.v1.CoordinatorQuery.cycles:type_name -> cervane.v1.CyclesQuery
+	22, // 29: cervane.v1.CoordinatorQuery.in_flight:type_name -> cervane.v1.InFlightCyclesQuery
+	23, // 30: cervane.v1.CoordinatorQuery.finished:type_name -> cervane.v1.FinishedCyclesQuery
+	27, // 31: cervane.v1.CoordinatorQuery.recent:type_name -> cervane.v1.RecentCyclesQuery
+	24, // 32: cervane.v1.CoordinatorQuery.all:type_name -> cervane.v1.AllCyclesQuery
+	38, // 33: cervane.v1.InFlightCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	38, // 34: cervane.v1.FinishedCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	38, // 35: cervane.v1.AllCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	26, // 36: cervane.v1.CycleListPosition.step:type_name -> cervane.v1.InFlightListStep
+	38, // 37: cervane.v1.RecentCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	36, // 38: cervane.v1.CoordinatorQueryResult.error:type_name -> cervane.v1.Error
+	29, // 39: cervane.v1.CoordinatorQueryResult.status:type_name -> cervane.v1.CoordinatorStatus
+	37, // 40: cervane.v1.CoordinatorQueryResult.cycles:type_name -> cervane.v1.Cycle
+	39, // 41: cervane.v1.CoordinatorQueryResult.day:type_name -> cervane.v1.ShardDayStatus
+	30, // 42: cervane.v1.CoordinatorStatus.outcomes:type_name -> cervane.v1.OutcomeCount
+	17, // 43: cervane.v1.CoordinatorStatus.admission:type_name -> cervane.v1.AdmissionConditions
+	10, // 44: cervane.v1.CoordinatorStatus.finder_lease:type_name -> cervane.v1.FinderLease
+	38, // 45: cervane.v1.OutcomeCount.status:type_name -> cervane.v1.CycleStatus
+	35, // 46: cervane.v1.OutcomeCount.reason:type_name -> cervane.v1.RefusalReason
+	1,  // 47: cervane.v1.CycleRecord.phase:type_name -> cervane.v1.CyclePhase
+	40, // 48: cervane.v1.CycleRecord.terms:type_name -> cervane.v1.SwapTerms
+	41, // 49: cervane.v1.CycleRecord.legs:type_name -> cervane.v1.Leg
+	0,  // 50: cervane.v1.CycleRecord.reservation:type_name -> cervane.v1.ReservationStrategy
+	35, // 51: cervane.v1.CycleRecord.reason:type_name -> cervane.v1.RefusalReason
+	30, // 52: cervane.v1.CoordinatorSnapshot.outcomes:type_name -> cervane.v1.OutcomeCount
+	16, // 53: cervane.v1.CoordinatorSnapshot.policy:type_name -> cervane.v1.CoordinatorPolicy
+	17, // 54: cervane.v1.CoordinatorSnapshot.admission:type_name -> cervane.v1.AdmissionConditions
+	10, // 55: cervane.v1.CoordinatorSnapshot.finder_lease:type_name -> cervane.v1.FinderLease
+	31, // 56: cervane.v1.CoordinatorSnapshot.records:type_name -> cervane.v1.CycleRecord
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_coordinator_proto_init() }
@@ -3160,8 +3351,8 @@ func file_cervane_v1_coordinator_proto_init() {
 	file_cervane_v1_days_proto_init()
 	file_cervane_v1_types_proto_init()
 	file_cervane_v1_coordinator_proto_msgTypes[0].OneofWrappers = []any{}
-	file_cervane_v1_coordinator_proto_msgTypes[9].OneofWrappers = []any{}
-	file_cervane_v1_coordinator_proto_msgTypes[15].OneofWrappers = []any{
+	file_cervane_v1_coordinator_proto_msgTypes[11].OneofWrappers = []any{}
+	file_cervane_v1_coordinator_proto_msgTypes[17].OneofWrappers = []any{
 		(*CoordinatorQuery_Status)(nil),
 		(*CoordinatorQuery_Cycles)(nil),
 		(*CoordinatorQuery_InFlight)(nil),
@@ -3170,15 +3361,15 @@ func file_cervane_v1_coordinator_proto_init() {
 		(*CoordinatorQuery_All)(nil),
 		(*CoordinatorQuery_UndecidedUntilDate)(nil),
 	}
-	file_cervane_v1_coordinator_proto_msgTypes[24].OneofWrappers = []any{}
-	file_cervane_v1_coordinator_proto_msgTypes[27].OneofWrappers = []any{}
+	file_cervane_v1_coordinator_proto_msgTypes[26].OneofWrappers = []any{}
+	file_cervane_v1_coordinator_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_coordinator_proto_rawDesc), len(file_cervane_v1_coordinator_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
