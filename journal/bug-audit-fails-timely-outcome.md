@@ -12,13 +12,9 @@ the first look-up within the bound, and the finder for its own cycles. It is the
 which the bound counts. `GetCycle` returns the time as `answered_at_ms`. The audit asks for it if the shard's time is late. Without a
 record within the bound, it fails as before. The record is on a ledger because it must survive the gateway while the shard is down.
 
-**Cost.** One history key for each such outcome, and one `GetCycle` in the audit for each late one. A gateway records its answers
-within about a second and tries once, so the audit still fails one whose gateway died in that second.
+**Cost.** One history key for each such outcome, and one `GetCycle` in the audit for each late one. A gateway at first recorded its answers
+up to a second later, so the audit still failed one whose gateway died meanwhile. Now each answer without the shard waits for that commit,
+at most 1 s, which up to 4,000 answers share (`TestTimelyAnswerIsRecordedIfItsGatewayStops`).
 
 **Tests.** `TestDetachedAuditFailsOnlyTheOutcomeThatNoGatewayGaveInTime` in `internal/operator/audit/live`, and
 `TestLedgersRecordWhenAnOutcomeWasGivenWithoutTheShard` in `internal/settlement/outcome`.
-
-## Still open
-
-`TestKnownIssueTimelyAnswerIsRecordedIfItsGatewayStops` shows the missing record. Not tried: call `recordAnswers` before the tracker
-answers, as a look-up does, for one more commit in each answer without the shard.

@@ -7,14 +7,21 @@ stopped, the cycle read `IN_DOUBT` or `PENDING` until its return. No money moves
 
 **Cause.** No reachable group knows the outcome. A gateway can report only a refusal to a shard.
 
-**Still open.** The [record of a settlement](bug-in-doubt-after-settled.md) does not carry over, because it is on the cycle's own ledgers.
+**Fix.** From version 6 on, a gateway records such a refund, by cycle ID, on every reachable ledger before it answers. Look-ups, lists and
+submissions read that record for a cycle that is in flight around or after its first timeout. No ledger or shard acts on it, so a false
+one could move no money.
 
-**No complete fix exists.** Let a gateway reach only the cycle's ledger. It must answer `REFUNDED` within the bound, and no other group hears of
-that. When the ledger stops, the other groups hold the same as if it had claimed the legs and its reply was lost. Only `IN_DOUBT` is right for both.
+**Cost.** Such an answer waits for one read and one commit, at most 1 s each. Each ledger stores one history key for it. Reading a
+late cycle in flight takes one more query.
 
 **Failed attempt** for a shard that the gateway does reach. A new request had the shard log `REFUNDED` for a decided cycle past its first timeout.
 With the shard cut off from the ledger, the look-up then stayed `REFUNDED`. But the shard cannot check the report, and cancels the open legs of a
-refunded cycle. In a test, one false report left one leg claimed and the other refunded, against rule S2. A report that only reads use, on the
-shard or on ledgers outside the cycle, has not been tried.
+refunded cycle. In a test, one false report left one leg claimed and the other refunded, against rule S2.
 
-**Test.** `TestKnownIssueUnloggedRefundIsReadWithoutItsLedgers`.
+**Tests.** `refunds_test.go` in `internal/settlement/outcome`, and `TestRefundIsRecordedFromVersion6`.
+
+## Still open
+
+**No complete fix exists** (`TestKnownIssueRefundOfAnIsolatedGatewayIsReadWithoutItsLedgers`). Let a gateway reach only the cycle's ledger. It must
+answer `REFUNDED` within the bound, and no other group hears of that. When the ledger stops, the other groups hold the same as if it had claimed
+the legs and its reply was lost. Only `IN_DOUBT` is right for both.

@@ -22,11 +22,14 @@ tens of thousands of repetitions beyond their bound. Now 4,000 waiters share one
 
 **Tests.** `settlements_test.go` in `internal/settlement/outcome`.
 
-## Still open
+## A settlement that only the shard has logged
 
-A settlement that only the shard has logged reads `IN_DOUBT` while both the shard and one of its ledgers are down
-(`TestKnownIssueLoggedSettlementIsReadWithoutItsShardAndOneLedger`). The other ledgers then hold the same as if that ledger had not
-claimed, in which case `SETTLED` would be false.
+It read `IN_DOUBT` while both the shard and one of its ledgers were down. The other ledgers then hold the same as if that ledger had not
+claimed, in which case `SETTLED` would be false. So no status is right for both, and the answer is now `UNAVAILABLE`, unless a reachable
+leg is still open. A submission that the shard has accepted keeps `IN_DOUBT`, because its cycle was in flight during the call.
+
+The cost is that a cycle which is really in doubt gets that error too, without its shard. The expected failure demanded two statuses for
+those equal states. `TestLoggedSettlementIsNotInDoubtWithoutItsShardAndOneLedger` replaces it, and runs both.
 
 **Failed attempt.** The shard sent the record of each settlement to the cycle's ledgers, as a third write. The look-up then was `UNAVAILABLE`
 instead of `SETTLED`, because no reachable group has the missing ledger's legs. A ledger must not learn who is on another's legs, and `SETTLED` with

@@ -215,6 +215,9 @@ func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQue
 		if err := readEndedSubmissions(&view.Lookup, ids, result.Submissions); err != nil {
 			return err
 		}
+		if err := addRefunds(history, query.RefundCycleIds, result); err != nil {
+			return err
+		}
 		if err := addSettlements(history, ids, result.Submissions); err != nil || !query.WithAnswerTimes {
 			return err
 		}

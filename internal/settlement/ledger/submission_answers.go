@@ -17,6 +17,10 @@ const (
 	keyAnswer = 'w'
 	// keySettlement, submission ID: the first pb.SettlementRecord with that ID, as one byte and 8 for each digest.
 	keySettlement = 'z'
+	// refundRecordVersion is the first version that stores a pb.RefundRecord. Earlier ones ignore it.
+	refundRecordVersion = 6
+	// keyRefund, cycle ID: the finished_at_ms of the first pb.RefundRecord with that ID, as 8 bytes.
+	keyRefund = 'Z'
 )
 
 // isOutcomeCommandAllowed reports whether caller, which is no gateway, may send command about a cycle's outcome.
@@ -28,6 +32,9 @@ func (l *Ledger) isOutcomeCommandAllowed(caller machine.Role, command *pb.Ledger
 		return l.version >= lateRefusalVersion && abandon != nil ||
 			l.version >= submissionDigestVersion && command.GetRecordDigests() != nil
 	case machine.RoleFinder:
+		if l.version >= refundRecordVersion && len(answers.GetRefunds()) > 0 {
+			return false
+		}
 		return l.version >= answerTimeVersion && answers != nil && len(answers.Settlements) == 0 ||
 			l.version >= swap.FoundDeadlineVersion && isFinderID(abandon.GetSubmissionId()) && abandon.FirstTimeoutMs == 0
 	}
@@ -48,6 +55,11 @@ func (l *Ledger) recordAnswers(command *pb.RecordAnswersCommand) *pb.LedgerResul
 			encoded = binary.BigEndian.AppendUint64(encoded, digest)
 		}
 		l.storeFirstValue(keySettlement, settlement.SubmissionId, encoded)
+	}
+	if l.version >= refundRecordVersion {
+		for _, refund := range command.GetRefunds() {
+			l.storeFirstValue(keyRefund, refund.CycleId, binary.BigEndian.AppendUint64(nil, uint64(refund.FinishedAtMs)))
+		}
 	}
 	return accepted
 }
@@ -86,6 +98,21 @@ func addAnswerTimes(history machine.HistoryReader, ids []string, records []*pb.S
 		}
 		if value != nil {
 			records[index].AnsweredAtMs = int64(binary.BigEndian.Uint64(value))
+		}
+	}
+	return nil
+}
+
+// addRefunds adds to result the record of each of cycleIDs that has one.
+func addRefunds(history machine.HistoryReader, cycleIDs []string, result *pb.LedgerQueryResult) error {
+	for _, cycleID := range cycleIDs {
+		value, err := history.Get(appendKey(nil, keyRefund, cycleID))
+		if err != nil {
+			return err
+		}
+		if value != nil {
+			finishedAtMS := int64(binary.BigEndian.Uint64(value))
+			result.Refunds = append(result.Refunds, &pb.RefundRecord{CycleId: cycleID, FinishedAtMs: finishedAtMS})
 		}
 	}
 	return nil

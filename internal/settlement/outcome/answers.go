@@ -74,16 +74,3 @@ func findAnswerTime(views ledgerViews) (timeMS int64) {
 	}
 	return timeMS
 }
-
-func (t *Tracker) addAnswer(derived *derivation) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.answers.addAnswer(derived)
-}
-
-func (t *Tracker) takeAnswers() (taken answerLog) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	taken, t.answers = t.answers, answerLog{}
-	return taken
-}

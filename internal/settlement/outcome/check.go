@@ -40,9 +40,9 @@ func (t *Tracker) CheckWaiters(ctx context.Context) {
 	var unrecorded unrecordedSettlements
 	t.environment.RunConcurrently(len(chunks), maxConcurrentChunks, func(index int) {
 		t.checkWithLedgers(ctx, ledgers, chunks[index], &unrecorded)
-		t.answerSettlements(ctx, &unrecorded, maxUnrecordedSettlements)
+		t.answerSettlements(ctx, ledgers, &unrecorded, maxUnrecordedSettlements)
 	})
-	t.answerSettlements(ctx, &unrecorded, 1)
+	t.answerSettlements(ctx, ledgers, &unrecorded, 1)
 }
 
 func (t *Tracker) getAge(pending *waiter) time.Duration {
@@ -94,7 +94,7 @@ func (t *Tracker) listDueWaiters() (due []*waiter, hasRefusals bool) {
 // checkWithShard resubmits the cycles that the shard does not know. It returns the
 // waiters that the shard has failed for too long to admit, to answer about or to resolve, or may have lost.
 func (t *Tracker) checkWithShard(ctx context.Context, waiters []*waiter) (expired []*waiter) {
-	hasFailed := false
+	hasFailed, round := false, newLedgerRound(t.ledgers)
 	for _, chunk := range t.chunkForShard(ctx, waiters) {
 		var result *pb.CoordinatorQueryResult
 		if !hasFailed {
@@ -104,6 +104,7 @@ func (t *Tracker) checkWithShard(ctx context.Context, waiters []*waiter) (expire
 			hasFailed = result.GetCycles() == nil
 		}
 		cycles, digests := result.GetCycles(), result.GetSubmissionDigests()
+		t.adoptAwaitedRefunds(ctx, round, chunk, cycles)
 		var unknown []*waiter
 		for index, pending := range chunk {
 			switch isRecent := t.getAge(pending) < 2*shardTimeout; {
@@ -122,6 +123,10 @@ func (t *Tracker) checkWithShard(ctx context.Context, waiters []*waiter) (expire
 				// The gateway may reach a ledger that the shard cannot.
 				if !t.updateWaiter(pending, cycles[index]) && !isRecent && len(cycles[index].AwaitedLedgers) > 0 {
 					expired = append(expired, pending)
+					if !t.isAccepted(pending) {
+						// A recorded refund has no digest, so the shard must confirm the content.
+						unknown = append(unknown, pending)
+					}
 				}
 			case isRecent:
 				unknown = append(unknown, pending)
@@ -146,6 +151,12 @@ func (t *Tracker) hasRival(pending *waiter, cycle *pb.Cycle) bool {
 	return pending.isContested || isOther && !pending.isAccepted
 }
 
+func (t *Tracker) isAccepted(pending *waiter) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return pending.isAccepted
+}
+
 // selectUnanswered omits the waiters that have got their answer since they were listed.
 func (t *Tracker) selectUnanswered(waiters []*waiter) []*waiter {
 	t.mutex.Lock()
@@ -153,7 +164,7 @@ func (t *Tracker) selectUnanswered(waiters []*waiter) []*waiter {
 	return slices.DeleteFunc(slices.Clone(waiters), func(pending *waiter) bool { return pending.isAnswered })
 }
 
-// checkWithLedgers adds each waiter whose answer must follow a settlement record to unrecorded, and updates the others.
+// checkWithLedgers adds each waiter whose answer must follow a record on the ledgers to unrecorded, and updates the others.
 func (t *Tracker) checkWithLedgers(
 	ctx context.Context, ledgers *ledgerRound, waiters []*waiter, unrecorded *unrecordedSettlements,
 ) {
@@ -163,8 +174,13 @@ func (t *Tracker) checkWithLedgers(
 		derivations[index] = t.newDerivation(pending)
 	}
 	t.deriveCycles(ctx, ledgers, derivations)
+	cycles := make([]*pb.Cycle, len(waiters))
+	for index, derived := range derivations {
+		cycles[index] = derived.cycle
+	}
+	t.adoptRecordedRefunds(ctx, ledgers, cycles...)
 	for index, pending := range waiters {
-		if derived := derivations[index]; len(derived.listUnrecordedLedgers()) > 0 {
+		if derived := derivations[index]; derived.cycle.GetStatus().IsFinal() {
 			unrecorded.addWaiter(pending, derived)
 		} else {
 			t.applyDerivation(pending, derived)
@@ -184,9 +200,7 @@ func (t *Tracker) applyDerivation(pending *waiter, derived *derivation) {
 		t.config.OnDerived()
 		t.rememberRefusal(derived.submission, cycle)
 	}
-	if t.updateWaiter(pending, cycle) && cycle.Status.IsFinal() && swap.MatchesSubmission(cycle, derived.submission) {
-		t.addAnswer(derived)
-	}
+	t.updateWaiter(pending, cycle)
 }
 
 func (t *Tracker) newDerivation(pending *waiter) *derivation {
@@ -220,6 +234,10 @@ func (t *Tracker) updateWaiter(pending *waiter, cycle *pb.Cycle) bool {
 		t.answerCycleLocked(pending, cycle, now)
 	case now.Sub(pending.startedAt) <= t.getAnswerBound(submission, cycle):
 		t.requestCheckLocked(pending)
+	case !pending.isAccepted && mayHaveLoggedOutcome(cycle):
+		t.answerLocked(pending, nil, pb.NewError(codeUnavailable,
+			"shard=%d and ledgers=%v did not answer, and may have the outcome of submission_id=%q; repeat it with the same ID",
+			t.config.Shard, cycle.AwaitedLedgers, pending.id), now)
 	case pending.isAccepted || cycle.CycleId != "":
 		cycle.Status = pb.CycleStatus_CYCLE_STATUS_IN_DOUBT
 		t.answerLocked(pending, cycle, nil, now)

@@ -28,6 +28,7 @@ func (r *Resolver) CompleteList(ctx context.Context, shard int, cycles []*pb.Cyc
 			cycle.LegStatuses, ended = nil, append(ended, cycle)
 		}
 	}
+	r.adoptRecordedRefunds(ctx, r.newRoundWithout(derivations...), inFlight...)
 	// A list of finished cycles that follows should have these.
 	withdrawn := r.waitUntilLogged(ctx, shard, ended, derivations...)
 	return slices.DeleteFunc(cycles, func(cycle *pb.Cycle) bool { return slices.Contains(withdrawn, cycle) })
@@ -81,7 +82,7 @@ func (r *Resolver) waitUntilLogged(
 		isUnlogged := slices.ContainsFunc(result.GetUnfinishedIds(), func(id string) bool { return isAwaited[id] })
 		if remaining <= 0 || !isUnlogged {
 			if isUnlogged || result == nil {
-				r.recordSettlements(ctx, derivations...)
+				r.recordOutcomes(ctx, r.newRoundWithout(derivations...), derivations...)
 			}
 			return r.selectWithdrawn(ctx, shard, cycles)
 		}

@@ -47,22 +47,30 @@ func (r *Resolver) FindByHashlock(ctx context.Context, hashlock []byte) (cycle *
 }
 
 func (r *Resolver) findInLedgers(ctx context.Context, submissionID string, isUnknownToShard bool) (*pb.Cycle, bool) {
-	found := &derivation{submissionID: submissionID}
-	r.deriveCycles(ctx, newLedgerRound(r.ledgers), []*derivation{found})
+	found, round := &derivation{submissionID: submissionID}, newLedgerRound(r.ledgers)
+	r.deriveCycles(ctx, round, []*derivation{found})
+	r.adoptRecordedRefunds(ctx, round, found.cycle)
 	haveAllAnswered := len(found.views) == len(r.ledgers)
 	// An earlier cycle with the ID of a marker may have settled on the unreachable ledgers.
 	mayBeReuse := !isUnknownToShard && !haveAllAnswered && !strings.HasPrefix(submissionID, swap.FinderPrefix)
 	if !isKnown(found.cycle) || isKnownByMarkerOnly(found.cycle) && mayBeReuse {
 		return nil, isUnknownToShard && haveAllAnswered
 	}
-	if isIncompleteSettlement(found.cycle) {
+	if isIncompleteSettlement(found.cycle) || mayHaveLoggedOutcome(found.cycle) {
 		return nil, false
 	}
 	setUnconfirmedLedgers(found.cycle, found.views)
 	found.cycle.AnsweredAtMs = findAnswerTime(found.views)
-	r.recordSettlements(ctx, found)
+	r.recordOutcomes(ctx, round, found)
 	r.recordLookUp(ctx, found)
 	return found.cycle, isUnknownToShard && haveAllAnswered
+}
+
+// mayHaveLoggedOutcome reports whether cycle, which is derived without its shard, is IN_DOUBT although no known leg is
+// open. The shard may then have reported an outcome that the reachable ledgers do not prove.
+func mayHaveLoggedOutcome(cycle *pb.Cycle) bool {
+	return cycle.Status == pb.CycleStatus_CYCLE_STATUS_IN_DOUBT && slices.ContainsFunc(cycle.Legs, swap.IsUnknownLeg) &&
+		!slices.ContainsFunc(cycle.LegStatuses, func(status *pb.LegStatus) bool { return swap.IsOpen(status.State) })
 }
 
 // setUnconfirmedLedgers names the ledgers without a view on which a cycle that did not settle may hold an escrow.
@@ -153,6 +161,7 @@ func (r *Resolver) addLegStatuses(ctx context.Context, cycle *pb.Cycle) *derivat
 		slices.Sort(awaited)
 		if len(awaited) > 0 {
 			cycle.Status, cycle.AwaitedLedgers = pb.CycleStatus_CYCLE_STATUS_IN_DOUBT, slices.Compact(awaited)
+			r.adoptRecordedRefunds(ctx, r.newRoundWithout(found), cycle)
 		}
 	}
 	copyAllocations(cycle, derived)

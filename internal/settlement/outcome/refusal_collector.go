@@ -18,10 +18,9 @@ type refusalPage struct {
 }
 
 // CollectRefusals takes the refusals that the ledgers keep for the shard, whichever gateway has reported
-// them, and confirms those that the shard has logged. CheckWaiters logs them. It also has the
-// ledgers record the tracker's answers without the shard. Calls must not overlap.
+// them, and confirms those that the shard has logged. CheckWaiters logs them.
+// Calls must not overlap.
 func (t *Tracker) CollectRefusals(ctx context.Context) {
-	t.recordAnswers(ctx, t.takeAnswers())
 	t.environment.RunConcurrently(len(t.ledgers), len(t.ledgers), func(index int) {
 		t.collectFromLedger(ctx, t.ledgers[index], &t.refusalPages[index])
 	})

@@ -66,8 +66,6 @@ type Tracker struct {
 	unloggedRefusals map[string]*pb.DerivedRefusal
 	// unloggedBytes is their encoded size.
 	unloggedBytes int
-	// answers holds the outcomes from the ledgers that CollectRefusals has yet to record.
-	answers answerLog
 	// markerUpgrades is indexed by ledger. Only CollectRefusals uses it.
 	markerUpgrades [wire.MaxLedgers + 1]markerUpgrade
 	// refusalPages is indexed by ledger - 1. Only CollectRefusals uses it.
@@ -85,7 +83,7 @@ type Tracker struct {
 // NewTracker returns the Tracker of config.Shard.
 func (r *Resolver) NewTracker(config TrackerConfig) *Tracker {
 	return &Tracker{
-		Resolver: r, config: config, lastProbeReplyAt: r.environment.GetTime(), answers: answerLog{},
+		Resolver: r, config: config, lastProbeReplyAt: r.environment.GetTime(),
 		unloggedRefusals: map[string]*pb.DerivedRefusal{}, refusalPages: make([]refusalPage, len(r.ledgers)),
 	}
 }

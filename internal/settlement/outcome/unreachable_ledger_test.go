@@ -5,9 +5,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/lab/sim"
-	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 const answerLedgerUnavailable = "CYCLE_STATUS_REFUSED REFUSAL_REASON_LEDGER_UNAVAILABLE"
@@ -89,23 +87,4 @@ func TestRefusalWithoutOneOfItsLedgersGetsThatMarkerAfterTheOutage(t *testing.T)
 	cluster.RunFor(10 * time.Second)
 	newIsolatedGateway(t, cluster, 1).requireAnswer(halveAmount(submission), answerConflict)
 	newIsolatedGateway(t, cluster, 1).requireAnswer(submission, answerLedgerUnavailable)
-}
-
-func TestKnownIssueUnloggedRefundIsReadWithoutItsLedgers(t *testing.T) {
-	const refunded = pb.CycleStatus_CYCLE_STATUS_REFUNDED
-	cluster := sim.NewCluster(t)
-	cluster.Intercept = func(message *sim.Message) { message.IsLost = message.HasCommand(wire.CommandClaim) }
-	cluster.Submit(postCycleOnLedger2(cluster))
-	cluster.RunUntilLegs("cycle", 2, pb.LegLocked, time.Second)
-	cluster.Shard.Kill()
-	cluster.RunFor(70 * time.Second)
-	g := newGateway(t, cluster)
-	if cycle := g.lookUpCycle("cycle"); cycle.GetStatus() != refunded {
-		t.Fatalf("cycle={%v}, expected %s", cycle, refunded)
-	}
-	cluster.GetLedger(2).IsDown, g.unreachableLedgers = true, []uint32{2}
-	cluster.Shard.Restart()
-	g.runFor(10 * time.Second)
-	err := compareAnswers(refunded.String(), g.lookUpCycle("cycle").GetStatus().String())
-	knownissue.ExpectFailure(t, "has answer=CYCLE_STATUS_IN_DOUBT", err)
 }

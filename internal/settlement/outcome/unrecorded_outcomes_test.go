@@ -1,7 +1,6 @@
 package outcome_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -65,7 +64,7 @@ func TestKnownIssueExpiredOutcomeIsRepeatedAfterAShardsLoss(t *testing.T) {
 }
 
 // The audit fails outcome_bound for a cycle that has neither of the two times within its bound.
-func TestKnownIssueTimelyAnswerIsRecordedIfItsGatewayStops(t *testing.T) {
+func TestTimelyAnswerIsRecordedIfItsGatewayStops(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	g := newGateway(t, cluster)
 	received := g.startSubmissions(preparePair(cluster, "cycle", 1, 2))
@@ -80,9 +79,7 @@ func TestKnownIssueTimelyAnswerIsRecordedIfItsGatewayStops(t *testing.T) {
 	cluster.RunFor(pairBound)
 	cluster.Shard.Restart()
 	cluster.RunFor(5 * time.Second)
-	var err error
 	if cycle := newGateway(t, cluster).lookUpCycle("cycle"); cycle.FinishedAtMs > boundMS && cycle.AnsweredAtMs == 0 {
-		err = fmt.Errorf("answered_at_ms=0 and finished_at_ms=%d, expected a time by bound_ms=%d", cycle.FinishedAtMs, boundMS)
+		t.Errorf("answered_at_ms=0 and finished_at_ms=%d, expected a time by bound_ms=%d", cycle.FinishedAtMs, boundMS)
 	}
-	knownissue.ExpectFailure(t, "answered_at_ms=0", err)
 }

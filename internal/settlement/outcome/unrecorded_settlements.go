@@ -3,13 +3,15 @@ package outcome
 import (
 	"context"
 	"sync"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
 // maxUnrecordedSettlements is the number of waiters that share one wait for the commit of their settlement records.
 // A wait for each chunk of a check, which may have only maxRecordsPerQuery waiters, would exceed the answer bound.
 const maxUnrecordedSettlements = 4 * maxIDsPerQuery
 
-// unrecordedSettlements collects, from concurrent chunks, the waiters whose SETTLED answer awaits its records.
+// unrecordedSettlements collects, from concurrent chunks, the waiters whose final answer awaits its records.
 type unrecordedSettlements struct {
 	mutex       sync.Mutex
 	waiters     []*waiter
@@ -32,13 +34,22 @@ func (u *unrecordedSettlements) takeWaiters(minCount int) (waiters []*waiter, de
 	return waiters, derivations
 }
 
-// answerSettlements records and answers the settlements of unrecorded, if it has at least minCount.
-func (t *Tracker) answerSettlements(ctx context.Context, unrecorded *unrecordedSettlements, minCount int) {
+// answerSettlements records and answers the outcomes of unrecorded, if it has at least minCount.
+func (t *Tracker) answerSettlements(
+	ctx context.Context, round *ledgerRound, unrecorded *unrecordedSettlements, minCount int,
+) {
 	waiters, derivations := unrecorded.takeWaiters(minCount)
 	if len(waiters) == 0 {
 		return
 	}
-	t.recordSettlements(ctx, derivations...)
+	answers := answerLog{}
+	for _, derived := range derivations {
+		if !derived.isConflict && !derived.lacksLostCycle() && swap.MatchesSubmission(derived.cycle, derived.submission) {
+			answers.addAnswer(derived)
+		}
+	}
+	writes := []func(){func() { t.recordOutcomes(ctx, round, derivations...) }, func() { t.recordAnswers(ctx, answers) }}
+	t.environment.RunConcurrently(len(writes), len(writes), func(index int) { writes[index]() })
 	for index, pending := range waiters {
 		t.applyDerivation(pending, derivations[index])
 	}
