@@ -6,24 +6,27 @@
 
 **Fix.** Only words with a Latin letter count.
 
-**Cost.** A name with more than three has keys only for all of them as I, all as l, and I at the start of each word. The last reading was
-added after an independent test had registered a Cyrillic `Bill Ill`, whose U+04CF now counts as l.
+**A regression.** A name with more than three had keys only for all of them as I, all as l, and I at the start of each word. The last reading was
+added after an independent test had registered a Cyrillic `Bill Ill`, whose U+04CF now counts as l. Any other reading was missed, as in a
+Cyrillic `McIll Hall`.
 
-**Left.** Any other reading is missed, as in a Cyrillic `McIll Hall` (`TestKnownIssueEveryReadingOfManyLookalikesOfISharesAKey`). All readings
-of n such letters are 2^n keys. One key that equates `i` and `l` would also equate ASCII names such as `Mail` and `Mall`, because the registry
-refuses any two names that share a key. A fix needs a second kind of key there, which conflicts only if one name is outside ASCII.
+**Its fix.** Such a name has one more key, with a wildcard for each of those letters. `swap.WildcardIndex` finds the keys that have a common
+reading, for the registry from version 6, its pending removals, a batch's order, `reapply` and the file reader. The registry derives the index from the stored
+keys, so ASCII members need no new key. The others get theirs from the gateways' import, which `lookalikeRulesVersion` 6 repeats.
 
-**Attempts.** The 2^n ASCII readings must share no key with each other, so under the registry's present rule their look-alike needs 2^n keys.
+**Cost.** The index holds a second copy of each key with over three of `i` and `l`. After the upgrade, new names wait for the import.
+Look-alikes that are both members before version 6 stay members.
+
+**Failed attempts.** The 2^n ASCII readings must share no key with each other, so with equal keys alone their look-alike needs 2^n of them.
 
 - A key with `l` for every `i` found `McIll Hall`, and equated `Mail` and `Mall`.
 - All readings of up to eight letters, and a refusal beyond that, found it too. It refused `ΒΙΟΜΗΧΑΝΙΚΗ ΚΑΙ ΤΕΧΝΙΚΗ ΚΑΙ ΚΤΗΜΑΤΙΚΗ ΕΤΑΙΡΕΙΑ ΙΚΕ`,
   and a name of 125 bytes took 258 keys and 146 ms, instead of 6 and under 1 ms (one run).
-- A prototype of the second kind of key works. A name with over three of `i` and `l` stores a class key with `l` for each, and a name
-  with too many readings also stores a wildcard key. `findMember` looks up each kind by the other. It refused `McIll Hall` and its
-  look-alike in either order, and admitted `Mill Hail` and `Mill Hall`. It is not merged: it misses members that were stored without
-  the class key. It still needs an update of the ASCII members' keys, a version condition in the registry, and the same comparison in
-  pending removals, `reapply` and the file reader.
+- A stored class key with `l` for every `i`, which conflicted only with a name of too many readings, refused `McIll Hall` and admitted
+  `Mill Hail` beside `Mill Hall`. It missed the members that were stored without that key.
 
 **Found later.** [Compatibility characters](bug-compatibility-lookalikes.md) were not recognised as l.
 
-**Tests.** `TestNameWithManyLookalikesOfIIsRefusedOnlyIfItLooksLatin` and `TestCapitalizedNameWithManyLookalikesOfISharesAKey`.
+**Tests.** `TestNameWithManyLookalikesOfIIsRefusedOnlyIfItLooksLatin`, `TestCapitalizedNameWithManyLookalikesOfISharesAKey`,
+`TestEveryReadingOfManyLookalikesOfISharesAKey`, `TestWildcardsEquateNoASCIILetters`, `TestWildcardKeysMatchFromVersion6` and
+`TestMembersOfVersion5AreComparedThroughWildcards`.

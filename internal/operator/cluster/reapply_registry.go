@@ -167,16 +167,19 @@ func predictRemovalErrors(ledgers []*ledgerReapplication) map[string]*pb.Error {
 // predictAdditionErrors returns an error for each of names that looks like one of members, or like an earlier addition.
 func predictAdditionErrors(names, members []string) map[string]*pb.Error {
 	rejections, membersByKey := map[string]*pb.Error{}, map[string]string{}
+	var wildcardIndex swap.WildcardIndex
 	for index, name := range slices.Concat(members, names) {
-		keys := swap.GetLookalikeKeys(name)
+		ownKeys := swap.GetLookalikeKeys(name)
+		keys := wildcardIndex.ExpandKeys(ownKeys)
 		keyIndex := slices.IndexFunc(keys, func(key string) bool { return membersByKey[key] != "" })
 		if index >= len(members) && keyIndex >= 0 {
 			rejections[name] = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 				"participant=%q looks like the member %q", name, membersByKey[keys[keyIndex]])
 			continue
 		}
-		for _, key := range keys {
+		for _, key := range ownKeys {
 			membersByKey[key] = name
+			wildcardIndex.AddKey(key)
 		}
 	}
 	return rejections

@@ -54,6 +54,7 @@ type Reader struct {
 	options ReadOptions
 	// names keeps one copy of each accepted name, and firstNames the first name with each look-alike key.
 	names, firstNames map[string]string
+	wildcardIndex     swap.WildcardIndex
 }
 
 // NewReader returns a reader of files in format f.
@@ -75,13 +76,14 @@ func (r *Reader) ListNames() []string { return slices.Sorted(maps.Keys(r.names))
 func (r *Reader) addName(name string) (string, error) {
 	name = strings.Clone(name)
 	keys, isMember := swap.GetLookalikeKeys(name), r.options.IsMember
-	for _, key := range keys {
+	for _, key := range r.wildcardIndex.ExpandKeys(keys) {
 		if first, found := r.firstNames[key]; found && (isMember == nil || !isMember(first) || !isMember(name)) {
 			return name, fmt.Errorf("%+q is a look-alike of %+q in an earlier row; use one spelling", name, first)
 		}
 	}
 	for _, key := range keys {
 		r.firstNames[key] = cmp.Or(r.firstNames[key], name)
+		r.wildcardIndex.AddKey(key)
 	}
 	r.names[name] = name
 	return name, nil

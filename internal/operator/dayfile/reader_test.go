@@ -110,6 +110,7 @@ func TestLoadObligationsRefusesWhatItWouldMisread(t *testing.T) {
 		commaHeader + "\n1,a,b,1,5\nTotal,,,,5\n":                     "row 3: is a totals row",
 		commaHeader + "\n1,a,b,1,5\n,,,,5\n":                          "row 3: is a totals row",
 		commaHeader + "\n,Total SA,b,1,5\n":                           `row 2, column id, value "": a value is required`,
+		commaHeader + "\n1,lIlI,b,1,5\n2,b,ⅡⅡ,1,5\n":                  `is a look-alike of "lIlI"`,
 		commaHeader + "\n1,acme,b,1,5\n2,b,Acme,1,5\n":                `row 3, column creditor, value "Acme": "Acme" is a look-alike of "acme"`,
 		commaHeader + "\n1\u200b,a,b,1,5\n":                           "invisible character",
 		"PK\x03\x04\x14\x00[Content_Types].xml":                       "is a spreadsheet workbook",

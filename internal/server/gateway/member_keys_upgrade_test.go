@@ -35,3 +35,25 @@ func TestMemberThatAnOldGatewayAddsAfterTheImportGetsTheNewKeys(t *testing.T) {
 		expectError(t, getError(f.operator.AddMember(ctx, &pb.AddMemberRequest{Participant: name})), invalidCode, "look-alike")
 	}
 }
+
+func TestMembersOfVersion5AreComparedThroughWildcards(t *testing.T) {
+	t.Parallel()
+	f, ctx := startFixture(t, singleProcessGroups...), newTestContext(t)
+	f.addMembers(t, "bob")
+	shard := f.NewGroupClient(config.RoleCoordinator, 1)
+	defer shard.Close()
+	members := &pb.MemberNames{Names: []*pb.MemberName{{Name: "lIlI A", LookalikeKey: "lili a"}, {Name: "\u2161\u2161 B"}}}
+	addition := &pb.RegistryCommand{Kind: &pb.RegistryCommand_RegisterMembers{RegisterMembers: members}}
+	reply, err := shard.Execute(ctx, registry.EncodeRequest(addition), replica.PriorityHigh)
+	requireNoError(t, err)
+	var totals pb.RegistryResult
+	requireNoError(t, totals.UnmarshalVT(reply))
+	clusterID, _, _ := strings.Cut(totals.ImportedClusterId, "/")
+	record := &pb.RegistryCommand_FinishImport{FinishImport: fmt.Sprint(clusterID, "/5/", totals.MemberCount)}
+	requireNoError(t, getError(shard.Execute(ctx, registry.EncodeRequest(&pb.RegistryCommand{Kind: record}), replica.PriorityHigh)))
+	f.restartNodes(t, "gateway")
+	for _, name := range []string{"\u2161\u2161 A", "lIlI B"} {
+		expectError(t, getError(f.operator.AddMember(ctx, &pb.AddMemberRequest{Participant: name})), invalidCode, "look-alike")
+	}
+	f.addMembers(t, "lIll A")
+}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -13,16 +15,22 @@ func listLookalikeKeys(member *pb.MemberName) []string {
 }
 
 // lookalikeKeySet holds the look-alike keys of several names.
-type lookalikeKeySet map[string]bool
+type lookalikeKeySet struct {
+	keys          compact.StringSet
+	wildcardIndex swap.WildcardIndex
+}
 
-func (s lookalikeKeySet) addKeys(member *pb.MemberName) {
+func (s *lookalikeKeySet) addKeys(member *pb.MemberName) {
 	for _, key := range listLookalikeKeys(member) {
-		s[key] = true
+		if _, isAdded := s.keys.AddString(key); isAdded {
+			s.wildcardIndex.AddKey(key)
+		}
 	}
 }
 
-func (s lookalikeKeySet) hasAnyKey(member *pb.MemberName) bool {
-	return slices.ContainsFunc(listLookalikeKeys(member), func(key string) bool { return s[key] })
+func (s *lookalikeKeySet) hasAnyKey(member *pb.MemberName) bool {
+	return slices.ContainsFunc(s.wildcardIndex.ExpandKeys(listLookalikeKeys(member)),
+		func(key string) bool { return s.keys.FindString(key) != compact.None })
 }
 
 // splitPage divides members into segments in which no name follows a look-alike that is a removed name among additions.
@@ -49,7 +57,7 @@ func (d *memberDirectory) splitPage(
 	for index, member := range members {
 		if removedKeys.hasAnyKey(member) {
 			segments, startIndex = append(segments, members[startIndex:index]), index
-			clear(removedKeys)
+			removedKeys = lookalikeKeySet{}
 		}
 		if matches[member.Name].isRemoved {
 			removedKeys.addKeys(member)

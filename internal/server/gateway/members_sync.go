@@ -20,7 +20,7 @@ const (
 	// memberPollInterval is the delay until a gateway learns of a removal. A new name is read on demand.
 	memberPollInterval = 500 * time.Millisecond
 	// lookalikeRulesVersion rises with each change of swap.GetLookalikeKeys, so that stored members get the new keys.
-	lookalikeRulesVersion = 5
+	lookalikeRulesVersion = 6
 )
 
 // pollMembers copies the registry into the cache until ctx ends.

@@ -38,7 +38,8 @@ func listFinishedCalls(history machine.HistoryReader, afterKey string) (callKeys
 func (s *state) registerMember(
 	recorder changeRecorder, member *pb.MemberName, entry *machine.Entry, result *pb.RegistryResult,
 ) {
-	match, wasRemoved := s.members.findMember(member), s.members.removed[s.members.names.FindString(member.Name)]
+	match := s.members.findMember(member, entry.Version)
+	wasRemoved := s.members.removed[s.members.names.FindString(member.Name)]
 	knowsRemoval := member.KnownRemovalSequence != nil && entry.Version >= removalOrderVersion
 	isPending := wasRemoved && entry.Version >= removalOrderVersion &&
 		getPendingRemoval(recorder.history, member.Name, entry.TimeMS) != 0
@@ -60,7 +61,7 @@ func (s *state) registerMember(
 		if isPending {
 			match = s.members.addMember(member)
 		} else {
-			match = s.members.registerMember(member)
+			match = s.members.registerMember(member, entry.Version)
 		}
 		if match != "" && (wasRemoved || member.ListsAddition) {
 			recorder.recordMemberChange(pb.ActionKind_ACTION_KIND_ADD_MEMBER, member.Name)

@@ -7,12 +7,18 @@ import (
 	"slices"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// wildcardVersion is the first version that compares look-alike keys through their wildcards.
+const wildcardVersion = 6
 
 // memberTable holds every name that has been a member. A removed one keeps its number.
 type memberTable struct {
 	names, lookalikeKeys compact.StringSet
+	// wildcardIndex is derived from lookalikeKeys, so it also covers the keys that an earlier version has stored.
+	wildcardIndex swap.WildcardIndex
 	// keyNumbers holds the first key of each member, and furtherKeyNumbers the others, by member number.
 	keyNumbers        []int32
 	furtherKeyNumbers map[int32][]int32
@@ -26,6 +32,14 @@ func listKeys(member *pb.MemberName) []string {
 	return append([]string{cmp.Or(member.LookalikeKey, member.Name)}, member.ConfusableKeys...)
 }
 
+// listMatchingKeys returns the keys of member, and the stored keys that match one of them in version.
+func (t *memberTable) listMatchingKeys(member *pb.MemberName, version uint8) []string {
+	if version < wildcardVersion {
+		return listKeys(member)
+	}
+	return t.wildcardIndex.ExpandKeys(listKeys(member))
+}
+
 // getName returns "" for a removed member.
 func (t *memberTable) getName(number int32) string {
 	if t.removed[number] {
@@ -35,11 +49,11 @@ func (t *memberTable) getName(number int32) string {
 }
 
 // findMember returns the name itself if it is a member, else a member that shares a key with it, else "".
-func (t *memberTable) findMember(member *pb.MemberName) string {
+func (t *memberTable) findMember(member *pb.MemberName, version uint8) string {
 	if number := t.names.FindString(member.Name); number != compact.None && !t.removed[number] {
 		return member.Name
 	}
-	for _, key := range listKeys(member) {
+	for _, key := range t.listMatchingKeys(member, version) {
 		keyNumber := t.lookalikeKeys.FindString(key)
 		if keyNumber != compact.None && t.firstMembers[keyNumber] != compact.None {
 			return t.names.GetString(t.firstMembers[keyNumber])
@@ -49,8 +63,8 @@ func (t *memberTable) findMember(member *pb.MemberName) string {
 }
 
 // registerMember adds member unless it has a match or the table is full, and returns the result of findMember.
-func (t *memberTable) registerMember(member *pb.MemberName) string {
-	if match := t.findMember(member); match != "" || t.names.GetCount() >= MaxMembers {
+func (t *memberTable) registerMember(member *pb.MemberName, version uint8) string {
+	if match := t.findMember(member, version); match != "" || t.names.GetCount() >= MaxMembers {
 		return match
 	}
 	return t.addMember(member)
@@ -88,6 +102,7 @@ func (t *memberTable) addKey(key string) int32 {
 	keyNumber, isAdded := t.lookalikeKeys.AddString(key)
 	if isAdded {
 		t.firstMembers = append(t.firstMembers, compact.None)
+		t.wildcardIndex.AddKey(key)
 	}
 	return keyNumber
 }

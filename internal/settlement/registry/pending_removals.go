@@ -53,7 +53,7 @@ func (s *state) hasReservedKey(history machine.History, member *pb.MemberName, e
 	if entry.Version < removalOrderVersion || len(s.members.removed) == 0 {
 		return false
 	}
-	for _, key := range listKeys(member) {
+	for _, key := range s.members.listMatchingKeys(member, entry.Version) {
 		name := history.Get([]byte(reservationKeyPrefix + key))
 		if name != nil && getPendingRemoval(history, string(name), entry.TimeMS) != 0 {
 			return true

@@ -129,7 +129,7 @@ func (s *state) executeQuery(query *pb.RegistryQuery) *pb.RegistryResult {
 		result.Tokens = s.tokens.findTokens(kind.Tokens)
 	case *pb.RegistryQuery_FindMembers:
 		for _, member := range kind.FindMembers.GetNames() {
-			result.Matches = append(result.Matches, s.members.findMember(member))
+			result.Matches = append(result.Matches, s.members.findMember(member, machine.NewestVersion))
 			if s.members.removed[s.members.names.FindString(member.Name)] {
 				result.RemovedNames = append(result.RemovedNames, member.Name)
 			}

@@ -10,8 +10,8 @@ import (
 
 // unstoredFields need not survive a snapshot.
 var unstoredFields = []string{
-	// An index that Restore rebuilds.
-	"memberTable.firstMembers",
+	// Indexes that Restore rebuilds.
+	"memberTable.firstMembers", "memberTable.wildcardIndex",
 }
 
 func TestSnapshotHoldsEveryField(t *testing.T) {

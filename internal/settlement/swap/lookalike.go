@@ -25,6 +25,7 @@ const smallPalochka = '\u04cf'
 // the Unicode version, so a state machine must not call it.
 //
 // One key cannot do, because a letter's two cases may resemble different letters: ν resembles v, and Ν resembles N.
+// A name with many look-alikes of I and l has a key with wildcards, which only a WildcardIndex compares.
 func GetLookalikeKeys(name string) []string {
 	if isPrintableASCII(name) {
 		return []string{collapseSpaces(strings.ToLower(name))}

@@ -1,6 +1,7 @@
 package swap
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -56,7 +57,8 @@ func (c prototypeCache) findAmbiguousLetters(name string) (offsets []int) {
 }
 
 // listCapitalSpellings returns name with I for all of its ambiguous characters, and for each subset of those that
-// findAmbiguousLetters returns, unless they are more than maxAmbiguousLetters. It then has I for those that begin a word.
+// findAmbiguousLetters returns, unless they are more than maxAmbiguousLetters. It then has I for those that begin a word,
+// which a registry before version 6 compares, and a wildcard for each.
 func (c prototypeCache) listCapitalSpellings(name string) []string {
 	spellings, offsets := []string{name}, c.findAmbiguousLetters(name)
 	// A replacement moves only the offsets after it.
@@ -67,9 +69,18 @@ func (c prototypeCache) listCapitalSpellings(name string) []string {
 		}
 	}
 	if len(offsets) > maxAmbiguousLetters {
-		spellings = append(spellings, c.replaceInitials(name))
+		spellings = append(spellings, c.replaceInitials(name), insertWildcards(name, offsets))
 	}
 	return append(spellings[1:], strings.Map(c.replaceCapitalI, name))
+}
+
+// insertWildcards returns name with a wildcard for the character at each of offsets, which are ascending.
+func insertWildcards(name string, offsets []int) string {
+	for _, offset := range slices.Backward(offsets) {
+		_, size := utf8.DecodeRuneInString(name[offset:])
+		name = name[:offset] + string(wildcard) + name[offset+size:]
+	}
+	return name
 }
 
 // replaceInitials returns name with I for each ambiguous character that begins a word.

@@ -1,17 +1,20 @@
 package swap_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 func hasSharedKey(left, right string) bool {
 	rightKeys := swap.GetLookalikeKeys(right)
-	return slices.ContainsFunc(swap.GetLookalikeKeys(left), func(key string) bool { return slices.Contains(rightKeys, key) })
+	var index swap.WildcardIndex
+	for _, key := range rightKeys {
+		index.AddKey(key)
+	}
+	leftKeys := index.ExpandKeys(swap.GetLookalikeKeys(left))
+	return slices.ContainsFunc(leftKeys, func(key string) bool { return slices.Contains(rightKeys, key) })
 }
 
 func TestCompatibilityCharacterSharesAKeyWithItsConfusable(t *testing.T) {
@@ -61,13 +64,34 @@ func TestCapitalizedNameWithManyLookalikesOfISharesAKey(t *testing.T) {
 	}
 }
 
-func TestKnownIssueEveryReadingOfManyLookalikesOfISharesAKey(t *testing.T) {
+func TestEveryReadingOfManyLookalikesOfISharesAKey(t *testing.T) {
 	// The look-alike is Cyrillic, and one of its capitals does not begin a word.
-	const lookalike, name = "\u041c\u0441\u0406\u04cf\u04cf \u041d\u0430\u04cf\u04cf", "McIll Hall"
-	var err error
-	if swap.ValidateNewName("participant", lookalike) == nil && !hasSharedKey(lookalike, name) {
-		err = fmt.Errorf("%+q is valid with keys=%+q, expected the key of %q",
-			lookalike, swap.GetLookalikeKeys(lookalike), name)
+	const lookalike = "\u041c\u0441\u0406\u04cf\u04cf \u041d\u0430\u04cf\u04cf"
+	names := []string{"McIll Hall", "Mc\u0406ll HaIl", "\u041c\u0441\u0456\u04c0\u04c0 \u041d\u0430\u04c0\u04c0"}
+	for mask := range 1 << 5 {
+		name := []byte("Mc??? Ha??")
+		for bit, offset := range []int{2, 3, 4, 8, 9} {
+			name[offset] = "Il"[mask>>bit&1]
+		}
+		names = append(names, string(name))
 	}
-	knownissue.ExpectFailure(t, "expected the key of", err)
+	for _, name := range names {
+		if !hasSharedKey(lookalike, name) || !hasSharedKey(name, lookalike) {
+			t.Errorf("%+q has keys=%+q, expected the key of %+q", lookalike, swap.GetLookalikeKeys(lookalike), name)
+		}
+	}
+}
+
+func TestWildcardsEquateNoASCIILetters(t *testing.T) {
+	names := []string{
+		"Mill Hail", "Mill Hall", "Mail Fund Ⅲ Series Ⅱ", "Mall Fund Ⅲ Series Ⅱ", "Mall Fund Ⅱ Series Ⅲ",
+		"ΒΙΟΜΗΧΑΝΙΚΗ ΕΤΑΙΡΕΙΑ Mail", "ΒΙΟΜΗΧΑΝΙΚΗ ΕΤΑΙΡΕΙΑ Mall", "ΒΙΟΜΗΧΑΝΙΚΗ ΕΤΑΙΡΕΙΑ", "ΒΙΟΤΕΧΝΙΚΗ ΕΤΑΙΡΕΙΑ",
+	}
+	for _, left := range names {
+		for _, right := range names {
+			if left != right && hasSharedKey(left, right) {
+				t.Errorf("%q shares a key with %q, expected none", left, right)
+			}
+		}
+	}
 }
