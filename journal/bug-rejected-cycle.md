@@ -34,5 +34,6 @@ agent or its gateway stops are still refused.
 **Abandoned attempt.** A loading finder left out each account with three recorded misses for two hours. That known issue's test then
 passed, but the rule also withholds the account's approved debts, and turns a back-off of 80 s into two hours. A lock record names no debt.
 
-**Tests.** `TestRejectionOfOneCycleBlocksNoOtherCycle`, `TestRejectedDebtIsExplainedAndOfferedAgain`, and the slow agent of
+**Tests.** `TestRejectionOfOneCycleBlocksNoOtherCycle`, `TestRejectedDebtIsExplainedAndOfferedAgain`,
+`TestReleaseOfAWithheldDebtStartsADustPass`, and the slow agent of
 `TestAgentDrainsABacklogWithoutAMiss`.

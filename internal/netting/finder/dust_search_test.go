@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cervane/cervane/internal/netting/advice"
 	"github.com/cervane/cervane/internal/netting/finder"
@@ -64,6 +65,21 @@ func TestDustRuleBlocksNoCycleThatADepositOfAnotherPayerFunds(t *testing.T) {
 	if actual := f.getOpenAmount(3, id); actual != 0 {
 		t.Errorf("open amount=%d, expected 0", actual)
 	}
+}
+
+// No ledger event accompanies the end of a rejection, and only a dust pass uses the funds of "a".
+func TestReleaseOfAWithheldDebtStartsADustPass(t *testing.T) {
+	f, _ := newDustFixture(t)
+	f.setSelfLocking("b", true)
+	f.approveLock = func(submission *pb.CycleSubmission) bool { return submission.Amount == 1 }
+	id := f.postFunded(3, "b", "a", 50)
+	f.runFor(3 * time.Minute)
+	f.approveLock = func(*pb.CycleSubmission) bool { return true }
+	if f.runFor(time.Minute); f.getOpenAmount(3, id) == 0 {
+		t.Fatal("open amount=0 during the rejection, expected a withheld debt")
+	}
+	f.nowMS += (2 * time.Hour).Milliseconds()
+	f.expectSettledWithin(10*time.Second, 3, id)
 }
 
 func TestSmallEscrowCapOnlySlowsAFundedCycle(t *testing.T) {
