@@ -12,7 +12,12 @@ every transfer between nodes, in both directions. A peer that has vanished or is
 
 **Failed attempt.** `TCP_NOTSENT_LOWAT` limited the unsent data to 32 KiB. Nine transfers in 300 s still failed in the same way.
 
-**Cost.** A connection that was busy when its peer was paused can last one more interval. A transfer still ends if a chunk of 1 MiB makes no
-progress for 30 s, so it needs about 0.5 Mbit/s.
+**Cost.** A connection that was busy when its peer was paused can last one more interval.
 
 **Tests.** `TestSilentConnectionEndsUnlessATransferAdvances`, and over gRPC `TestTransferOutlastsAPingThatWaitsBehindIt`.
+
+## Still open
+
+A transfer ends if a chunk of 1 MiB makes no progress for 30 s, so it needs about 0.5 Mbit/s. `TestKnownIssueSnapshotCrossesAVerySlowLink`
+runs the sender on a simulated clock and stream: it succeeds at 1 Mbit/s, and times out at 200 kbit/s. Not tried: counting the
+acknowledged bytes of the connection as progress.
