@@ -19,6 +19,7 @@ debtor's other payments and plans again, up to four times.
 ## Rejected
 
 The ledger cannot find a debtor's oldest debt by itself without a scan: it orders debts by pair.
+Version 6 [makes that scan](bug-pay-due-released-debt.md#debts-that-no-plan-lists).
 
 ## Cost
 

@@ -27,6 +27,22 @@ and continuous deposits on a busy machine, a close took 4.5, 4.7 and 4.0 s inste
 
 **Tests.** `funded_debts_test.go` in `internal/settlement/closing`.
 
+## Arrivals after the last plan
+
+Funds or debts that arrived after the last plan were missed. Two changes of the closer failed:
+
+- Planning until a plan is empty did not end while a deposit preceded each read: 10,002 reads for 10,000 deposits. The interval before the cut-off also remains.
+- Sending the final list in the cut-off's own request spent the late deposit of the known issue's test. It still missed a funded debt
+  that was posted after the last read, and any debt beyond the 2,000 of one command, so it would only have hidden the issue from that test.
+
+The closer cannot name a debt that it has not read. So from version 6 the cut-off itself visits each funded account and
+[finds its due debts](bug-pay-due-released-debt.md#debts-that-no-plan-lists). A repeated cut-off pays nothing, because its payments are repeated too.
+Nor does that of a ledger that begins the day after another's cut-off, which may hold funds of the next day.
+
+**Cost.** A field and a rule of version 6. With a million debts, the cut-off took up to 0.15 s instead of 0.05 ms. A close that only gateways of earlier builds run keeps the gap.
+
+**Tests.** `TestCloseSpendsDepositJustBeforeCutOff`, the tests after it, and `TestCutOffMatchesUnlimitedPassesOnDebtsAfterTheLastPlan`.
+
 ## Still open
 
 **Funds that circulate among far larger debts** stop at the limit of payments. For the same reason the final list passes only once
@@ -43,11 +59,6 @@ payments if their parties hold F, and an amount may be 10^18. A closer without t
 
 Two members could thus stop every close and fill the archive, which never expires. Only a set-off clears such a cycle, as the finder's does.
 
-**Funds or debts that arrive after the last plan** are missed. Two changes of the closer failed:
-
-- Planning until a plan is empty did not end while a deposit preceded each read: 10,002 reads for 10,000 deposits. The interval before the cut-off also remains.
-- Sending the final list in the cut-off's own request spent the late deposit of the known issue's test. It still missed a funded debt
-  that was posted after the last read, and any debt beyond the 2,000 of one command, so it would only have hidden the issue from that test.
-
-The closer cannot name a debt that it has not read. The ledger would have to refuse writes meanwhile, or find and pay the debts in the
-cut-off's log entry, for which it [lacks an index](bug-pay-due-order.md#rejected) and a bound on the time.
+**One log entry must end soon**, so the cut-off stops at [its limits](../docs/close-of-day.md#paying-the-due-debts). A deposit that follows it in the same entry
+also belongs to the day, and is not spent. `TestKnownIssueCutOffPaysEveryFundedDebt` shows both. Paying at the entry's end was not tried:
+by then the ledger accepts cycles of the next day, whose funds it would have to leave out.

@@ -15,9 +15,27 @@ The ledger pays one that is free by then, and ignores the others. Only checking 
 
 **Tests.** `released_debt_test.go` in `internal/settlement/closing`.
 
+## Debts that no plan lists
+
+A command still lacked an older debt that was held and released between two commands, whose value date was advanced after the read, or that
+was among over 2,000 blocked debts. No read of the closer can close that interval.
+
+From version 6 the ledger finds the oldest debt itself, without a new index: each pair already orders its debts, so a heap of the
+debtor's pairs merges them. It pays the older debts before a listed one, and skips the debtor after 10,000 such payments in a command.
+It also refuses a command while over 20,000 debts that fell due at once are still being marked, since those looked blocked.
+
+**Cost.** Each command reads the pairs of its funded debtors. These are single runs with a million debts, in one process on a busy machine:
+
+| Debts | Payment phase before | After | Longest command after |
+|---|---|---|---|
+| Among 40,000 members | 21 s | 22 s | 0.08 s |
+| Among 2,000 | 20 s | 47 s | 0.19 s |
+| Among 100, half of them due a day after the closed date | 10 s | 35 s | 0.50 s |
+
+**Tests.** `released_debt_test.go`, `TestVersion5PaysOnlyListedDebts` and `TestWorkersChangeNoPaymentOfAClose`.
+
 ## Still open
 
-A command does not list an older debt that is blocked only after the read and released between two commands of one plan, which needs over 2,000 payments:
-`TestKnownIssueClosePaysOlderDebtThatIsHeldAndReleasedDuringAPlan`. Nor does it list one whose value date is advanced after the read, or
-more than 2,000 blocked debts. Listing every older debt takes quadratic time, and any further read leaves the same interval before
-the command. A complete fix needs the ledger to [index each debtor's debts by age](bug-pay-due-order.md#rejected).
+That cost is quadratic in a dense ledger, and would stall one with 25 million debts for seconds in each command. So a command stops searching after a
+million pairs and debts, which takes over 500,000 open debts, and follows the plan as before.
+`TestKnownIssueClosePaysAnUnlistedOlderDebtAfterItsReadLimit` lowers the limit to show it. A permanent index by age would remove the limit; it was not built.

@@ -188,14 +188,15 @@ func (c *Closer) cutOffLaterLedgers(ctx context.Context, p progress) *pb.Error {
 func (c *Closer) cutOffDay(ctx context.Context, calendar *Calendar, day *pb.LedgerDay) *pb.Error {
 	day.LedgerCount = max(day.LedgerCount, uint32(len(calendar.States)))
 	day, err := advanceDay(ctx, c.environment, 1, buildAdvance(day, pb.DayBegun))
-	if err == nil {
-		day, err = c.beginOnLedgers(ctx, day)
-	}
 	if err != nil {
 		return err
 	}
 	isCutOff := func(state *pb.DayState) bool { return state.FindDay(day.Date).GetPhase() >= pb.DayCutOff }
-	if day.PayDue && !slices.ContainsFunc(calendar.States, isCutOff) {
+	hasPayments := day.PayDue && !slices.ContainsFunc(calendar.States, isCutOff)
+	if day, err = c.beginOnLedgers(ctx, day, hasPayments); err != nil {
+		return err
+	}
+	if hasPayments {
 		pay := func(ledger uint32) *pb.Error { return c.payDueDebts(ctx, ledger, day.Date) }
 		if err := c.forEachLedger(day, 2*maxConcurrentLedgers, pay); err != nil {
 			return err
@@ -209,10 +210,12 @@ func (c *Closer) cutOffDay(ctx context.Context, calendar *Calendar, day *pb.Ledg
 }
 
 // beginOnLedgers returns the parameters of day, with AllRefuseLaterLegs.
-func (c *Closer) beginOnLedgers(ctx context.Context, day *pb.LedgerDay) (*pb.LedgerDay, *pb.Error) {
+func (c *Closer) beginOnLedgers(ctx context.Context, day *pb.LedgerDay, hasPayments bool) (*pb.LedgerDay, *pb.Error) {
 	begun, refusesLaterLegs := buildAdvance(day, pb.DayBegun), make([]bool, day.LedgerCount)
 	err := c.forEachLedger(day, int(day.LedgerCount), func(ledger uint32) *pb.Error {
-		result, err := c.environment.ExecuteOnLedger(ctx, ledger, pb.NewAdvanceCommand(buildAdvance(day, pb.DayBegun)))
+		command := buildAdvance(day, pb.DayBegun)
+		command.PaysAtCutOff = hasPayments
+		result, err := c.environment.ExecuteOnLedger(ctx, ledger, pb.NewAdvanceCommand(command))
 		refusesLaterLegs[ledger-1] = result.GetDay().GetRefusesLaterLegs()
 		return err
 	})

@@ -31,12 +31,15 @@ type fixture struct {
 	ledgers   []*ledger.Ledger
 	histories []*memory.History
 	index     uint64
+	version   uint8
 	timeMS    int64
 	closer    *closing.Closer
 }
 
-func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, timeMS: startTimeMS}
+func newFixture(t *testing.T) *fixture { return newFixtureWithVersion(t, machine.NewestVersion) }
+
+func newFixtureWithVersion(t *testing.T, version uint8) *fixture {
+	f := &fixture{t: t, timeMS: startTimeMS, version: version}
 	for id := range uint32(2) {
 		f.ledgers = append(f.ledgers, ledger.New(ledger.Config{ID: id + 1, LedgerCount: 3}))
 		f.histories = append(f.histories, memory.NewHistory())
@@ -52,7 +55,7 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) applyPayload(number uint32, caller machine.Role, payload []byte) []byte {
 	f.index++
 	return f.histories[number-1].Apply(f.ledgers[number-1], &machine.Entry{
-		Index: f.index, Version: machine.NewestVersion, TimeMS: f.timeMS, NeedsResponses: true,
+		Index: f.index, Version: f.version, TimeMS: f.timeMS, NeedsResponses: true,
 		Requests: []machine.Request{{Caller: caller, Payload: payload}},
 	})[0]
 }

@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/prototext"
+
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/closing"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
@@ -131,17 +134,91 @@ func TestKnownIssueClosePaysLargeCircularDebtsWithSmallFunds(t *testing.T) {
 	knownissue.ExpectFailure(t, "is unpaid although", f.checkNoDebtIsFunded())
 }
 
-// See journal/bug-pay-due-pass-limit.md.
-func TestKnownIssueCloseSpendsDepositJustBeforeCutOff(t *testing.T) {
-	f := newFixture(t)
-	f.postDebt(0, 1, 100)
-	depositBeforeCutOff := func(number uint32, command *pb.DayCommand) *pb.Error {
+// runBeforeCutOff calls step between the last plan and the cut-off of ledger 1.
+func (f *fixture) runBeforeCutOff(step func()) {
+	intercept := func(number uint32, command *pb.DayCommand) *pb.Error {
 		if number == 1 && command.GetAdvance().GetPhase() == pb.DayCutOff {
-			f.applyText(1, formatDeposit("late", 0, 100))
+			step()
 		}
 		return nil
 	}
-	f.closer = closing.NewCloser(interceptingEnvironment{f, depositBeforeCutOff}, "gateway-1")
+	f.closer = closing.NewCloser(interceptingEnvironment{f, intercept}, "gateway-1")
+}
+
+func TestCloseSpendsDepositJustBeforeCutOff(t *testing.T) {
+	f := newFixture(t)
+	f.postDebt(0, 1, 100)
+	f.runBeforeCutOff(func() { f.depositFunds(0, 100) })
 	f.closeDayWithPayments(monday)
-	knownissue.ExpectFailure(t, "is unpaid although", f.checkNoDebtIsFunded())
+	require.NoError(t, f.checkNoDebtIsFunded())
+}
+
+func TestPaymentAtTheCutOffIsInItsStatement(t *testing.T) {
+	f := newFixture(t)
+	f.applyText(1, holdOldestDebt)
+	f.runBeforeCutOff(func() {
+		f.applyText(1, releaseOldestDebt)
+		f.restartLedger(1)
+	})
+	f.closeDayWithPayments(monday)
+	f.requireStatements("0 +100 -100rent 0", "0 +100 100")
+}
+
+func TestCutOffPaysNoExcludedDebt(t *testing.T) {
+	for _, exclusion := range []string{
+		`hold_obligation {request_id: "x" debtor: "alice" id: "debt" party: "bob" held: true}`,
+		`amend {request_id: "x" debtor: "alice" id: "debt" value_date: 20822}`,
+		`configure_account {request_id: "x" participant: "alice" suspended: true}`,
+		`configure_account {request_id: "x" participant: "alice" self_locking: true}`,
+		`configure_account {request_id: "x" participant: "bob" suspended: true}`,
+		`set_paused {request_id: "x" paused: true}`,
+		`day {advance {date: 20821 phase: DAY_PHASE_CUT_OFF pay_due: true ledger_count: 2 is_reapplied: true}}`,
+	} {
+		t.Run(exclusion, func(t *testing.T) {
+			f := newFixture(t)
+			f.applyText(1, holdOldestDebt)
+			f.runBeforeCutOff(func() { f.applyText(1, releaseOldestDebt, exclusion) })
+			f.closeDayWithPayments(monday - 1)
+			f.requireOpenDebts(1, "debt=100")
+		})
+	}
+}
+
+// Ledger 2 may have accepted cycles of the next day, whose funds must pay nothing in this one.
+func TestLedgerThatBeginsAfterAnotherCutOffPaysNothing(t *testing.T) {
+	f := newFixture(t)
+	f.applyText(1, `day {advance {date: 20822 phase: DAY_PHASE_CUT_OFF pay_due: true ledger_count: 2}}`)
+	f.advanceCloses()
+	f.requireOpenDebts(2, "debt=100")
+}
+
+func TestVersion5PaysOnlyListedDebts(t *testing.T) {
+	f := newFixtureWithVersion(t, 5)
+	f.applyText(1, postNewerDebt, `amend {request_id: "postpone" debtor: "alice" id: "debt" value_date: 20900}`,
+		`day {advance {date: 20822 pay_due: true pays_at_cut_off: true ledger_count: 2}}`,
+		`amend {request_id: "advance" debtor: "alice" id: "debt" value_date: 20822}`,
+		`day {pay_due {date: 20822 debts {debtor: "alice" obligation_id: "newer"}}}`,
+		`transfer {request_id: "late" payer: "$issuer" payee: "alice" amount: 100}`,
+		`day {advance {date: 20822 phase: DAY_PHASE_CUT_OFF}}`)
+	f.requireOpenDebts(1, "debt=100")
+}
+
+// See journal/bug-pay-due-pass-limit.md.
+func TestKnownIssueCutOffPaysEveryFundedDebt(t *testing.T) {
+	t.Run("over 10,000 payments", func(t *testing.T) {
+		f := newFixture(t)
+		f.postSmallDebts(10_001, 0)
+		f.runBeforeCutOff(func() { f.depositFunds(0, 10_001) })
+		f.closeDayWithPayments(monday)
+		knownissue.ExpectFailure(t, "is unpaid although", f.checkNoDebtIsFunded())
+	})
+	t.Run("deposit later in the cut-off's entry", func(t *testing.T) {
+		f, request := newFixture(t), &pb.LedgerRequest{}
+		f.postDebt(0, 1, 100)
+		text := `commands {day {advance {date: 20822 phase: DAY_PHASE_CUT_OFF}}} commands {%s}`
+		require.NoError(t, prototext.Unmarshal(fmt.Appendf(nil, text, formatDeposit("late", 0, 100)), request))
+		f.runBeforeCutOff(func() { f.applyPayload(1, machine.RoleGateway, pb.Encode(request)) })
+		f.closeDayWithPayments(monday)
+		knownissue.ExpectFailure(t, "is unpaid although", f.checkNoDebtIsFunded())
+	})
 }

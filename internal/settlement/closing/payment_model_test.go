@@ -30,7 +30,14 @@ func payWithoutLimit(debts []modelDebt, balances []int) {
 func requireCloseMatchesModel(t *testing.T, debts []modelDebt, balances []int) {
 	t.Helper()
 	f := newFixture(t)
-	var ids, expected []string
+	expected := f.postModelDebts(debts, balances)
+	f.closeDayWithPayments(monday)
+	f.requireOpenDebts(1, expected...)
+}
+
+// postModelDebts also deposits balances. It returns the debts that payWithoutLimit leaves open.
+func (f *fixture) postModelDebts(debts []modelDebt, balances []int) (expected []string) {
+	var ids []string
 	for _, debt := range debts {
 		ids = append(ids, f.postDebt(debt.debtor, debt.creditor, debt.amount))
 	}
@@ -45,8 +52,7 @@ func requireCloseMatchesModel(t *testing.T, debts []modelDebt, balances []int) {
 			expected = append(expected, fmt.Sprintf("%s=%d", ids[index], debt.amount))
 		}
 	}
-	f.closeDayWithPayments(monday)
-	f.requireOpenDebts(1, expected...)
+	return expected
 }
 
 func generateRandomDebts(random *rand.Rand, firmCount, debtCount, maxAmount int) (debts []modelDebt) {
@@ -157,5 +163,15 @@ func TestCloseMatchesUnlimitedPassesOnParallelSuppliers(t *testing.T) {
 			balances[0] = circulatingFunds
 			requireCloseMatchesModel(t, generateParallelSuppliers(random, supplierCount, chainLength, roundCount), balances)
 		})
+	}
+}
+
+func TestCutOffMatchesUnlimitedPassesOnDebtsAfterTheLastPlan(t *testing.T) {
+	for seed := range uint64(20) {
+		f, debts := newFixture(t), generateRandomDebts(rand.New(rand.NewPCG(seed, 0)), 8, 40, 50)
+		var expected []string
+		f.runBeforeCutOff(func() { expected = f.postModelDebts(debts, []int{0, 60, 0, 0, 40, 0, 0, 50}) })
+		f.closeDayWithPayments(monday)
+		f.requireOpenDebts(1, expected...)
 	}
 }

@@ -4,9 +4,10 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/closing"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 const (
@@ -79,18 +80,55 @@ func TestClosePaysOlderDebtWhoseReservationEndsBetweenTwoCommands(t *testing.T) 
 	}
 }
 
-// See journal/bug-pay-due-released-debt.md.
-func TestKnownIssueClosePaysOlderDebtThatIsHeldAndReleasedDuringAPlan(t *testing.T) {
+func TestClosePaysOlderDebtThatIsHeldAndReleasedDuringAPlan(t *testing.T) {
 	f := newFixture(t)
 	f.fillPaymentCommand()
 	f.applyText(1, postNewerDebt, `transfer {request_id: "extra" payer: "$issuer" payee: "alice" amount: 1}`)
 	f.runBeforePayments(func() { f.applyText(1, holdOldestDebt) }, func() { f.applyText(1, releaseOldestDebt) })
 	f.closeDayWithPayments(monday)
-	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenState{OpenState: &pb.OpenStateQuery{}}}
-	state, _ := f.QueryLedger(t.Context(), 1, query)
-	var err error
-	if id := state.Obligations[0].Id; id != "newer" {
-		err = fmt.Errorf("id=%s is unpaid, expected id=newer", id)
+	f.requireOpenDebts(1, "newer=99")
+}
+
+// postSmallDebts posts debtCount debts of 1 from firm-0 to firm-1 in one entry of ledger 1.
+func (f *fixture) postSmallDebts(debtCount int, valueDate uint32) {
+	request := &pb.LedgerRequest{}
+	for index := range debtCount {
+		request.Commands = append(request.Commands, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: &pb.PostCommand{
+			Debtor: "firm-0", Id: fmt.Sprint("small-", index), Creditor: "firm-1", Amount: 1, ValueDate: valueDate,
+		}}})
 	}
-	knownissue.ExpectFailure(t, "id=debt is unpaid", err)
+	f.applyPayload(1, machine.RoleGateway, pb.Encode(request))
+}
+
+func TestClosePaysOlderDebtWhoseValueDateIsAdvancedDuringAPlan(t *testing.T) {
+	f := newFixture(t)
+	f.applyText(1, postNewerDebt, `amend {request_id: "postpone" debtor: "alice" id: "debt" value_date: 20900}`)
+	f.applyBeforeFirstPayment(`amend {request_id: "advance" debtor: "alice" id: "debt" value_date: 20822}`)
+	f.closeDayWithPayments(monday)
+	f.requireOpenDebts(1, "newer=100")
+}
+
+func TestClosePaysMoreReleasedDebtsThanOneCommandHolds(t *testing.T) {
+	const debtCount = 12_001
+	f := newFixture(t)
+	f.postSmallDebts(debtCount, 0)
+	newerID := f.postDebt(0, 2, debtCount)
+	f.depositFunds(0, debtCount+1)
+	f.applyText(1, `configure_account {request_id: "suspend" participant: "firm-1" suspended: true}`)
+	f.applyBeforeFirstPayment(`configure_account {request_id: "resume" participant: "firm-1" suspended: false}`)
+	f.closeDayWithPayments(monday)
+	f.requireOpenDebts(1, fmt.Sprint(newerID, "=", debtCount-1))
+}
+
+func TestPaymentWaitsUntilEveryOlderDebtIsMarkedDue(t *testing.T) {
+	f := newFixture(t)
+	f.postSmallDebts(20_001, monday+1)
+	f.depositFunds(0, 20_001)
+	f.applyText(1, postNewerDebt, `amend {request_id: "postpone" debtor: "alice" id: "debt" value_date: 20824}`,
+		`day {advance {date: 20824 pay_due: true ledger_count: 2}}`)
+	f.timeMS += 2 * swap.DayMS
+	payDue := &pb.PayDueCommand{Date: monday + 2, Debts: []*pb.UnpaidDebt{{Debtor: "alice", ObligationId: "newer"}}}
+	f.applyCommand(1, pb.NewDayCommand(&pb.DayCommand{Kind: &pb.DayCommand_PayDue{PayDue: payDue}}))
+	f.advanceCloses()
+	f.requireOpenDebts(1, "newer=100")
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/cervane/cervane/test/knownissue"
 )
 
-// Without a loss report, no "cluster reapply" sends end_reapplication.
-func TestKnownIssueCloseInBackupEndsWithoutALossReportWhileOneLedgerStaysPaused(t *testing.T) {
+// newPartlyResumedClose returns the result of newRestoredClose three hours after the resumption of ledger 1.
+func newPartlyResumedClose(t *testing.T) *fixture {
 	f := newRestoredClose(t)
 	f.applyText(1, `set_paused {request_id: "resumed"}`)
 	for range 3 {
@@ -20,6 +20,22 @@ func TestKnownIssueCloseInBackupEndsWithoutALossReportWhileOneLedgerStaysPaused(
 		f.applyText(1, `day {advance {}}`)
 		f.advanceCloses()
 	}
+	return f
+}
+
+// This execution equals that of the next test until the lost writes arrive.
+func TestCloseInBackupIncludesWritesThatAreReappliedHoursAfterAResumption(t *testing.T) {
+	f := newPartlyResumedClose(t)
+	f.applyText(2, `transfer {request_id: "lost" payer: "$issuer" payee: "alice" amount: 7}`,
+		`day {advance {date: 20822 phase: DAY_PHASE_CUT_OFF ledger_count: 2 is_reapplied: true pay_due: true}}`,
+		`set_paused {request_id: "resumed"}`)
+	f.advanceCloses()
+	f.requireStatements("0 +100 100 unpaid=100rent", "0 +7 7 unpaid=100")
+}
+
+// Without a loss report, no "cluster reapply" sends end_reapplication.
+func TestKnownIssueCloseInBackupEndsWithoutALossReportWhileOneLedgerStaysPaused(t *testing.T) {
+	f := newPartlyResumedClose(t)
 	var err error
 	if phase := f.readCalendar().ListDays()[0].Phase; phase != pb.DayClosed {
 		err = fmt.Errorf("phase=%s, expected %s", phase, pb.DayClosed)

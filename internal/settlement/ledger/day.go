@@ -95,6 +95,13 @@ func (l *Ledger) advanceDay(command *pb.LedgerDay, storesAction bool) *pb.Ledger
 	}
 	day := l.replaceDay(command.Date)
 	previousPhase := day.Phase
+	if previousPhase < pb.DayCutOff && day.PayDue && l.version >= debtQueueVersion {
+		day.PaysAtCutOff = day.PaysAtCutOff || command.PaysAtCutOff
+		// A repeated cut-off follows the repetition of its payments.
+		if day.PaysAtCutOff && command.Phase >= pb.DayCutOff && !command.IsReapplied {
+			l.payBeforeCutOff(day.Date)
+		}
+	}
 	if previousPhase < pb.DayFenced {
 		day.LedgerCount = max(day.LedgerCount, command.LedgerCount)
 		day.CompleteFromMs = max(day.CompleteFromMs, command.CompleteFromMs)

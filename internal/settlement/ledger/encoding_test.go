@@ -44,6 +44,8 @@ func wrapCommand(message any) (*pb.LedgerCommand, machine.Role) {
 		command.Kind = &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: typed}
 	case *pb.SetPausedCommand:
 		command.Kind = &pb.LedgerCommand_SetPaused{SetPaused: typed}
+	case *pb.DayCommand:
+		command.Kind = &pb.LedgerCommand_Day{Day: typed}
 	case *pb.RevokedToken:
 		command.Kind = &pb.LedgerCommand_RevokeToken{RevokeToken: typed}
 	case *pb.AbandonCommand:

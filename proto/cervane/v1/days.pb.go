@@ -1253,8 +1253,10 @@ type LedgerDay struct {
 	HasEndedReapplication bool `protobuf:"varint,81,opt,name=has_ended_reapplication,json=hasEndedReapplication,proto3" json:"has_ended_reapplication,omitempty"`
 	// From version 5 on: ledger_count at the cut-off. The ledgers above it were added during the close.
 	CutOffLedgerCount uint32 `protobuf:"varint,82,opt,name=cut_off_ledger_count,json=cutOffLedgerCount,proto3" json:"cut_off_ledger_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From version 6 on: a closer has started the day's payments, so the cut-off first pays what its plans have missed.
+	PaysAtCutOff  bool `protobuf:"varint,83,opt,name=pays_at_cut_off,json=paysAtCutOff,proto3" json:"pays_at_cut_off,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerDay) Reset() {
@@ -1397,6 +1399,13 @@ func (x *LedgerDay) GetCutOffLedgerCount() uint32 {
 		return x.CutOffLedgerCount
 	}
 	return 0
+}
+
+func (x *LedgerDay) GetPaysAtCutOff() bool {
+	if x != nil {
+		return x.PaysAtCutOff
+	}
+	return false
 }
 
 // DaySeal makes one version of a day's statements the final one.
@@ -1638,8 +1647,8 @@ type isDayCommand_Kind interface {
 
 type DayCommand_Advance struct {
 	// Moves a day to a phase up to FENCED, and creates it if needed. It reads the fields up to complete_from_ms,
-	// lease_holder, is_reapplied, actor and all_refuse_later_legs. With date 0, it only makes the ledger retain its
-	// history.
+	// lease_holder, is_reapplied, actor, all_refuse_later_legs and pays_at_cut_off. With date 0, it only makes the
+	// ledger retain its history.
 	Advance *LedgerDay `protobuf:"bytes,1,opt,name=advance,proto3,oneof"`
 }
 
@@ -2340,7 +2349,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\vLaterChange\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x05R\aaccount\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xf7\x04\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\x9e\x05\n" +
 	"\tLedgerDay\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.cervane.v1.DayPhaseR\x05phase\x12\x17\n" +
@@ -2359,7 +2368,8 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x05actor\x18\r \x01(\v2\x11.cervane.v1.ActorR\x05actor\x121\n" +
 	"\x15all_refuse_later_legs\x18P \x01(\bR\x12allRefuseLaterLegs\x126\n" +
 	"\x17has_ended_reapplication\x18Q \x01(\bR\x15hasEndedReapplication\x12/\n" +
-	"\x14cut_off_ledger_count\x18R \x01(\rR\x11cutOffLedgerCount\"\xcf\x02\n" +
+	"\x14cut_off_ledger_count\x18R \x01(\rR\x11cutOffLedgerCount\x12%\n" +
+	"\x0fpays_at_cut_off\x18S \x01(\bR\fpaysAtCutOff\"\xcf\x02\n" +
 	"\aDaySeal\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x121\n" +
 	"\x05index\x18\x02 \x01(\v2\x1b.cervane.v1.ArchiveLocationR\x05index\x12!\n" +

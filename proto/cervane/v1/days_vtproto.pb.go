@@ -999,6 +999,18 @@ func (m *LedgerDay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PaysAtCutOff {
+		i--
+		if m.PaysAtCutOff {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.CutOffLedgerCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CutOffLedgerCount))
 		i--
@@ -2375,6 +2387,9 @@ func (m *LedgerDay) SizeVT() (n int) {
 	}
 	if m.CutOffLedgerCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CutOffLedgerCount))
+	}
+	if m.PaysAtCutOff {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5703,6 +5718,26 @@ func (m *LedgerDay) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PaysAtCutOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PaysAtCutOff = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
