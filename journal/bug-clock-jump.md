@@ -53,6 +53,9 @@ Both fail `TestHistoryExpiresAfterASingleClose` and `TestUnreadableScheduleIsAnE
 no due debt is paid and history grows without a bound until an operator acts. Every limit trades one broken promise for another, so it was not kept.
 Only a time source outside the cluster separates the two executions.
 
+`TestScheduleClosesAndPaysAfterAnOutageOfDays` is A, and `TestKnownIssueStartWithEveryClockAheadClosesNoDate` is B. They run the same function, so at most one can pass.
+A second prototype closed the date but paid nothing if the last cut-off was 96 h old. A then left a funded due debt unpaid, after outages of 5 and 30 days.
+
 ## Cost
 
 A true step of over 30 s takes ten times its size to follow, unless every node is stopped and started. That includes the time for

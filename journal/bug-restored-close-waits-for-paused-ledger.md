@@ -29,6 +29,11 @@ A command and a field of version 5. A restored cluster without a loss report sti
 
 ## Still open
 
-`TestKnownIssueCloseInBackupEndsWithoutALossReportWhileOneLedgerStaysPaused` shows the wait without a report. The ledgers' state equals that
-of a cluster whose `reapply` is yet to come, so the operator must tell them apart. Not tried: let `cluster reapply` without a report send
-only `end_reapplication`.
+`TestKnownIssueCloseInBackupEndsWithoutALossReportWhileOneLedgerStaysPaused` shows the wait without a report. No closer can end it by itself.
+That test and `TestCloseInBackupIncludesWritesThatAreReappliedHoursAfterAResumption` have the same inputs for three hours, or any other interval.
+The first then expects a closed day. In the second, a lost deposit of that day arrives, and a closed day cannot take it.
+
+**Attempt.** A closer that continued once any ledger was resumed passed the first test. In the second it sealed a statement without the deposit, and
+paid a debt that the lost close had left unpaid. It also failed five older tests of restores.
+
+So only the operator can say that no `reapply` follows, and does that by resuming every ledger. A command that says so and leaves a ledger paused was not built.

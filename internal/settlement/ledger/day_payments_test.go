@@ -55,7 +55,7 @@ func TestKnownIssueClosePaysAnUnlistedOlderDebtAfterItsReadLimit(t *testing.T) {
 	f := newFundedFixture(t)
 	f.depositFunds("carol", 1)
 	f.requireAccepted(&pb.PostCommand{Debtor: "carol", Id: "z", Creditor: "bob", Amount: 1})
-	f.applyEntry(buildRequest(buildPayingClose(uint32(startMS/swap.DayMS),
+	f.applyEntry(buildRequest(buildPayingClose(uint32(startMS/swap.DayMS)+1,
 		&pb.UnpaidDebt{Debtor: "carol", ObligationId: "z"}, &pb.UnpaidDebt{Debtor: "alice", ObligationId: "y"})))
 	var err error
 	if settled := f.getObligation("alice", "y").Settled; settled != 0 {
