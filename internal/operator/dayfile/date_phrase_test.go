@@ -21,7 +21,7 @@ func TestDatePhraseWithUnknownWordsIsRefused(t *testing.T) {
 	for _, cell := range []string{
 		"12 months to June 2027", "3 licences for 2028", "Factura 12 de alquiler octubre 2027", "Week 12, 2027",
 		"2 marketing reports 2027", "Part 2 of annual licence 2027", "Invoice 4711 de alquiler del 2027", "10X27",
-		"15 de enero del año 2027", "Lot 12 2027", "Invoice 12 of March 2026 for 2027",
+		"15 de enero del año 2027", "Lot 12 2027", "Invoice 12 of March 2026 for 2027", "4 d'articles 2030",
 	} {
 		testCases = append(testCases, buildHeaderCase("Other", "", cell))
 	}

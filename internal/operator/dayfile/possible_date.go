@@ -87,7 +87,8 @@ var (
 // any word after a genitive preposition, or one that starts like a known month. Only short words separate it from the
 // year, which excludes a quantity with a description.
 var datePhrase = regexp.MustCompile(`(?i)\b(\d\d?)(?:` +
-	`\.?[\pL°]{0,3} (?:d\pL |of |\pL{1,2}['’] ?)(\pL{3,})|\.?[ºª°]? ((?:` + buildMonthPrefixPattern() + `)\pL*))` +
+	`\.?[\pL°]{0,3} (?:d\pL |of |\pL\pL['’] )(\pL{3,})|` +
+	`(?:\.?[ºª°]? |\pL{0,3} d['’])((?:` + buildMonthPrefixPattern() + `)\pL*))` +
 	`[., ]+(?:\pL{1,4}[.,'’ ]+){0,3}(20\d\d)\b`)
 
 // monthFirstDate matches a whole cell in the format "MMM d, y" of any locale.
