@@ -42,7 +42,7 @@ func newDayCloseCommand() *cobra.Command {
 		Use:   "close DATE",
 		Short: "Close a business date, which covers everything since the previous close",
 		Long: `Settlement continues meanwhile. The close also continues if this command is interrupted.
-For a date that is already closed, the command only prints the totals.`,
+For a date that is already closed with the same --pay-due, the command only prints the totals.`,
 		Example: "  cervane day close 2027-01-29 --pay-due",
 		Args:    cobra.ExactArgs(1),
 	}
