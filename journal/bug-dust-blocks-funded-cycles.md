@@ -32,7 +32,7 @@ And the advice took restricted funds for 0, so it listed no deposit for a cycle 
 
 **Fix.** After a pass without a change, the searches that reached the limit run to their end, 100,000 arcs in each step. Each records
 its failed visits with the participants that caused the failure, so it continues after a step, and does not enumerate the walks that
-repeat a hub. The change to the advice was [reverted](bug-advice-counts-stopped-cash.md).
+repeat a hub. The change to the advice was [reverted and replaced](bug-advice-counts-stopped-cash.md).
 
 **Cost.** The benchmark above plans the same cycles in 7.8 CPU seconds before and 8.0 after (one run each).
 

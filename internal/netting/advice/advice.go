@@ -60,6 +60,9 @@ func (b *Book) ComputeAdvice(request *Request) (result Result) {
 	}
 	baseline.settleCycles()
 	for ledger := range graph.Ledger(len(request.Funds)) {
+		baseline.payRestrictedCycles(graph.Account{Participant: request.Participant, Ledger: ledger})
+	}
+	for ledger := range graph.Ledger(len(request.Funds)) {
 		b.addOptions(&result, request, graph.Account{Participant: request.Participant, Ledger: ledger})
 	}
 	slices.SortStableFunc(result.Options, func(left, right Option) int {
@@ -138,5 +141,6 @@ func (b *Book) tryDeposit(request *Request, account graph.Account, deposit int64
 		run.payCycles(account, first.edge, runScanLimit)
 	}
 	run.settleCycles()
+	run.payRestrictedCycles(account)
 	return run
 }

@@ -2,6 +2,7 @@ package advice
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/cervane/cervane/internal/base/compact"
@@ -14,6 +15,10 @@ type Snapshot struct {
 	Problem graph.Problem
 	// Dust holds the records that are not zero.
 	Dust map[graph.Account]graph.DustRecord
+	// RestrictedFunds holds the funds that Problem.Cash lacks because of Dust, rounded down to VisibleBitCount digits.
+	RestrictedFunds map[graph.Account]int64
+	// UsedLengths holds, by edge with a Capacity of 0, the bit lengths of such funds that have paid it in a dust cycle.
+	UsedLengths map[graph.Edge]uint64
 	// IsRounded tells, for each element of Problem.Cash, that it is the middle of a range of VisibleBitCount digits.
 	IsRounded []bool
 	// EscrowCaps holds those that are not zero.
@@ -30,6 +35,8 @@ type Snapshot struct {
 type accountState struct {
 	funds int64
 	dust  graph.DustRecord
+	// restrictedFunds is what is left of Snapshot.RestrictedFunds. It is not part of funds.
+	restrictedFunds int64
 }
 
 // change holds the previous capacity of edge or, if that is compact.None, the previous state of account.
@@ -54,6 +61,10 @@ type Book struct {
 	selfLocking map[graph.Account]bool
 	probed      map[int32]bool
 	hasExposure bool
+	// While showsRestrictedFunds is true, network has the restrictedFunds of those restrictedAccounts that lack cash.
+	showsRestrictedFunds bool
+	restrictedAccounts   []graph.Account
+	usedLengths          map[graph.Edge]uint64
 	// hubSearch is set during the request of a hub.
 	hubSearch *hubSearch
 	// changes is the undo log.
@@ -71,8 +82,9 @@ func NewBook(snapshot *Snapshot) *Book {
 		b.network.AddEdge(edge)
 	}
 	for account, dust := range snapshot.Dust {
-		b.storeAccount(account, accountState{b.network.GetCash(account), dust})
+		b.storeAccount(account, accountState{b.network.GetCash(account), dust, snapshot.RestrictedFunds[account]})
 	}
+	b.restrictedAccounts, b.usedLengths = slices.Collect(maps.Keys(snapshot.RestrictedFunds)), snapshot.UsedLengths
 	return b
 }
 
@@ -84,7 +96,11 @@ func (b *Book) getAccount(account graph.Account) accountState {
 }
 
 func (b *Book) storeAccount(account graph.Account, state accountState) {
-	b.network.SetCash(account, state.dust.LimitCash(state.funds))
+	cash := state.dust.LimitCash(state.funds)
+	if cash == 0 && b.showsRestrictedFunds {
+		cash = state.restrictedFunds
+	}
+	b.network.SetCash(account, cash)
 	if state.dust == (graph.DustRecord{}) {
 		delete(b.dustyAccounts, account)
 	} else {

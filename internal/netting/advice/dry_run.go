@@ -178,6 +178,11 @@ func (r *dryRun) payCycle(cycle *graph.Cycle) {
 // debitAccount takes amount for a cycle whose smallest debt is debtLimit.
 func (r *dryRun) debitAccount(account graph.Account, amount, debtLimit int64) {
 	state := r.book.getAccount(account)
+	if state.dust.LimitCash(state.funds) == 0 {
+		state.restrictedFunds -= amount
+		r.book.setAccount(account, state)
+		return
+	}
 	state.funds -= amount
 	if state.funds == 0 && graph.IsDust(amount, debtLimit) {
 		state.dust = state.dust.AddCycle(debtLimit)

@@ -7,6 +7,7 @@ import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/advice"
 	"github.com/cervane/cervane/internal/netting/graph"
+	"github.com/cervane/cervane/internal/netting/pairgraph"
 	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
@@ -32,7 +33,7 @@ func (f *Finder) NewCopier(participantCount, debtCount int) *Copier {
 		},
 		Dust: map[graph.Account]graph.DustRecord{}, EscrowCaps: map[graph.Account]int64{},
 		IsRounded: make([]bool, participantCount*ledgerCount), SelfLocking: map[graph.Account]bool{},
-		Probed: map[int32]bool{},
+		Probed: map[int32]bool{}, RestrictedFunds: map[graph.Account]int64{}, UsedLengths: map[graph.Edge]uint64{},
 	}}
 }
 
@@ -60,6 +61,11 @@ func (c *Copier) CopyPart() (isComplete bool) {
 		var ledgers graph.LedgerSet
 		for _, edge := range problem.Edges[start:] {
 			ledgers |= edge.Ledger.AsSet()
+			owed := debt{pairgraph.Pair{Debtor: edge.Debtor, Creditor: edge.Creditor}, edge.Ledger}
+			if lengths := f.dustPass.usedLengths[owed]; lengths != 0 {
+				edge.Capacity = 0
+				c.Snapshot.UsedLengths[edge] = lengths
+			}
 		}
 		for ledger := range ledgers.ListLedgers() {
 			c.copyAccount(graph.Account{Participant: c.nextDebtor, Ledger: ledger})
@@ -100,6 +106,9 @@ func (c *Copier) copyAccount(account graph.Account) {
 	c.Snapshot.Problem.Cash[index] = funds
 	if limits.dust != (graph.DustRecord{}) {
 		c.Snapshot.Dust[account] = limits.dust
+		if funds == 0 && record.getFunds(0) > 0 && limits.escrowCap != swap.LeastEscrowCap {
+			c.Snapshot.RestrictedFunds[account] = roundFundsDown(record.getFunds(0), 0, exposedBitCount)
+		}
 	}
 }
 

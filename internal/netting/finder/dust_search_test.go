@@ -8,6 +8,7 @@ import (
 
 	"github.com/cervane/cervane/internal/netting/advice"
 	"github.com/cervane/cervane/internal/netting/finder"
+	"github.com/cervane/cervane/internal/netting/graph"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
 )
@@ -196,7 +197,7 @@ func planUntilIdle(t *testing.T, f *finder.Finder) []finder.Cycle {
 	return nil
 }
 
-func TestKnownIssueAdviceListsADepositForACycleWithRestrictedFunds(t *testing.T) {
+func TestAdviceListsADepositForACycleWithRestrictedFunds(t *testing.T) {
 	f, _ := newDustFixture(t)
 	f.postObligation(3, "b", "a", 90)
 	f.runUntilIdle()
@@ -204,11 +205,9 @@ func TestKnownIssueAdviceListsADepositForACycleWithRestrictedFunds(t *testing.T)
 	if actual := f.followOption("b", expected); actual != 90 {
 		t.Fatalf("cleared=%d, expected 90", actual)
 	}
-	var err error
 	if !slices.Equal(options, []advice.Option{expected}) {
-		err = fmt.Errorf("options=%+v, expected %+v", options, expected)
+		t.Errorf("options=%+v, expected %+v", options, expected)
 	}
-	knownissue.ExpectFailure(t, "options=[],", err)
 }
 
 func TestAdviceListsNoDepositForACycleThatTheDustRuleHasStopped(t *testing.T) {
@@ -219,6 +218,20 @@ func TestAdviceListsNoDepositForACycleThatTheDustRuleHasStopped(t *testing.T) {
 	}
 	f.expectOptions("partner1")
 	f.expectOptions("partner2")
+}
+
+func TestAdviceFindsALongerCycleBesideOneThatTheDustRuleHasStopped(t *testing.T) {
+	f, ledgerID := newDustFixture(t)
+	partner := fmt.Sprint("partner", ledgerID)
+	f.transferFunds(3-ledgerID, partner, "b", largeDebt-f.sumSettled(partner))
+	f.postObligation(3-ledgerID, partner, "c", 50)
+	f.postFunded(3, "c", "a", 50)
+	// After that cycle, the 46 minor units of "a" have a new bit length, and so take the stopped cycle.
+	expected := advice.Option{Ledger: graph.Ledger(2 - ledgerID), Deposit: 96, Estimated: 96}
+	f.expectOptions(partner, expected)
+	if actual := f.followOption(partner, expected); actual != 96 {
+		t.Errorf("cleared=%d, expected 96", actual)
+	}
 }
 
 // Each creditor of the dealer has an exhaustive search of 120,000 arcs, and only the last one is on a cycle.
