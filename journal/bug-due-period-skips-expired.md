@@ -8,6 +8,8 @@ result for the pair's only debt, and puts it in a refused cycle's `candidate_deb
 **Cause.** `addClosed` checks `due_from_ms` against the horizon once. `VisitClosed` then starts after whatever has expired since, which
 is right only for a list without a period.
 
-**Fix.** None yet. Not tried: repeat `FindCursor` after `VisitClosed`, and return its `CURSOR_EXPIRED`, for which the gateway names no debt.
+**Fix.** `addClosed` repeats `FindCursor` after `VisitClosed`, and returns its `CURSOR_EXPIRED`, for which the gateway names no debt.
 
-**Test.** `TestKnownIssueDuePeriodIsCompleteOrExpired`.
+**Cost.** One more read of the time index for each such query.
+
+**Test.** `TestDuePeriodIsCompleteOrExpired`.

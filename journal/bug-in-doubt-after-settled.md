@@ -34,3 +34,9 @@ those equal states. `TestLoggedSettlementIsNotInDoubtWithoutItsShardAndOneLedger
 **Failed attempt.** The shard sent the record of each settlement to the cycle's ledgers, as a third write. The look-up then was `UNAVAILABLE`
 instead of `SETTLED`, because no reachable group has the missing ledger's legs. A ledger must not learn who is on another's legs, and `SETTLED` with
 empty legs fails the audit, as above. So the write was not kept: every cycle would pay for it, and only a repeated submission would gain.
+
+## Still open
+
+A logged refusal reads `IN_DOUBT` from a ledger that has missed its cancellation, without the shard and the marked ledgers
+(`TestKnownIssueLoggedRefusalIsReadFromALedgerThatMissedItsCancellation`). That ledger holds an open leg, as it does when there is no
+outcome, for which `IN_DOUBT` is [promised](../docs/guarantees.md).

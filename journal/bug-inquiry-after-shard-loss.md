@@ -36,11 +36,18 @@ reuse also replaced that digest on the ledgers. One that differed only in `no_wa
 
 Now the shard's conflict is final only for the withdrawn content. For any other, a gateway reads the ledgers, and answers with the first cycle if
 it matches. A ledger keeps the digest of a cycle that it has claimed in its only attempt, and the shard compares it. That costs one more look-up
-of a used ID for each client's cycle. The shard logs no outcome for such an ID, so it gets `ID_CONFLICT` once the ledgers' history has expired.
+of a used ID for each client's cycle. The shard logs no outcome for such an ID.
 `TestReuseAfterAShardsLossDoesNotTakeTheID` shows it.
 
-The conflict after the expiry needs no reuse (`TestKnownIssueExpiredOutcomeIsRepeatedAfterAShardsLoss`). Not tried: store the status in
-the ledger's used ID, and answer with it if the digest matches.
+## After the expiry of history
+
+A repetition got `ID_CONFLICT` once its ledgers' history had expired, also without a reuse. But the used IDs of a cycle that was claimed in
+its only attempt keep that fact and the digest. A query now returns both, the shard's withdrawal leaves that digest open, and a gateway answers
+`SETTLED` once every ledger of the cycle has such a claim (`TestExpiredSettlementIsRepeatedAfterAShardsLoss`). No stored data changes.
+
+Any other cycle still gets the conflict, as does one from before version 5, which has no digest
+(`TestKnownIssueExpiredRefundIsRepeatedAfterAShardsLoss`). Its used ID has no status, and a reuse overwrites its digest. Not tried: store
+the status, and keep the first digest.
 
 ## Still open
 

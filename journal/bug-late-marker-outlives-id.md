@@ -20,5 +20,6 @@ and by 26 s after `first_timeout` was lowered, so that 25 of 34 refused submissi
 
 ## Still open
 
-A gateway's copy of a marker also expires by the time of its write (`TestKnownIssueExpiredIDIsNewAfterAGatewaysLateMarker`). By reading, so does
-a late digest, and a late record counts while it is in history. Not tried: every command can carry the time of the submission, and expire by that.
+A gateway's copy of a marker also expires by the time of its write (`TestKnownIssueExpiredIDIsNewAfterAGatewaysLateMarker`). So does
+a late digest, and a late record counts while it is in history (`TestKnownIssueExpiredIDIsNewAfterALateRecordOrDigest`).
+Not tried: every command can carry the time of the submission, and expire by that.

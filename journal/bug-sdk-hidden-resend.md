@@ -22,5 +22,9 @@ with `UNAVAILABLE`.
 ## Still open
 
 A proxy's resend that a gateway rejects has the same response as a rejected first attempt, so no rule in the SDK can tell them apart.
-Reporting both as `UNAVAILABLE` would hide every expired token and rate limit from programs that handle those codes.
 The expected failure is `TestKnownIssueErrorOfAProxysResendIsUncertain`.
+
+**Failed attempt.** The unary interceptor reported every error of a write that is no verdict as `UNAVAILABLE`. That test then passed, but
+`TestRetries`, `TestFailedPollIsNoRejectionOfTheClose`, `TestRefusalByHTTPIsNotRetryable` and `TestUndecodedBatchIsTooLarge` failed. A rejected
+token, an untrusted certificate and an oversized batch became retryable, and `OVERLOADED` lost its code. The second of those tests gets the
+same code from its server as the expected failure, and requires the opposite result.

@@ -84,7 +84,7 @@ func (g *Gateway) LockLeg(ctx context.Context, request *pb.LockLegRequest) (*pb.
 	result := ledger.executeCommand(ctx, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Lock{Lock: &pb.LockCommand{
 		Hashlock: hashlock, LegIndex: request.LegIndex, Payer: request.Payer, SubmissionId: request.SubmissionId,
 	}}})
-	result = ledger.findEndedClaim(ctx, result, request.SubmissionId, hashlock, func(leg *pb.OpenLeg) bool {
+	result = g.completeLegResult(ctx, ledger, result, &request.SubmissionId, hashlock, func(leg *pb.OpenLeg) bool {
 		return leg.Status.LegIndex == request.LegIndex && leg.Leg.Payer == request.Payer
 	})
 	if result.Error != nil {
@@ -108,7 +108,7 @@ func (g *Gateway) ClaimLeg(ctx context.Context, request *pb.ClaimLegRequest) (*p
 		Secret: request.Secret, NotAfterMs: request.NotAfterMs, SubmissionId: request.SubmissionId,
 	}}})
 	hashlock := sha256.Sum256(request.Secret)
-	result = ledger.findEndedClaim(ctx, result, request.SubmissionId, hashlock[:],
+	result = g.completeLegResult(ctx, ledger, result, &request.SubmissionId, hashlock[:],
 		func(*pb.OpenLeg) bool { return true })
 	if result.Error != nil {
 		return nil, result.Error
@@ -126,6 +126,27 @@ func newSwapQuery(submissionID string, hashlock []byte) *pb.LedgerQuery {
 		query = &pb.SubmissionsQuery{SubmissionIds: []string{submissionID}}
 	}
 	return &pb.LedgerQuery{Kind: &pb.LedgerQuery_Submissions{Submissions: query}}
+}
+
+// completeLegResult is findEndedClaim, but sets an empty submissionID from the other groups if ledger needs it. A ledger
+// does not index the hashlock of a later leg that the shard has claimed.
+func (g *Gateway) completeLegResult(
+	ctx context.Context, ledger *ledgerGroup, result *pb.LedgerResult, submissionID *string, hashlock []byte,
+	isSelected func(*pb.OpenLeg) bool,
+) *pb.LedgerResult {
+	result = ledger.findEndedClaim(ctx, result, *submissionID, hashlock, isSelected)
+	if result.Error.GetCode() != codeNotFound || *submissionID != "" {
+		return result
+	}
+	var isConclusive bool
+	switch *submissionID, isConclusive = g.newResolver(g.listLedgers()).FindSubmissionID(ctx, hashlock); {
+	case !isConclusive:
+		return &pb.LedgerResult{Error: pb.NewError(codeUnavailable,
+			"a coordinator shard and a ledger did not answer, and no other has the cycle; repeat the call with submission_id")}
+	case *submissionID == "":
+		return result
+	}
+	return ledger.findEndedClaim(ctx, result, *submissionID, hashlock, isSelected)
 }
 
 // findEndedClaim completes the result of a lock or a claim with the selected legs of hashlock, if those have been

@@ -44,9 +44,14 @@ func (d *Driver) withdrawReuse(c *cycle, derived *pb.Cycle) (isWithdrawn bool) {
 
 // proposeWithdrawal withdraws c, whose ID is that of a cycle that the shard has lost.
 func (d *Driver) proposeWithdrawal(c *cycle) {
+	digest := c.record.computeMarkerDigest()
+	if swap.HasExpiredClaim(c.views, digest) {
+		// The conflict is final only for the withdrawn digest. With another one, gateways answer c from its ledgers.
+		digest ^= 2
+	}
 	d.proposeDecision(c, proposal{
 		kind: proposalOutcome, status: pb.CycleStatus_CYCLE_STATUS_REFUSED, reason: c.record.reason,
-		rivalDigest: wire.BuildLostCycleDigest(c.record.computeMarkerDigest()),
+		rivalDigest: wire.BuildLostCycleDigest(digest),
 	})
 }
 

@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"context"
+	"crypto/sha256"
 	"testing"
 	"time"
 
@@ -83,5 +84,15 @@ func TestLostRefusalIsRepeatedAfterAReuse(t *testing.T) {
 				t.Errorf("result={%v}, expected %s", result, answerRefused)
 			}
 		})
+	}
+}
+
+func TestLostSubmissionIDIsFoundByTheHashlockOnItsLedgers(t *testing.T) {
+	c := newLossCluster(t)
+	secret := c.revealCycle()
+	c.resetShard(c.nowMS)
+	resolver, hashlock := outcome.NewResolver(&lossGateway{lossCluster: c}, 2, swap.Shards{Count: 1}), sha256.Sum256(secret[:])
+	if id, _ := resolver.FindSubmissionID(t.Context(), hashlock[:]); id != "cycle" {
+		t.Errorf("submission_id=%q, expected cycle", id)
 	}
 }

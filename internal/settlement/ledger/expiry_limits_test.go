@@ -36,8 +36,7 @@ func TestKnownIssueMemberNoteOutlastsIDRetention(t *testing.T) {
 }
 
 // A gateway takes a single result for the pair's only debt of the period.
-func TestKnownIssueDuePeriodIsCompleteOrExpired(t *testing.T) {
-	var err error
+func TestDuePeriodIsCompleteOrExpired(t *testing.T) {
 	for readCount := range 5 {
 		f := newFixture(t)
 		for _, id := range []string{"open", "cancelled"} {
@@ -52,9 +51,8 @@ func TestKnownIssueDuePeriodIsCompleteOrExpired(t *testing.T) {
 		kind := &pb.LedgerQuery_Obligations{Obligations: query}
 		page := f.executeExpiringQuery(&pb.LedgerQuery{Kind: kind}, readCount, f.timeMS)
 		if page.Error.GetCode() != pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED && len(page.Obligations) != 2 {
-			err = fmt.Errorf("obligation_count=%d with read_count=%d, expected 2 or CURSOR_EXPIRED",
+			t.Errorf("obligation_count=%d with read_count=%d, expected 2 or CURSOR_EXPIRED",
 				len(page.Obligations), readCount)
 		}
 	}
-	knownissue.ExpectFailure(t, "obligation_count=1", err)
 }

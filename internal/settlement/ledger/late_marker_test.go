@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
 )
@@ -15,6 +17,11 @@ func reuseExpiredID(t *testing.T, marker any, outageMS int64) error {
 	f.advanceTo(startMS + outageMS)
 	f.requireAccepted(marker)
 	f.expireAllHistory()
+	return reserveExpiredID(f)
+}
+
+// reserveExpiredID is the part of reuseExpiredID that follows the expiry of history.
+func reserveExpiredID(f *fixture) error {
 	f.history.ExpireIDs(startMS + 10_000)
 	reserve := buildLastLeg("second", "x", 10)
 	reserve.Terms.SubmissionId = "s"
@@ -43,4 +50,40 @@ func TestKnownIssueExpiredIDIsNewAfterALateMarker(t *testing.T) {
 			knownissue.ExpectFailure(t, "expected a reservation", reuseExpiredID(t, marker, 22_000))
 		})
 	}
+}
+
+func TestKnownIssueExpiredIDIsNewAfterALateRecordOrDigest(t *testing.T) {
+	// history_retention equals id_retention.
+	t.Run("record", func(t *testing.T) {
+		checkReuse := func(outageMS int64) error {
+			f := newFundedFixture(t)
+			f.advanceTo(startMS + outageMS)
+			f.requireAccepted(buildCancel(buildLastLeg("s", "x", 10)))
+			f.advanceTo(startMS + 86_400_000)
+			f.history.BeginEntry(f.index, f.timeMS, startMS+10_000)
+			// This leaves only the record.
+			f.history.ExpireIDs(f.timeMS)
+			return reserveExpiredID(f)
+		}
+		require.NoError(t, checkReuse(0))
+		knownissue.ExpectFailure(t, "ID_CONFLICT", checkReuse(22_000))
+	})
+	// A gateway without the shard answers ID_CONFLICT if the new cycle's own digest has not arrived.
+	t.Run("digest", func(t *testing.T) {
+		checkReuse := func(outageMS int64) error {
+			f := newFundedFixture(t)
+			f.advanceTo(startMS + outageMS)
+			digests := &pb.RecordDigestsCommand{SubmissionIds: []string{"s"}, Digests: []uint64{1}}
+			commands := []*pb.LedgerCommand{{Kind: &pb.LedgerCommand_RecordDigests{RecordDigests: digests}}}
+			f.applyEntry(machine.Request{Caller: machine.RoleCoordinator, Payload: pb.Encode(&pb.LedgerRequest{Commands: commands})})
+			f.expireAllHistory()
+			require.NoError(t, reserveExpiredID(f))
+			if digest := f.getSubmission("s").SubmissionDigest; digest != 0 {
+				return fmt.Errorf("submission_digest=%d, expected 0", digest)
+			}
+			return nil
+		}
+		require.NoError(t, checkReuse(0))
+		knownissue.ExpectFailure(t, "submission_digest=1", checkReuse(22_000))
+	})
 }

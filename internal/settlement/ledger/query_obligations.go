@@ -105,7 +105,12 @@ func (p *obligationPage) addClosed() error {
 		}
 		p.position.closed.Cursor = afterCursor + 1
 	}
-	return p.view.VisitClosed(&p.position.closed, p.position.cursor, p.hasRoom, p.addIfMatching)
+	err := p.view.VisitClosed(&p.position.closed, p.position.cursor, p.hasRoom, p.addIfMatching)
+	if err == nil && p.query.DueFromMs > 0 {
+		// VisitClosed skips the batches that have expired meanwhile.
+		_, err = p.view.FindCursor(p.query.DueFromMs, 0)
+	}
+	return err
 }
 
 // matchesQuery reports whether query selects message at the ledger time timeMS.

@@ -27,10 +27,11 @@ func (l *Ledger) recordDigests(command *pb.RecordDigestsCommand) *pb.LedgerResul
 	return accepted
 }
 
-// addSubmissionDigests sets SubmissionDigest in the record of each of ids that is a client's and has an attempt.
+// addSubmissionDigests sets SubmissionDigest in the record of each of ids that is a client's and has an attempt
+// or an expired claim.
 func addSubmissionDigests(source journal.Source, ids []string, records []*pb.SubmissionRecord) error {
 	for index, id := range ids {
-		if isFinderID(id) || len(records[index].Swaps) == 0 {
+		if isFinderID(id) || len(records[index].Swaps) == 0 && !records[index].HasExpiredClaim {
 			continue
 		}
 		used, _, err := source.GetID(machine.NewIDKey(idSubmissionDigest, "", id))

@@ -55,7 +55,7 @@ func addUsedID(source journal.Source, id string, record *pb.SubmissionRecord) (*
 		return cmp.Or(record, &pb.SubmissionRecord{}), nil
 	}
 	used, isUsed, err := source.GetID(getSubmissionIDKey(id))
-	record = cmp.Or(record, restoreMarker(id, used), &pb.SubmissionRecord{Expired: isUsed})
+	record = cmp.Or(record, restoreMarker(id, used), &pb.SubmissionRecord{Expired: isUsed, HasExpiredClaim: used.Cursor != 0})
 	record.RefusalDigest = used.Digest
 	return record, err
 }

@@ -228,7 +228,8 @@ func (t *Tracker) updateWaiter(pending *waiter, cycle *pb.Cycle) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	// A cycle that the waiter has not sent, or that the shard has lost, is an earlier submission's.
-	pending.isDuplicate = pending.isDuplicate || (pending.isUnsent || pending.withdrawnDigest != 0) && cycle.CycleId != ""
+	pending.isDuplicate = pending.isDuplicate || (pending.isUnsent || pending.withdrawnDigest != 0) && cycle.CycleId != "" ||
+		pending.withdrawnDigest != 0 && cycle.Status.IsFinal()
 	switch {
 	case cycle.Status.IsFinal() || !swap.MatchesSubmission(cycle, submission):
 		t.answerCycleLocked(pending, cycle, now)

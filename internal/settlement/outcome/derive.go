@@ -98,6 +98,10 @@ func (r *Resolver) deriveCycles(ctx context.Context, ledgers *ledgerRound, pendi
 }
 
 func (d *derivation) observeViews(views ledgerViews) {
+	if d.mayRepeatExpiredSettlement(views) {
+		d.observeExpiredSettlement(views)
+		return
+	}
 	views = wire.OmitLaterRefusals(views)
 	cycle := swap.DeriveCycle(d.submissionID, views)
 	d.applyRecordedSettlement(cycle, views)

@@ -37,13 +37,31 @@ func (r *Resolver) FindByHashlock(ctx context.Context, hashlock []byte) (cycle *
 	if isConclusive {
 		return nil, true
 	}
+	if submissionID, _ := r.findIDInLedgers(ctx, hashlock); submissionID != "" {
+		return r.findInLedgers(ctx, submissionID, false)
+	}
+	return nil, false
+}
+
+// FindSubmissionID returns the ID of the cycle with hashlock. Otherwise, isConclusive tells whether no leg with it is
+// claimed. Both the shard and the ledger of leg 0 know the hashlock of a claimed cycle.
+func (r *Resolver) FindSubmissionID(ctx context.Context, hashlock []byte) (submissionID string, isConclusive bool) {
+	cycle, _, haveShardsAnswered := r.findInShards(ctx, r.shards, &pb.CyclesQuery{CycleId: swap.FormatCycleID(hashlock)})
+	if cycle != nil {
+		return cycle.SubmissionId, true
+	}
+	submissionID, isConclusive = r.findIDInLedgers(ctx, hashlock)
+	return submissionID, isConclusive || haveShardsAnswered
+}
+
+func (r *Resolver) findIDInLedgers(ctx context.Context, hashlock []byte) (submissionID string, isConclusive bool) {
 	views := r.readSubmissions(ctx, newLedgerRound(r.ledgers), &pb.SubmissionsQuery{Hashlock: hashlock})[0]
 	for _, ledger := range r.ledgers {
 		if submissionID := views[ledger].Record.GetSubmissionId(); submissionID != "" {
-			return r.findInLedgers(ctx, submissionID, false)
+			return submissionID, true
 		}
 	}
-	return nil, false
+	return "", len(views) == len(r.ledgers)
 }
 
 func (r *Resolver) findInLedgers(ctx context.Context, submissionID string, isUnknownToShard bool) (*pb.Cycle, bool) {

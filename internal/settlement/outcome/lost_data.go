@@ -5,6 +5,7 @@ import (
 
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // mayHaveLostCycle reports whether ledger, which has no trace of the submission, may have lost it with an accepted loss
@@ -25,6 +26,26 @@ func (w *waiter) observeLostCycle(shardDigest uint64) bool {
 // lacksLostCycle reports whether the shard has lost a cycle with the ID, which has expired or is on no ledger of the
 // submission. The attempts that other ledgers then have are those of the withdrawn reuse.
 func (d *derivation) lacksLostCycle() bool {
-	return d.withdrawnDigest != 0 &&
+	return d.withdrawnDigest != 0 && !d.mayRepeatExpiredSettlement(d.views) &&
 		(hasExpiredCycle(d.views) || !isKnown(d.cycle) && len(listSilentLedgers(slices.Clone(d.ledgers), d.views)) == 0)
+}
+
+// mayRepeatExpiredSettlement reports whether the waiter repeats a cycle that the shard has lost, that has expired on
+// some ledger, and of which each of its ledgers in views has a claim.
+func (d *derivation) mayRepeatExpiredSettlement(views ledgerViews) bool {
+	return d.withdrawnDigest != 0 && swap.HasExpiredClaim(views, d.digest) &&
+		!slices.ContainsFunc(d.ledgers, func(ledger uint32) bool {
+			view, hasAnswered := views[ledger]
+			isClaimed := view.Record.GetHasExpiredClaim() || swap.HasLegInState(view.Record, pb.LegClaimed) &&
+				!swap.HasLegInState(view.Record, pb.LegLocked) && !swap.HasLegInState(view.Record, pb.LegRefunded)
+			return hasAnswered && (!isClaimed || view.Record.SubmissionDigest != d.digest)
+		})
+}
+
+// observeExpiredSettlement is observeViews for a waiter of mayRepeatExpiredSettlement.
+func (d *derivation) observeExpiredSettlement(views ledgerViews) {
+	d.cycle, d.views, d.isUsed, d.isConflict, d.marker = nil, views, true, false, nil
+	if len(listSilentLedgers(slices.Clone(d.ledgers), views)) == 0 {
+		d.cycle = &pb.Cycle{SubmissionId: d.submissionID, Status: pb.CycleStatus_CYCLE_STATUS_SETTLED}
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cervane/cervane/internal/lab/sim"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
 )
@@ -56,11 +57,56 @@ func TestKnownIssueReuseOnALedgerWithoutTheMarkerKeepsTheRefusal(t *testing.T) {
 	})
 }
 
-func TestKnownIssueExpiredOutcomeIsRepeatedAfterAShardsLoss(t *testing.T) {
-	cluster, submission := loseClaimedCycle(t, 3, 40*time.Second)
+func TestExpiredSettlementIsRepeatedAfterAShardsLoss(t *testing.T) {
+	for _, variant := range []string{"repetition first", "reuse first", "expired on one ledger"} {
+		t.Run(variant, func(t *testing.T) {
+			cluster, submission := loseClaimedCycle(t, 3, 40*time.Second)
+			g := newGateway(t, cluster)
+			if cluster.GetLedger(2).ExpireHistory(); variant != "expired on one ledger" {
+				expireLedgerHistory(cluster)
+			}
+			if variant == "reuse first" {
+				g.requireAnswer(halveAmount(submission), answerConflict)
+			}
+			if result := g.waitForAnswer(g.startSubmissions(submission)); describeResult(result) != answerSettled || !result.Duplicate {
+				t.Fatalf("result={%v}, expected a settled duplicate", result)
+			}
+			g.requireAnswer(halveAmount(submission), answerConflict)
+			requireOneClaimOnEachLedger(t, cluster)
+
+			g.unreachableLedgers = []uint32{3}
+			received := g.startSubmissions(submission)
+			if g.runFor(5 * time.Second); len(received.results) > 0 {
+				t.Fatalf("results=%v, expected none without ledger=3", received.results)
+			}
+			g.unreachableLedgers = nil
+			requireStatus(t, g.waitForAnswer(received).Cycle, settled)
+		})
+	}
+}
+
+func TestKnownIssueExpiredRefundIsRepeatedAfterAShardsLoss(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	submission := preparePair(cluster, "cycle", 1, 2)
+	expected := loseUnsettledCycle(cluster, submission, 0, time.Second)
 	expireLedgerHistory(cluster)
 	answer := newGateway(t, cluster).submitCycle(submission)
-	knownissue.ExpectFailure(t, "has answer="+answerConflict, compareAnswers(answerSettled, answer))
+	knownissue.ExpectFailure(t, "has answer="+answerConflict, compareAnswers(expected, answer))
+}
+
+// Ledger 1 has the same record as in an outage without any outcome, which must read IN_DOUBT.
+func TestKnownIssueLoggedRefusalIsReadFromALedgerThatMissedItsCancellation(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	cluster.Intercept = func(message *sim.Message) {
+		message.IsLost = message.Ledger == 1 && message.HasCommand(wire.CommandCancel)
+	}
+	submission := preparePair(cluster, "cycle", 1, 2)
+	submission.Legs[1].Allocations[0].ObligationId = "unknown"
+	cluster.Submit(submission)
+	cluster.RunFor(2 * time.Second)
+	requireStatus(t, cluster.Shard.GetCycle("cycle"), refused)
+	status := newIsolatedGateway(t, cluster, 2).lookUpCycle("cycle").GetStatus()
+	knownissue.ExpectFailure(t, "has answer=CYCLE_STATUS_IN_DOUBT", compareAnswers(refused.String(), status.String()))
 }
 
 // The audit fails outcome_bound for a cycle that has neither of the two times within its bound.

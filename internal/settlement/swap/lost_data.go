@@ -56,3 +56,13 @@ func HasLegInState(record *pb.SubmissionRecord, state pb.LegState) bool {
 		return slices.ContainsFunc(attempt.Legs, func(leg *pb.LegRecord) bool { return leg.Status.GetState() == state })
 	})
 }
+
+// HasExpiredClaim reports whether a ledger of views has claimed its legs of the submission with digest, in expired history.
+func HasExpiredClaim(views map[uint32]LedgerView, digest uint64) bool {
+	for _, view := range views {
+		if view.Record.GetHasExpiredClaim() && view.Record.SubmissionDigest == digest {
+			return true
+		}
+	}
+	return false
+}
