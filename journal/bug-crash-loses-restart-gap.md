@@ -17,10 +17,11 @@ The earlier run's clock may have been ahead, so a watermark counts only if it wa
 
 **Tests.** `TestOpenGapIsCompletedAfterACrash`, `TestLateWitnessIsAskedAfterACrashBeforeTheGapIsComplete`.
 
-## Still open
+## Two cases that the first fix left
 
-An open gap is dropped if a snapshot covers its entries before a run has stored its completion, because the replay then omits them:
-`TestKnownIssueOpenGapIsCompletedAfterASnapshot`. Snapshots would have to wait for the completion, or carry the gap. Neither has been tried.
+An open gap was dropped if a snapshot covered its entries, because the replay then omitted them. From version 6, a snapshot keeps both
+times with each [term ID](bug-returned-disk-after-compaction.md): `TestOpenGapIsCompletedAfterASnapshot`.
 
-Under a genesis permit, the gap is still stored afterwards. The marker overrides the permit, so a crash between it and the first entry would
-give a new group a false loss report. This limit follows from reading `Node.storeOpenGap`, and has no test yet.
+Under a genesis permit no open gap was stored, because the marker overrides the permit: a crash before the first entry would give a new
+group a false loss report. The gap now goes to `replica.initialized.pending`, which overrides nothing, and from there into the first marker:
+`TestGenesisGapIsStoredWithoutEndingThePermit`, `TestOpenGapOfAGenesisIsCompletedAfterACrash`.

@@ -11,11 +11,11 @@ without a confirmed deposit, although the witnesses then came up with that commi
 rolled-back group uses its terms again. So the member also compares the commit with the answers to its next questions. Every majority
 of unfenced members includes a holder of each surviving commit, so the commit is lost if no log of such a majority reaches its term and time.
 
-**Still open.** If the group has reached both the term and the time of the commit before the witness answers, the pair equals that of a commit
-since the restart. Rejecting it would fence a healthy group whose witness has restarted. Telling them apart needs the commit's index
-and an entry that compaction may have deleted, which has not been tried.
+If the group has reached both the term and the time of the commit before the witness answers, the pair equals that of a commit
+since the restart. So from version 6, replies also carry a [term ID](bug-returned-disk-after-compaction.md). A witness keeps the last 8 of each
+group, and a commit is lost if the applied history has another ID for its term, or has skipped that term. A later loss epoch supersedes them.
 
 **Cost.** Such a loss is reported up to a second after the witness's answer.
 
-**Tests.** `TestLateWitnessStopsAGroupWithItsClockBehindTheLostCommit`, `TestLateWitnessDoesNotStopAFollowerThatLags`, and the expected failure
-`TestKnownIssueLossIsDetectedAfterASlowClockPassesTheCommit`.
+**Tests.** `TestLateWitnessStopsAGroupWithItsClockBehindTheLostCommit`, `TestLateWitnessDoesNotStopAFollowerThatLags`,
+`TestLossIsDetectedAfterASlowClockPassesTheCommit`, `TestWitnessedTermDoesNotStopAFollowerThatHasNotAppliedIt`, `TestClientWitnessesTheTermIDOfItsReplies`.

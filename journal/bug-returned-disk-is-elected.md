@@ -13,14 +13,18 @@ at the same position, so a fenced member also campaigns only if its own log reac
 
 **Cost.** Beside two serving members, a longer returned disk now reports lost data and stays fenced, until their log passes it or the operator
 discards it. Before, it was quarantined after one election. No message or stored value changes.
-Meanwhile, the restart of a serving member [stops the group](bug-returned-disk-stops-group.md).
+Meanwhile, the restart of a serving member [stopped the group](bug-returned-disk-stops-group.md). From version 6, the disk is quarantined at once.
 
 **Tests.** `TestReturnedDiskAndEmptyMemberDoNotReplaceTheServedHistory`, `TestSequentialDiscardsServeNothingBeforeTheAcceptance`,
 `TestReturnedDiskWithTheSameLastPositionDoesNotCampaign`,
 `TestLatestDiskOfAnotherHistoryWaitsForTheOperator`. The two earlier tests of an elected disk now use slow clocks, which that election needs.
 
-## Still open
+## Slow clocks
 
-If the group's clock has been behind the disk's last entry ever since the rollback, the disk reaches every bound, and is elected as before:
-`TestKnownIssueReturnedDiskWithALaterTimeDoesNotReplaceTheServedHistory`. Times cannot tell that disk from a longer log of the same history.
-The empty member would have to withhold its vote until the two logs' hashes are compared. That has not been tried.
+If the group's clock had been behind the disk's last entry ever since the rollback, the disk reached every bound, and was still elected.
+Times cannot tell it from a longer log of the same history, but [term IDs](bug-returned-disk-after-compaction.md) can. Its member now reports
+lost data: `TestReturnedDiskWithALaterTimeDoesNotReplaceTheServedHistory`.
+
+That alone failed in a test in which the serving member was down, because the voting records of the other two stood in for its answer. So a
+record also holds the last term ID that its member has served, and a member whose disk contradicts it waits for every peer:
+`TestReturnedDiskWithALaterTimeAwaitsASilentMember`, `TestRecordFileKeepsTheServedTermStart`.

@@ -29,11 +29,4 @@ A quarantine at the first conflict would let one returned disk displace the two 
 **Tests.** `TestDiskThatReturnsAfterAnAcceptanceJoinsNoOtherHistory`, `TestDiskThatReturnsBeforeALossReportJoinsNoOtherHistory`,
 `TestElectedDiskOfAnotherHistoryWaitsForTheOperator`, `TestRunningMembersDeposeAnElectedDiskOfAnotherHistory`.
 
-## Still open
-
-Nothing is compared if either member has compacted the entry, or is a build of state-machine version 4. If the leader's compaction index equals
-the disk's last index, the logs are joined as before. If it is higher, a snapshot replaces the disk's commits without a quarantine.
-`TestKnownIssueDiskThatReturnsAfterACompactionIsQuarantined` shows both in the core's harness.
-
-Such a disk looks like that of a healthy member that has been down for long, so a refusal without proof would stop or quarantine that member too.
-A proof needs a value for each term that outlasts compaction, such as the entropy of its first timed entry in the snapshot. That has not been tried.
+Fingerprints need the entries, and a build after state-machine version 4. [Term IDs](bug-returned-disk-after-compaction.md) outlast a compaction.

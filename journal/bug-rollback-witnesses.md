@@ -12,6 +12,7 @@ came back.
 | A shard was known only to the processes that it had replied to | Subscribers keep the time of their last record, and a shard's commands carry its time to the ledgers |
 | A witness that was silent for 2 s was never asked again | It is asked each second until it answers, also after further restarts |
 | A witness forgot its replies when it restarted, so a power cut of the whole cluster hid the rollback of a shard, or of the only ledger | It saves the term and time of each group's last reply, each second and when it stops |
+| A witness whose process crashed forgot its last second | It also writes each new commit to a file in `/dev/shm`, before it passes the reply on |
 
 By the time that a late witness answers, the group has later entries, so "no log reaches this time" shows nothing. But a member knows the two
 consecutive entries around its restart, and no commit that survives has a time between theirs. A witness keeps the last time before each
@@ -32,9 +33,9 @@ compared by term first, is kept apart from a member's other evidence, and a time
 
 ## What is left short of that
 
-A member keeps 16 unchecked starts, and a witness 1,024 gaps, because both must be bounded. A crash of every member
-[can lose a start from genesis](bug-crash-loses-restart-gap.md). A process that has only asked a query is no witness. The times of records, and a shard's time on a
-ledger, have no term and stay in memory. A witness that crashes forgets its last second of replies: a synchronous save would delay each reply.
+A member keeps 16 unchecked starts, and a witness 1,024 gaps, because both must be bounded.
+A process that has only asked a query is no witness. The times of records, and a shard's time on a
+ledger, have no term and stay in memory. A witness whose machine crashes forgets its last second of replies: a sync of the disk would delay each reply.
 
 ## Cost
 
@@ -45,5 +46,5 @@ restore then undoes. New fields in commands and in the witness service, which ea
 **Tests.** `TestRecordsRevealARollbackWithoutAnyWitness`, `TestEveryOtherNodeIsAWitness`,
 `TestLeaderWitnessesTheTimeOfAGroupThatSendsCommands`, `TestSubscriberWitnessesTheTimeOfItsRecords`,
 `TestLateWitnessStopsOnlyAGroupThatHasLostItsCommit`, `TestSavedCommitStopsOnlyAGroupThatHasLostIt`,
-`TestWitnessFileKeepsTheLastReplyOfItsOwnCluster`, and on real processes `TestRollbackIsNoticedByAWitnessThatReturnsLater` and
+`TestWitnessFileKeepsTheLastReplyOfItsOwnCluster`, `TestWitnessFileKeepsTheLastReplyAcrossACrash`, and on real processes `TestRollbackIsNoticedByAWitnessThatReturnsLater` and
 `TestRollbackIsNoticedAfterARestartOfEveryWitness`.

@@ -120,6 +120,9 @@ func (c *Client) receiveReplies(stream pb.GroupService_SubmitClient) error {
 		if err != nil {
 			return err
 		}
+		if c.config.OnTermID != nil && batch.GetTermId() != 0 {
+			c.config.OnTermID(batch.GetIdentifiedTerm(), batch.GetTermId())
+		}
 		if c.config.OnCommitted != nil {
 			c.config.OnCommitted(core.CommitBound{TimeMS: batch.GetAppliedTimeMs(), Term: batch.GetAppliedTerm()})
 		}

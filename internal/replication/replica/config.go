@@ -212,6 +212,8 @@ type ClientConfig struct {
 	SubmitTimeout time.Duration
 	// OnCommitted, which may be nil, precedes replies and records. It receives what the group has committed with them.
 	OnCommitted func(committed core.CommitBound)
+	// OnTermID, which may be nil, precedes replies. It receives the group's last core.TermStart.
+	OnTermID func(term, termID uint64)
 	// GetSenderTimeMS, which may be nil, returns the time of the last entry that the process has applied.
 	GetSenderTimeMS func() int64
 	// Faults.GetCopyCount applies to batches of submitted commands.

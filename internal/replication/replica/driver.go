@@ -164,8 +164,12 @@ func (n *Node) runTask(task core.Task, pacer *snapshotPacer) (position core.Posi
 	n.withApplier(func() (err error) {
 		complete, err = n.applier.Run(task)
 		position = n.applier.GetPosition()
-		n.appliedTimeMS.Store(position.TimeMS)
+		// A reply reads the time first, and so never has it with an earlier term.
 		n.appliedTerm.Store(position.Term)
+		n.appliedTimeMS.Store(position.TimeMS)
+		if count := len(position.TermStarts); count > 0 {
+			n.termStart.Store(&position.TermStarts[count-1])
+		}
 		if !n.applier.IsSnapshotDue() {
 			pacer.observeNotDue(time.Now())
 		} else if pacer.admitSnapshot(time.Now(), position.Index, n.store.Log.GetBytesAfter) {

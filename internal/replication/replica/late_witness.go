@@ -60,7 +60,7 @@ func appendGap(gaps []*pb.RestartGap, added *pb.RestartGap) []*pb.RestartGap {
 }
 
 // storeOpenGap precedes each write of the log until it returns true, so that no crash leaves an entry of this start
-// without its gap. It stores nothing under a permit, which the marker would override before the member has a log.
+// without its gap. It writes no marker under a permit, which that would override before the member has a log.
 func (n *Node) storeOpenGap() (isSurveyOver bool) {
 	n.markerMutex.Lock()
 	defer n.markerMutex.Unlock()
@@ -68,10 +68,14 @@ func (n *Node) storeOpenGap() (isSurveyOver bool) {
 	gap := n.core.GetOpenRestartGap(n.readClocks())
 	needsCheck := len(n.silentWitnesses) > 0 && !n.core.HasAcceptedDataLoss()
 	n.coreMutex.Unlock()
-	if gap != nil && needsCheck && n.config.Permit == PermitNone {
+	if gap != nil && needsCheck {
 		marker := n.readMarker()
 		marker.UncheckedGaps = appendGap(marker.UncheckedGaps, gap)
-		n.replaceMarker(marker)
+		if n.config.Permit == PermitNone || n.hasMarker() {
+			n.replaceMarker(marker)
+		} else {
+			n.writeGenesisGaps(marker.UncheckedGaps)
+		}
 	}
 	return gap != nil
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -62,4 +63,23 @@ func TestLateWitnessIsAskedAfterACrashBeforeTheGapIsComplete(t *testing.T) {
 		waitUntil(t, "a marker without gaps", func() bool { return len(member.node.readMarker().UncheckedGaps) == 0 })
 	}
 	g.addKey("third")
+}
+
+func TestGenesisGapIsStoredWithoutEndingThePermit(t *testing.T) {
+	g := startGroup(t, nil)
+	g.addKey("key")
+	stopped := g.members[0].node
+	g.killMember(g.members[0])
+	// node has ended its survey under a permit, and has no marker.
+	config := stopped.config
+	config.Directory, config.FS = filepath.Join(t.TempDir(), "replica"), vfs.Default
+	node := &Node{config: config, core: stopped.core, startedAt: stopped.startedAt, silentWitnesses: make([]Witness, 1)}
+	node.storeOpenGap()
+	for _, expectsMarker := range []bool{false, true} {
+		restarted := &Node{config: config}
+		if gaps := restarted.readMarker().UncheckedGaps; len(gaps) != 1 || restarted.hasMarker() != expectsMarker {
+			t.Fatalf("gaps = %v and has_marker=%t, expected one gap and %t", gaps, restarted.hasMarker(), expectsMarker)
+		}
+		restarted.writeMarker()
+	}
 }

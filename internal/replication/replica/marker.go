@@ -12,6 +12,9 @@ import (
 // starts that some have not checked.
 const markerSuffix = ".initialized"
 
+// genesisGapsSuffix extends the marker's name to that of a file with the open gaps that precede the marker.
+const genesisGapsSuffix = ".pending"
+
 var markerFormat = disk.Format{Name: "cervane-marker", Version: 1}
 
 func (n *Node) locateMarker() (directory disk.Directory, name string) {
@@ -25,9 +28,13 @@ func (n *Node) hasMarker() bool {
 	return err == nil
 }
 
-// readMarker returns an empty report for a marker that is absent, damaged, or empty like that of release 0.3.0.
+// readMarker returns an empty report for a marker that is damaged, or empty like that of release 0.3.0. Without a
+// marker, the report has only the result of writeGenesisGaps.
 func (n *Node) readMarker() *pb.WitnessReport {
 	directory, name := n.locateMarker()
+	if !n.hasMarker() && n.config.Permit != PermitRestore {
+		name += genesisGapsSuffix
+	}
 	report := &pb.WitnessReport{}
 	if _, err := directory.ReadMessage(name, markerFormat, report); err != nil {
 		return &pb.WitnessReport{}
@@ -39,7 +46,7 @@ func (n *Node) writeMarker() {
 	n.markerMutex.Lock()
 	defer n.markerMutex.Unlock()
 	if !n.hasMarker() {
-		n.replaceMarker(&pb.WitnessReport{})
+		n.replaceMarker(n.readMarker())
 	}
 }
 
@@ -51,5 +58,17 @@ func (n *Node) replaceMarker(report *pb.WitnessReport) {
 	if err != nil {
 		n.config.Logger.Warn("cannot record that the group is initialized",
 			"path", directory.GetPath(name), "error", err)
+		return
+	}
+	// The file is usually absent, and is ignored beside a marker.
+	_ = directory.FS.Remove(directory.GetPath(name + genesisGapsSuffix))
+}
+
+// writeGenesisGaps stores gaps without ending the member's Permit. The caller holds markerMutex.
+func (n *Node) writeGenesisGaps(gaps []*pb.RestartGap) {
+	directory, name := n.locateMarker()
+	name += genesisGapsSuffix
+	if err := directory.WriteMessage(name, markerFormat, &pb.WitnessReport{UncheckedGaps: gaps}); err != nil {
+		n.config.Logger.Warn("cannot record the start from genesis", "path", directory.GetPath(name), "error", err)
 	}
 }

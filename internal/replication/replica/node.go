@@ -65,6 +65,8 @@ type Node struct {
 	markerMutex   sync.Mutex
 	appliedTimeMS atomic.Int64
 	appliedTerm   atomic.Uint64
+	// termStart is the last one that the member has applied, or nil.
+	termStart atomic.Pointer[core.TermStart]
 
 	isCaughtUp  atomic.Bool
 	peers       map[uint64]*peerLink
@@ -155,6 +157,7 @@ func (n *Node) openStorage() (err error) {
 		coreConfig.Committed, coreConfig.SavedCommit = core.GetCommitBound(marker), marker.SavedCommit
 		if n.records != nil {
 			coreConfig.VotingRecord, n.generations = new(n.records.stored), n.records.stored.Generations
+			coreConfig.ServedTermStart = n.records.served
 		}
 		n.core, err = core.New(coreConfig, n.store, n.applier.GetPosition(), n.readClocks())
 	}

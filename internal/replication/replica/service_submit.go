@@ -108,6 +108,9 @@ func (s *submitSession) sendReplies(ctx context.Context) error {
 				Replies: replies[:count], AppliedTimeMs: s.node.appliedTimeMS.Load(),
 				AppliedTerm: s.node.appliedTerm.Load(),
 			}
+			if start := s.node.termStart.Load(); start != nil {
+				batch.IdentifiedTerm, batch.TermId = start.Term, start.ID
+			}
 			if err := s.stream.Send(batch); err != nil {
 				return err
 			}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -24,12 +25,16 @@ const (
 	exclusionTimeouts = 5
 )
 
-// recordFile holds a core.VotingRecord, the absolute path of the member's data directory, and a CRC-32 of both.
+// recordFile holds a core.VotingRecord, the absolute path of the member's data directory, optionally a zero byte and
+// a payload, and a CRC-32 of all these. A member's payload is its core.Config.ServedTermStart.
 type recordFile struct {
 	file      *os.File
 	directory string
 	stored    core.VotingRecord
-	buffer    []byte
+	// served is the decoded payload of a member.
+	served  core.TermStart
+	payload []byte
+	buffer  []byte
 }
 
 // isOwnFile is false for a file that another user has put into a shared directory.
@@ -40,17 +45,23 @@ func isOwnFile(info fs.FileInfo) bool {
 
 // readRecordFile returns an empty directory for a file that is absent, damaged or another user's.
 func readRecordFile(path string) (record core.VotingRecord, directory string) {
+	record, directory, _ = readRecordWithPayload(path)
+	return record, directory
+}
+
+func readRecordWithPayload(path string) (record core.VotingRecord, directory string, payload []byte) {
 	if info, err := os.Lstat(path); err != nil || !isOwnFile(info) {
-		return record, ""
+		return record, "", nil
 	}
 	data, _ := os.ReadFile(path)
 	recordBytes, end := binary.Size(record), len(data)-crc32.Size
 	if end < recordBytes || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
-		return record, ""
+		return record, "", nil
 	}
 	// The size has been checked.
 	_, _ = binary.Decode(data, binary.LittleEndian, &record)
-	return record, string(data[recordBytes:end])
+	directoryBytes, payload, _ := bytes.Cut(data[recordBytes:end], []byte{0})
+	return record, string(directoryBytes), payload
 }
 
 // openRecordFile returns nil if the member cannot keep a record. Its peers then confirm none of its earlier ones.
@@ -58,39 +69,58 @@ func (c *Config) openRecordFile() *recordFile {
 	if c.RecordPath == "" {
 		return nil
 	}
-	// Without a working directory the result is empty, which matches no record.
-	directory, _ := filepath.Abs(c.Directory)
-	record, recordDirectory := readRecordFile(c.RecordPath)
-	flags := os.O_WRONLY
-	// A copy of a cluster has other directories. A group with a permit is new or restored, and has none of the commits.
-	if recordDirectory == "" || recordDirectory != directory || c.Permit != PermitNone {
-		record, flags = core.VotingRecord{}, os.O_WRONLY|os.O_CREATE|os.O_EXCL
-		// If a file remains, O_EXCL reports it.
-		_ = syscall.Unlink(c.RecordPath)
-	}
-	file, err := os.OpenFile(c.RecordPath, flags, 0o600)
-	records := &recordFile{file: file, directory: directory}
-	if err == nil {
-		// This allocates the file's memory, so a full file system fails no later write.
-		if err = records.writeRecord(record); err != nil {
-			err = errors.Join(err, file.Close())
-		}
-	}
+	// A group with a permit is new or restored, and has none of the commits.
+	records, err := createRecordFile(c.RecordPath, c.Directory, nil, c.Permit != PermitNone)
 	if err != nil {
 		c.Logger.Warn("cannot keep a voting record, so a restart waits for every member that is not excluded",
 			"path", c.RecordPath, "error", err)
 		return nil
 	}
+	// Without a payload, served stays the zero value.
+	_, _ = binary.Decode(records.payload, binary.LittleEndian, &records.served)
 	return records
 }
 
+// createRecordFile keeps the record of an existing file of dataDirectory, unless discardsRecord is set. With that
+// record, it keeps the file's payload if payload is nil.
+func createRecordFile(path, dataDirectory string, payload []byte, discardsRecord bool) (*recordFile, error) {
+	// Without a working directory the result is empty, which matches no record.
+	directory, _ := filepath.Abs(dataDirectory)
+	record, recordDirectory, storedPayload := readRecordWithPayload(path)
+	flags := os.O_WRONLY
+	// A copy of a cluster has other directories.
+	if recordDirectory == "" || recordDirectory != directory || discardsRecord {
+		record, flags = core.VotingRecord{}, os.O_WRONLY|os.O_CREATE|os.O_EXCL
+		// If a file remains, O_EXCL reports it.
+		_ = syscall.Unlink(path)
+	} else if payload == nil {
+		payload = storedPayload
+	}
+	file, err := os.OpenFile(path, flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	records := &recordFile{file: file, directory: directory, payload: payload}
+	// This allocates the file's memory, so a full file system fails no later write of the same size.
+	if err := records.writeRecord(record); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return records, nil
+}
+
 func (f *recordFile) writeRecord(record core.VotingRecord) error {
+	previousBytes := len(f.buffer)
 	// Append has no failing path for a value of a fixed size.
 	data, _ := binary.Append(f.buffer[:0], binary.LittleEndian, &record)
 	data = append(data, f.directory...)
+	if f.payload != nil {
+		data = append(append(data, 0), f.payload...)
+	}
 	f.buffer, f.stored = binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), record
-	_, err := f.file.WriteAt(f.buffer, 0)
-	return err
+	if _, err := f.file.WriteAt(f.buffer, 0); err != nil || len(f.buffer) == previousBytes {
+		return err
+	}
+	return f.file.Truncate(int64(len(f.buffer)))
 }
 
 func (f *recordFile) closeFile() error {
@@ -105,8 +135,13 @@ func (n *Node) storeVotingRecord() error {
 	if n.records == nil {
 		return nil
 	}
-	record := n.core.GetVotingRecord()
-	if record.Generations = n.generations; record != n.records.stored {
+	record, served := n.core.GetVotingRecord(), n.core.GetServedTermStart()
+	isNewTerm := served.ID != 0 && served.ID != n.records.served.ID
+	if isNewTerm {
+		n.records.served = served
+		n.records.payload, _ = binary.Append(nil, binary.LittleEndian, &n.records.served)
+	}
+	if record.Generations = n.generations; record != n.records.stored || isNewTerm {
 		if err := n.records.writeRecord(record); err != nil {
 			return fmt.Errorf("write the voting record: %w", err)
 		}

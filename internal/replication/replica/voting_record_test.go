@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -60,6 +61,30 @@ func TestOnlyOldRecordsOfDeletedDirectoriesAreRemoved(t *testing.T) {
 			if _, err := os.Stat(path); (err != nil) != (isOld && isDeleted) {
 				t.Errorf("is_old=%t and is_deleted=%t: Stat = %v", isOld, isDeleted, err)
 			}
+		}
+	}
+}
+
+func TestRecordFileKeepsTheServedTermStart(t *testing.T) {
+	recordDirectory := t.TempDir()
+	g := startGroup(t, func(config *Config) {
+		config.RecordPath = filepath.Join(recordDirectory, fmt.Sprint(RecordPrefix, config.MemberID))
+	})
+	g.addKey("key")
+	node := g.members[0].node
+	waitUntil(t, "a term start in the record", func() bool {
+		node.coreMutex.Lock()
+		defer node.coreMutex.Unlock()
+		return node.records.served.ID != 0
+	})
+	g.killMember(g.members[0])
+	config, expected := node.config, node.records.served
+	config.Permit = PermitNone
+	for range 2 {
+		records := config.openRecordFile()
+		requireNoError(t, records.closeFile())
+		if records.served != expected || records.stored != node.records.stored {
+			t.Errorf("served=%v and stored=%v, expected %v and %v", records.served, records.stored, expected, node.records.stored)
 		}
 	}
 }

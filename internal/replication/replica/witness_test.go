@@ -43,3 +43,22 @@ func TestSubscriberWitnessesTheTimeOfItsRecords(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestClientWitnessesTheTermIDOfItsReplies(t *testing.T) {
+	g := startGroup(t, nil)
+	var witnessed atomic.Pointer[core.TermStart]
+	g.client = g.newClient(Caller{Role: machine.RoleCoordinator, Group: "coordinator-1"})
+	g.client.config.OnTermID = func(term, termID uint64) { witnessed.Store(&core.TermStart{Term: term, ID: termID}) }
+	g.addKey("key")
+	expected, isApplied := witnessed.Load(), false
+	for _, member := range g.members {
+		member.node.WithState(func() {
+			for _, start := range member.node.applier.GetPosition().TermStarts {
+				isApplied = isApplied || expected != nil && start.Term == expected.Term && start.ID == expected.ID
+			}
+		})
+	}
+	if !isApplied {
+		t.Errorf("witnessed = %v, expected a term start that a member has applied", expected)
+	}
+}

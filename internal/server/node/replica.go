@@ -129,6 +129,7 @@ func (e *Environment) newClient(group config.NodeID) *replica.Client {
 		Members:       e.network.GetGroupConnections(group.Role, group.Group),
 		SubmitTimeout: submitTimeout + commitDelay,
 		OnCommitted:   func(committed core.CommitBound) { e.witness.observeCommit(name, committed) },
+		OnTermID:      func(term, termID uint64) { e.witness.file.observeTerm(name, term, termID) },
 		Faults:        e.getReplicaFaults(),
 
 		GetSenderTimeMS: e.witness.appliedTimeMS.Load,

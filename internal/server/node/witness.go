@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,7 +47,12 @@ type witnessedCommits struct {
 
 func newWitnessServer(environment *Environment) *witnessServer {
 	server := &witnessServer{environment: environment, commits: map[string]witnessedCommits{}}
-	server.file = loadWitnessFile(environment.file.DataDirectory, environment.Cluster.ID, environment.Logger)
+	memoryPath := GetRecordPath(witnessFileName+environment.Cluster.ID, environment.ID, environment.node.Generation)
+	if !isTmpfs(filepath.Dir(memoryPath)) {
+		// A write to a disk would delay each reply.
+		memoryPath = ""
+	}
+	server.file = loadWitnessFile(environment.file.DataDirectory, memoryPath, environment.Cluster.ID, environment.Logger)
 	server.clock = core.NewSteadyClock(server.readClocks())
 	return server
 }
@@ -119,7 +125,7 @@ func (s *witnessServer) GetWitnessReport(ctx context.Context, query *pb.WitnessQ
 	report := watermark.Merge(commits.latest).BuildReport()
 	report.EarlierTimeMs = max(earlierTimeMS, commits.history.findEarlierTimeMS(query.GetRestartTimeMs(), 0))
 	s.mutex.Unlock()
-	report.SavedCommit = s.file.loaded[caller.GetGroupName()]
+	report.SavedCommit, report.Terms = s.file.loaded[caller.GetGroupName()], s.file.listTerms(caller.GetGroupName())
 	report.SteadyTimeNs, report.IsReplaying = int64(s.readSteadyTime()), isReplaying
 	if member != nil {
 		if median := member.GetMedianTime(); median != 0 {

@@ -4,12 +4,15 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/replication/storage/disk"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -17,39 +20,58 @@ import (
 
 const (
 	witnessFileName = "witness"
-	// witnessSaveInterval bounds the age of the commits that a crash of the node forgets.
+	// witnessSaveInterval bounds the age of the commits that a crash of the node's machine forgets.
 	witnessSaveInterval = time.Second
+	// maxWitnessedTermCount bounds the terms of one group, which asks a late witness each second.
+	maxWitnessedTermCount = 8
 )
 
 var witnessFormat = disk.Format{Name: "cervane-witness", Version: 1}
 
-// witnessFile keeps, by group, the commit of the last reply across restarts. A failure of the file is only logged,
-// because it removes evidence and never adds any.
+// witnessFile keeps, by group, the commit of the last reply and the last terms across restarts. A failure of the file
+// is only logged, because it removes evidence and never adds any.
 type witnessFile struct {
 	directory string
-	clusterID string
 	logger    *slog.Logger
 	// loaded is the content at the node's start. Later replies may be from a group that has lost those commits.
 	loaded map[string]*pb.SavedCommit
 
-	mutex   sync.Mutex
-	latest  map[string]*pb.SavedCommit
+	mutex sync.Mutex
+	// The values of the maps in latest are never modified, only replaced.
+	latest  *pb.StoredWitnessCommits
 	isDirty bool
+	// memory receives each change at once, unless its Path is empty.
+	memory          replica.MemoryFile
+	hasMemoryFailed bool
 }
 
-func loadWitnessFile(dataDirectory, clusterID string, logger *slog.Logger) *witnessFile {
+// loadWitnessFile merges the file in dataDirectory with the one at memoryPath, which may be empty.
+func loadWitnessFile(dataDirectory, memoryPath, clusterID string, logger *slog.Logger) *witnessFile {
 	f := &witnessFile{
-		directory: dataDirectory, clusterID: clusterID, logger: logger, latest: map[string]*pb.SavedCommit{},
+		directory: dataDirectory, logger: logger, memory: replica.MemoryFile{Path: memoryPath, Directory: dataDirectory},
+		latest: &pb.StoredWitnessCommits{
+			ClusterId: clusterID, Commits: map[string]*pb.SavedCommit{}, Terms: map[string]*pb.WitnessedTerms{},
+		},
 	}
-	stored := &pb.StoredWitnessCommits{}
-	_, err := disk.Directory{FS: vfs.Default, Path: dataDirectory}.ReadMessage(witnessFileName, witnessFormat, stored)
-	if err != nil {
-		logger.Warn("cannot read the witnessed commits", "error", err)
-	} else if stored.ClusterId == clusterID {
-		f.loaded = stored.Commits
-		maps.Copy(f.latest, f.loaded)
-	}
+	onDisk, inMemory := &pb.StoredWitnessCommits{}, &pb.StoredWitnessCommits{}
+	_, err := disk.Directory{FS: vfs.Default, Path: dataDirectory}.ReadMessage(witnessFileName, witnessFormat, onDisk)
+	f.mergeStored(onDisk, err)
+	f.mergeStored(inMemory, inMemory.UnmarshalVT(f.memory.ReadPayload()))
+	f.loaded, f.isDirty = maps.Clone(f.latest.Commits), inMemory.ClusterId == clusterID
 	return f
+}
+
+func (f *witnessFile) mergeStored(stored *pb.StoredWitnessCommits, readErr error) {
+	if readErr != nil {
+		f.logger.Warn("cannot read the witnessed commits", "error", readErr)
+	}
+	if readErr != nil || stored.ClusterId != f.latest.ClusterId {
+		return
+	}
+	for group, commit := range stored.Commits {
+		f.latest.Commits[group] = core.SelectLaterCommit(f.latest.Commits[group], commit)
+	}
+	maps.Copy(f.latest.Terms, stored.Terms)
 }
 
 // observeCommit ignores a bound without a term, which no accepted loss would supersede.
@@ -60,36 +82,75 @@ func (f *witnessFile) observeCommit(group string, committed core.CommitBound) {
 	observed := &pb.SavedCommit{Term: committed.Term, TimeMs: committed.TimeMS}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if core.SelectLaterCommit(f.latest[group], observed) == observed {
-		f.latest[group], f.isDirty = observed, true
+	if core.SelectLaterCommit(f.latest.Commits[group], observed) == observed {
+		f.latest.Commits[group] = observed
+		f.recordChange()
 	}
 }
 
-// savePeriodically saves once more when ctx ends.
+func (f *witnessFile) observeTerm(group string, term, termID uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	terms := f.latest.Terms[group].GetTerms()
+	if slices.ContainsFunc(terms, func(known *pb.WitnessedTerm) bool { return known.TermId == termID }) {
+		return
+	}
+	kept := slices.Clone(terms[max(len(terms)+1-maxWitnessedTermCount, 0):])
+	f.latest.Terms[group] = &pb.WitnessedTerms{Terms: append(kept, &pb.WitnessedTerm{Term: term, TermId: termID})}
+	f.recordChange()
+}
+
+func (f *witnessFile) listTerms(group string) []*pb.WitnessedTerm {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.latest.Terms[group].GetTerms()
+}
+
+// recordChange writes f.latest to f.memory. The caller holds f.mutex.
+func (f *witnessFile) recordChange() {
+	if f.isDirty = true; f.memory.Path == "" {
+		return
+	}
+	payload, err := f.latest.MarshalVT()
+	if err == nil {
+		err = f.memory.WritePayload(payload)
+	}
+	if err != nil && !f.hasMemoryFailed {
+		f.logger.Warn("cannot keep the witnessed commits in memory", "path", f.memory.Path, "error", err)
+	}
+	f.hasMemoryFailed = err != nil
+}
+
+// savePeriodically saves once more when ctx ends, and then removes the file in memory.
 func (f *witnessFile) savePeriodically(ctx context.Context) error {
-	for isRunning, hasFailed := true, false; isRunning; {
+	hasFailed := false
+	for isRunning := true; isRunning; {
 		isRunning = wait.SleepUntilMultiple(ctx, witnessSaveInterval)
 		f.mutex.Lock()
-		isDue, commits := f.isDirty || hasFailed, maps.Clone(f.latest)
+		isDue, stored := f.isDirty || hasFailed, proto.CloneOf(f.latest)
 		f.isDirty = false
 		f.mutex.Unlock()
 		if !isDue {
 			continue
 		}
-		err := f.writeCommits(commits)
+		err := f.writeCommits(stored)
 		if err != nil && !hasFailed {
 			f.logger.Warn("cannot save the witnessed commits", "data_directory", f.directory, "error", err)
 		}
 		hasFailed = err != nil
 	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !hasFailed && !f.isDirty {
+		f.memory.RemoveIfWritten()
+	}
 	return nil
 }
 
-func (f *witnessFile) writeCommits(commits map[string]*pb.SavedCommit) error {
+func (f *witnessFile) writeCommits(stored *pb.StoredWitnessCommits) error {
 	directory, err := disk.CreateDirectory(vfs.Default, f.directory)
 	if err != nil {
 		return err
 	}
-	stored := &pb.StoredWitnessCommits{ClusterId: f.clusterID, Commits: commits}
 	return directory.WriteMessage(witnessFileName, witnessFormat, stored)
 }

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -17,7 +19,7 @@ func TestWitnessFileKeepsTheLastReplyOfItsOwnCluster(t *testing.T) {
 	cancel()
 	// Each call is one run of a node.
 	saveCommits := func(group string, commits ...core.CommitBound) {
-		file := loadWitnessFile(directory, "first", logger)
+		file := loadWitnessFile(directory, "", "first", logger)
 		for _, committed := range commits {
 			file.observeCommit(group, committed)
 		}
@@ -28,11 +30,11 @@ func TestWitnessFileKeepsTheLastReplyOfItsOwnCluster(t *testing.T) {
 	saveCommits("ledger-2", core.CommitBound{TimeMS: 100, Term: 1})
 	saveCommits("ledger-3", core.CommitBound{TimeMS: 100})
 
-	loaded := loadWitnessFile(directory, "first", logger).loaded
+	loaded := loadWitnessFile(directory, "", "first", logger).loaded
 	if commit := loaded["ledger-1"]; commit.GetTerm() != 7 || commit.GetTimeMs() != 600 || len(loaded) != 2 {
 		t.Errorf("loaded = %v, expected term=7 and time_ms=600 for ledger-1, and one commit for ledger-2", loaded)
 	}
-	if loaded = loadWitnessFile(directory, "second", logger).loaded; len(loaded) != 0 {
+	if loaded = loadWitnessFile(directory, "", "second", logger).loaded; len(loaded) != 0 {
 		t.Errorf("loaded = %v in another cluster, expected nothing", loaded)
 	}
 
@@ -42,9 +44,46 @@ func TestWitnessFileKeepsTheLastReplyOfItsOwnCluster(t *testing.T) {
 	for offset := range content {
 		content[offset] ^= 1
 		require.NoError(t, os.WriteFile(path, content, 0o600))
-		if loaded = loadWitnessFile(directory, "first", logger).loaded; len(loaded) != 0 {
+		if loaded = loadWitnessFile(directory, "", "first", logger).loaded; len(loaded) != 0 {
 			t.Errorf("loaded = %v with a flipped bit at offset=%d, expected nothing", loaded, offset)
 		}
 		content[offset] ^= 1
+	}
+}
+
+func TestWitnessFileKeepsTheLastReplyAcrossACrash(t *testing.T) {
+	const group, lastTerm = "ledger-1", 2 * maxWitnessedTermCount
+	directory, memoryPath, logger := t.TempDir(), filepath.Join(t.TempDir(), "memory"), slog.New(slog.DiscardHandler)
+	crashed := loadWitnessFile(directory, memoryPath, "first", logger)
+	for term := uint64(1); term <= lastTerm; term++ {
+		crashed.observeTerm(group, term, 100+term)
+		crashed.observeTerm(group, term, 100+term)
+		crashed.observeCommit(group, core.CommitBound{TimeMS: 1 << 40, Term: term})
+	}
+	// The last payload is shorter than the one before it.
+	crashed.observeCommit(group, core.CommitBound{TimeMS: 1, Term: lastTerm + 1})
+
+	for _, other := range []*witnessFile{
+		loadWitnessFile(t.TempDir(), memoryPath, "first", logger), loadWitnessFile(directory, memoryPath, "second", logger),
+	} {
+		if len(other.loaded) != 0 || len(other.listTerms(group)) != 0 {
+			t.Errorf("latest = %v in another directory or cluster, expected no commit or term", other.latest)
+		}
+	}
+
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	// The first run follows the crash, and the second a stop.
+	for runIndex := range int64(2) {
+		file := loadWitnessFile(directory, memoryPath, "first", logger)
+		terms := file.listTerms(group)
+		if file.loaded[group].GetTerm() != lastTerm+1 || len(terms) != maxWitnessedTermCount || terms[len(terms)-1].TermId != 100+lastTerm {
+			t.Fatalf("run_index=%d: latest = %v, expected term=%d and the last %d term IDs", runIndex, file.latest, lastTerm+1, maxWitnessedTermCount)
+		}
+		file.observeCommit("ledger-2", core.CommitBound{TimeMS: runIndex, Term: 1})
+		require.NoError(t, file.savePeriodically(ctx))
+		if _, err := os.Stat(memoryPath); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("Stat(%q) = %v after a stop, expected ErrNotExist", memoryPath, err)
+		}
 	}
 }

@@ -203,7 +203,9 @@ type WitnessReport struct {
 	// Set only in a member's marker file: the starts about which some witness has not answered.
 	UncheckedGaps []*RestartGap `protobuf:"bytes,7,rep,name=unchecked_gaps,json=uncheckedGaps,proto3" json:"unchecked_gaps,omitempty"`
 	// The last commit that the node had saved when it started.
-	SavedCommit   *SavedCommit `protobuf:"bytes,8,opt,name=saved_commit,json=savedCommit,proto3" json:"saved_commit,omitempty"`
+	SavedCommit *SavedCommit `protobuf:"bytes,8,opt,name=saved_commit,json=savedCommit,proto3" json:"saved_commit,omitempty"`
+	// The last terms from which the node has had replies, also before it started.
+	Terms         []*WitnessedTerm `protobuf:"bytes,9,rep,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,110 @@ func (x *WitnessReport) GetSavedCommit() *SavedCommit {
 	return nil
 }
 
+func (x *WitnessReport) GetTerms() []*WitnessedTerm {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+// WitnessedTerm is a term in which a group has committed an entry. After a rollback, the same term has another ID.
+type WitnessedTerm struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	TermId        uint64                 `protobuf:"fixed64,2,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessedTerm) Reset() {
+	*x = WitnessedTerm{}
+	mi := &file_cervane_v1_replica_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessedTerm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessedTerm) ProtoMessage() {}
+
+func (x *WitnessedTerm) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_replica_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessedTerm.ProtoReflect.Descriptor instead.
+func (*WitnessedTerm) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WitnessedTerm) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *WitnessedTerm) GetTermId() uint64 {
+	if x != nil {
+		return x.TermId
+	}
+	return 0
+}
+
+type WitnessedTerms struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Terms         []*WitnessedTerm       `protobuf:"bytes,1,rep,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessedTerms) Reset() {
+	*x = WitnessedTerms{}
+	mi := &file_cervane_v1_replica_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessedTerms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessedTerms) ProtoMessage() {}
+
+func (x *WitnessedTerms) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_replica_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessedTerms.ProtoReflect.Descriptor instead.
+func (*WitnessedTerms) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WitnessedTerms) GetTerms() []*WitnessedTerm {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
 // SavedCommit came with a reply. It can outlast an accepted loss, so a log with a later term supersedes it.
 type SavedCommit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -305,7 +411,7 @@ type SavedCommit struct {
 
 func (x *SavedCommit) Reset() {
 	*x = SavedCommit{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[2]
+	mi := &file_cervane_v1_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +423,7 @@ func (x *SavedCommit) String() string {
 func (*SavedCommit) ProtoMessage() {}
 
 func (x *SavedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[2]
+	mi := &file_cervane_v1_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +436,7 @@ func (x *SavedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCommit.ProtoReflect.Descriptor instead.
 func (*SavedCommit) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{2}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SavedCommit) GetTerm() uint64 {
@@ -352,14 +458,15 @@ type StoredWitnessCommits struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The key is the name of a group.
-	Commits       map[string]*SavedCommit `protobuf:"bytes,2,rep,name=commits,proto3" json:"commits,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Commits       map[string]*SavedCommit    `protobuf:"bytes,2,rep,name=commits,proto3" json:"commits,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Terms         map[string]*WitnessedTerms `protobuf:"bytes,3,rep,name=terms,proto3" json:"terms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredWitnessCommits) Reset() {
 	*x = StoredWitnessCommits{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[3]
+	mi := &file_cervane_v1_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +478,7 @@ func (x *StoredWitnessCommits) String() string {
 func (*StoredWitnessCommits) ProtoMessage() {}
 
 func (x *StoredWitnessCommits) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[3]
+	mi := &file_cervane_v1_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +491,7 @@ func (x *StoredWitnessCommits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredWitnessCommits.ProtoReflect.Descriptor instead.
 func (*StoredWitnessCommits) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredWitnessCommits) GetClusterId() string {
@@ -397,6 +504,13 @@ func (x *StoredWitnessCommits) GetClusterId() string {
 func (x *StoredWitnessCommits) GetCommits() map[string]*SavedCommit {
 	if x != nil {
 		return x.Commits
+	}
+	return nil
+}
+
+func (x *StoredWitnessCommits) GetTerms() map[string]*WitnessedTerms {
+	if x != nil {
+		return x.Terms
 	}
 	return nil
 }
@@ -418,7 +532,7 @@ type RestartGap struct {
 
 func (x *RestartGap) Reset() {
 	*x = RestartGap{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[4]
+	mi := &file_cervane_v1_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +544,7 @@ func (x *RestartGap) String() string {
 func (*RestartGap) ProtoMessage() {}
 
 func (x *RestartGap) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[4]
+	mi := &file_cervane_v1_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +557,7 @@ func (x *RestartGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartGap.ProtoReflect.Descriptor instead.
 func (*RestartGap) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RestartGap) GetStartMs() int64 {
@@ -489,7 +603,7 @@ type GroupEmpty struct {
 
 func (x *GroupEmpty) Reset() {
 	*x = GroupEmpty{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[5]
+	mi := &file_cervane_v1_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +615,7 @@ func (x *GroupEmpty) String() string {
 func (*GroupEmpty) ProtoMessage() {}
 
 func (x *GroupEmpty) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[5]
+	mi := &file_cervane_v1_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +628,7 @@ func (x *GroupEmpty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEmpty.ProtoReflect.Descriptor instead.
 func (*GroupEmpty) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{7}
 }
 
 type GroupChunk struct {
@@ -526,7 +640,7 @@ type GroupChunk struct {
 
 func (x *GroupChunk) Reset() {
 	*x = GroupChunk{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[6]
+	mi := &file_cervane_v1_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +652,7 @@ func (x *GroupChunk) String() string {
 func (*GroupChunk) ProtoMessage() {}
 
 func (x *GroupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[6]
+	mi := &file_cervane_v1_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +665,7 @@ func (x *GroupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChunk.ProtoReflect.Descriptor instead.
 func (*GroupChunk) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupChunk) GetData() []byte {
@@ -573,7 +687,7 @@ type GroupCommand struct {
 
 func (x *GroupCommand) Reset() {
 	*x = GroupCommand{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[7]
+	mi := &file_cervane_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +699,7 @@ func (x *GroupCommand) String() string {
 func (*GroupCommand) ProtoMessage() {}
 
 func (x *GroupCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[7]
+	mi := &file_cervane_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +712,7 @@ func (x *GroupCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCommand.ProtoReflect.Descriptor instead.
 func (*GroupCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupCommand) GetId() uint64 {
@@ -635,7 +749,7 @@ type GroupCommandBatch struct {
 
 func (x *GroupCommandBatch) Reset() {
 	*x = GroupCommandBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[8]
+	mi := &file_cervane_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +761,7 @@ func (x *GroupCommandBatch) String() string {
 func (*GroupCommandBatch) ProtoMessage() {}
 
 func (x *GroupCommandBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[8]
+	mi := &file_cervane_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +774,7 @@ func (x *GroupCommandBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCommandBatch.ProtoReflect.Descriptor instead.
 func (*GroupCommandBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GroupCommandBatch) GetCommands() []*GroupCommand {
@@ -695,7 +809,7 @@ type GroupReply struct {
 
 func (x *GroupReply) Reset() {
 	*x = GroupReply{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[9]
+	mi := &file_cervane_v1_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +821,7 @@ func (x *GroupReply) String() string {
 func (*GroupReply) ProtoMessage() {}
 
 func (x *GroupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[9]
+	mi := &file_cervane_v1_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +834,7 @@ func (x *GroupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReply.ProtoReflect.Descriptor instead.
 func (*GroupReply) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupReply) GetId() uint64 {
@@ -750,13 +864,16 @@ type GroupReplyBatch struct {
 	// The time and the term of an entry that the member has applied, no earlier than the entries of the replies.
 	AppliedTimeMs int64  `protobuf:"varint,2,opt,name=applied_time_ms,json=appliedTimeMs,proto3" json:"applied_time_ms,omitempty"`
 	AppliedTerm   uint64 `protobuf:"varint,3,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The last applied term that has an ID, and that ID. Both are 0 before state-machine version 6.
+	IdentifiedTerm uint64 `protobuf:"varint,4,opt,name=identified_term,json=identifiedTerm,proto3" json:"identified_term,omitempty"`
+	TermId         uint64 `protobuf:"fixed64,5,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupReplyBatch) Reset() {
 	*x = GroupReplyBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[10]
+	mi := &file_cervane_v1_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +885,7 @@ func (x *GroupReplyBatch) String() string {
 func (*GroupReplyBatch) ProtoMessage() {}
 
 func (x *GroupReplyBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[10]
+	mi := &file_cervane_v1_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +898,7 @@ func (x *GroupReplyBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReplyBatch.ProtoReflect.Descriptor instead.
 func (*GroupReplyBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupReplyBatch) GetReplies() []*GroupReply {
@@ -805,6 +922,20 @@ func (x *GroupReplyBatch) GetAppliedTerm() uint64 {
 	return 0
 }
 
+func (x *GroupReplyBatch) GetIdentifiedTerm() uint64 {
+	if x != nil {
+		return x.IdentifiedTerm
+	}
+	return 0
+}
+
+func (x *GroupReplyBatch) GetTermId() uint64 {
+	if x != nil {
+		return x.TermId
+	}
+	return 0
+}
+
 type GroupQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Payload       []byte                 `protobuf:"bytes,1,opt,name=payload,proto3" json:"payload,omitempty"`
@@ -815,7 +946,7 @@ type GroupQuery struct {
 
 func (x *GroupQuery) Reset() {
 	*x = GroupQuery{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[11]
+	mi := &file_cervane_v1_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +958,7 @@ func (x *GroupQuery) String() string {
 func (*GroupQuery) ProtoMessage() {}
 
 func (x *GroupQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[11]
+	mi := &file_cervane_v1_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +971,7 @@ func (x *GroupQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupQuery.ProtoReflect.Descriptor instead.
 func (*GroupQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupQuery) GetPayload() []byte {
@@ -873,7 +1004,7 @@ type GroupSubscription struct {
 
 func (x *GroupSubscription) Reset() {
 	*x = GroupSubscription{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[12]
+	mi := &file_cervane_v1_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1016,7 @@ func (x *GroupSubscription) String() string {
 func (*GroupSubscription) ProtoMessage() {}
 
 func (x *GroupSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[12]
+	mi := &file_cervane_v1_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1029,7 @@ func (x *GroupSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSubscription.ProtoReflect.Descriptor instead.
 func (*GroupSubscription) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupSubscription) GetStream() uint32 {
@@ -943,7 +1074,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[13]
+	mi := &file_cervane_v1_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1086,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[13]
+	mi := &file_cervane_v1_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1099,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupRecord) GetCursor() uint64 {
@@ -1008,7 +1139,7 @@ type GroupRecordBatch struct {
 
 func (x *GroupRecordBatch) Reset() {
 	*x = GroupRecordBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[14]
+	mi := &file_cervane_v1_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1151,7 @@ func (x *GroupRecordBatch) String() string {
 func (*GroupRecordBatch) ProtoMessage() {}
 
 func (x *GroupRecordBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[14]
+	mi := &file_cervane_v1_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1164,7 @@ func (x *GroupRecordBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecordBatch.ProtoReflect.Descriptor instead.
 func (*GroupRecordBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupRecordBatch) GetRecords() []*GroupRecord {
@@ -1054,7 +1185,7 @@ type GroupLeadership struct {
 
 func (x *GroupLeadership) Reset() {
 	*x = GroupLeadership{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[15]
+	mi := &file_cervane_v1_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1197,7 @@ func (x *GroupLeadership) String() string {
 func (*GroupLeadership) ProtoMessage() {}
 
 func (x *GroupLeadership) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[15]
+	mi := &file_cervane_v1_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1210,7 @@ func (x *GroupLeadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLeadership.ProtoReflect.Descriptor instead.
 func (*GroupLeadership) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupLeadership) GetTerm() uint64 {
@@ -1139,7 +1270,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[16]
+	mi := &file_cervane_v1_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1282,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[16]
+	mi := &file_cervane_v1_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1295,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MemberStatus) GetMemberId() uint64 {
@@ -1359,14 +1490,18 @@ type MemberReport struct {
 	RetainedTerm  *uint64 `protobuf:"varint,48,opt,name=retained_term,json=retainedTerm,proto3,oneof" json:"retained_term,omitempty"`
 	RetainedIndex uint64  `protobuf:"varint,49,opt,name=retained_index,json=retainedIndex,proto3" json:"retained_index,omitempty"`
 	// Set in an answer by a fenced member: the latest commit that it knows from the witnesses' files.
-	SavedCommit   *SavedCommit `protobuf:"bytes,50,opt,name=saved_commit,json=savedCommit,proto3" json:"saved_commit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SavedCommit *SavedCommit `protobuf:"bytes,50,opt,name=saved_commit,json=savedCommit,proto3" json:"saved_commit,omitempty"`
+	// Set in a question by a fenced member: its commit index. The answer has the lower of that and the sender's own.
+	ComparedIndex uint64 `protobuf:"varint,51,opt,name=compared_index,json=comparedIndex,proto3" json:"compared_index,omitempty"`
+	// Set in an answer: the sender's term ID at compared_index, or 0 if it is unknown.
+	ComparedTermId uint64 `protobuf:"fixed64,52,opt,name=compared_term_id,json=comparedTermId,proto3" json:"compared_term_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[17]
+	mi := &file_cervane_v1_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1513,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[17]
+	mi := &file_cervane_v1_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1526,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MemberReport) GetIsAnswer() bool {
@@ -1604,6 +1739,20 @@ func (x *MemberReport) GetSavedCommit() *SavedCommit {
 	return nil
 }
 
+func (x *MemberReport) GetComparedIndex() uint64 {
+	if x != nil {
+		return x.ComparedIndex
+	}
+	return 0
+}
+
+func (x *MemberReport) GetComparedTermId() uint64 {
+	if x != nil {
+		return x.ComparedTermId
+	}
+	return 0
+}
+
 type PeerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -1617,7 +1766,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[18]
+	mi := &file_cervane_v1_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1778,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[18]
+	mi := &file_cervane_v1_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1791,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PeerMessage) GetBody() isPeerMessage_Body {
@@ -1700,7 +1849,7 @@ type PeerMessageBatch struct {
 
 func (x *PeerMessageBatch) Reset() {
 	*x = PeerMessageBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[19]
+	mi := &file_cervane_v1_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1861,7 @@ func (x *PeerMessageBatch) String() string {
 func (*PeerMessageBatch) ProtoMessage() {}
 
 func (x *PeerMessageBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[19]
+	mi := &file_cervane_v1_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1874,7 @@ func (x *PeerMessageBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessageBatch.ProtoReflect.Descriptor instead.
 func (*PeerMessageBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PeerMessageBatch) GetFromMemberId() uint64 {
@@ -1770,7 +1919,7 @@ type MemberSuccessor struct {
 
 func (x *MemberSuccessor) Reset() {
 	*x = MemberSuccessor{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[20]
+	mi := &file_cervane_v1_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1931,7 @@ func (x *MemberSuccessor) String() string {
 func (*MemberSuccessor) ProtoMessage() {}
 
 func (x *MemberSuccessor) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[20]
+	mi := &file_cervane_v1_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1944,7 @@ func (x *MemberSuccessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberSuccessor.ProtoReflect.Descriptor instead.
 func (*MemberSuccessor) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MemberSuccessor) GetMemberId() uint64 {
@@ -1838,7 +1987,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[21]
+	mi := &file_cervane_v1_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1999,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[21]
+	mi := &file_cervane_v1_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +2012,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SnapshotChunk) GetFromMemberId() uint64 {
@@ -1898,7 +2047,7 @@ type LoggedRequest struct {
 
 func (x *LoggedRequest) Reset() {
 	*x = LoggedRequest{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[22]
+	mi := &file_cervane_v1_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +2059,7 @@ func (x *LoggedRequest) String() string {
 func (*LoggedRequest) ProtoMessage() {}
 
 func (x *LoggedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[22]
+	mi := &file_cervane_v1_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2072,7 @@ func (x *LoggedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoggedRequest.ProtoReflect.Descriptor instead.
 func (*LoggedRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LoggedRequest) GetCaller() uint32 {
@@ -1956,7 +2105,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[23]
+	mi := &file_cervane_v1_replica_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2117,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[23]
+	mi := &file_cervane_v1_replica_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2130,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LogEntry) GetTimeMs() int64 {
@@ -2049,7 +2198,7 @@ type GroupSettings struct {
 
 func (x *GroupSettings) Reset() {
 	*x = GroupSettings{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[24]
+	mi := &file_cervane_v1_replica_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2210,7 @@ func (x *GroupSettings) String() string {
 func (*GroupSettings) ProtoMessage() {}
 
 func (x *GroupSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[24]
+	mi := &file_cervane_v1_replica_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2223,7 @@ func (x *GroupSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSettings.ProtoReflect.Descriptor instead.
 func (*GroupSettings) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GroupSettings) GetRevision() uint64 {
@@ -2169,7 +2318,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"cervane.v1\"\\\n" +
 	"\fWitnessQuery\x12&\n" +
 	"\x0frestart_time_ms\x18\x01 \x01(\x03R\rrestartTimeMs\x12$\n" +
-	"\x0erestart_age_ms\x18\x02 \x01(\x03R\frestartAgeMs\"\xf2\x02\n" +
+	"\x0erestart_age_ms\x18\x02 \x01(\x03R\frestartAgeMs\"\xa3\x03\n" +
 	"\rWitnessReport\x12*\n" +
 	"\x11committed_time_ms\x18\x01 \x01(\x03R\x0fcommittedTimeMs\x12$\n" +
 	"\x0esteady_time_ns\x18\x02 \x01(\x03R\fsteadyTimeNs\x12%\n" +
@@ -2178,17 +2327,28 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\fis_replaying\x18\x05 \x01(\bR\visReplaying\x12&\n" +
 	"\x0fearlier_time_ms\x18\x06 \x01(\x03R\rearlierTimeMs\x12=\n" +
 	"\x0eunchecked_gaps\x18\a \x03(\v2\x16.cervane.v1.RestartGapR\runcheckedGaps\x12:\n" +
-	"\fsaved_commit\x18\b \x01(\v2\x17.cervane.v1.SavedCommitR\vsavedCommit\":\n" +
+	"\fsaved_commit\x18\b \x01(\v2\x17.cervane.v1.SavedCommitR\vsavedCommit\x12/\n" +
+	"\x05terms\x18\t \x03(\v2\x19.cervane.v1.WitnessedTermR\x05terms\"<\n" +
+	"\rWitnessedTerm\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
+	"\aterm_id\x18\x02 \x01(\x06R\x06termId\"A\n" +
+	"\x0eWitnessedTerms\x12/\n" +
+	"\x05terms\x18\x01 \x03(\v2\x19.cervane.v1.WitnessedTermR\x05terms\":\n" +
 	"\vSavedCommit\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xd3\x01\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xec\x02\n" +
 	"\x14StoredWitnessCommits\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12G\n" +
-	"\acommits\x18\x02 \x03(\v2-.cervane.v1.StoredWitnessCommits.CommitsEntryR\acommits\x1aS\n" +
+	"\acommits\x18\x02 \x03(\v2-.cervane.v1.StoredWitnessCommits.CommitsEntryR\acommits\x12A\n" +
+	"\x05terms\x18\x03 \x03(\v2+.cervane.v1.StoredWitnessCommits.TermsEntryR\x05terms\x1aS\n" +
 	"\fCommitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.cervane.v1.SavedCommitR\x05value:\x028\x01\"\xa0\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.cervane.v1.SavedCommitR\x05value:\x028\x01\x1aT\n" +
+	"\n" +
+	"TermsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.cervane.v1.WitnessedTermsR\x05value:\x028\x01\"\xa0\x01\n" +
 	"\n" +
 	"RestartGap\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x15\n" +
@@ -2214,11 +2374,13 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"GroupReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x1a.cervane.v1.GroupReplyCodeR\x04code\x12\x1a\n" +
-	"\bresponse\x18\x03 \x01(\fR\bresponse\"\x8e\x01\n" +
+	"\bresponse\x18\x03 \x01(\fR\bresponse\"\xd0\x01\n" +
 	"\x0fGroupReplyBatch\x120\n" +
 	"\areplies\x18\x01 \x03(\v2\x16.cervane.v1.GroupReplyR\areplies\x12&\n" +
 	"\x0fapplied_time_ms\x18\x02 \x01(\x03R\rappliedTimeMs\x12!\n" +
-	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\"G\n" +
+	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12'\n" +
+	"\x0fidentified_term\x18\x04 \x01(\x04R\x0eidentifiedTerm\x12\x17\n" +
+	"\aterm_id\x18\x05 \x01(\x06R\x06termId\"G\n" +
 	"\n" +
 	"GroupQuery\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1f\n" +
@@ -2261,7 +2423,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x13excluded_member_ids\x18\x11 \x03(\x04R\x11excludedMemberIds\x12,\n" +
 	"\x12blocked_member_ids\x18\x12 \x03(\x04R\x10blockedMemberIds\x125\n" +
 	"\bsettings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\x12\x1b\n" +
-	"\tdata_loss\x18( \x01(\tR\bdataLoss\"\xf2\t\n" +
+	"\tdata_loss\x18( \x01(\tR\bdataLoss\"\xc3\n" +
+	"\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -2296,7 +2459,9 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x0fconfirms_record\x18/ \x01(\bR\x0econfirmsRecord\x12(\n" +
 	"\rretained_term\x180 \x01(\x04H\x01R\fretainedTerm\x88\x01\x01\x12%\n" +
 	"\x0eretained_index\x181 \x01(\x04R\rretainedIndex\x12:\n" +
-	"\fsaved_commit\x182 \x01(\v2\x17.cervane.v1.SavedCommitR\vsavedCommitB\x11\n" +
+	"\fsaved_commit\x182 \x01(\v2\x17.cervane.v1.SavedCommitR\vsavedCommit\x12%\n" +
+	"\x0ecompared_index\x183 \x01(\x04R\rcomparedIndex\x12(\n" +
+	"\x10compared_term_id\x184 \x01(\x06R\x0ecomparedTermIdB\x11\n" +
 	"\x0f_logged_time_msB\x10\n" +
 	"\x0e_retained_term\"_\n" +
 	"\vPeerMessage\x12\x14\n" +
@@ -2387,80 +2552,87 @@ func file_cervane_v1_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_cervane_v1_replica_proto_goTypes = []any{
 	(GroupReplyCode)(0),          // 0: cervane.v1.GroupReplyCode
 	(MemberRole)(0),              // 1: cervane.v1.MemberRole
 	(*WitnessQuery)(nil),         // 2: cervane.v1.WitnessQuery
 	(*WitnessReport)(nil),        // 3: cervane.v1.WitnessReport
-	(*SavedCommit)(nil),          // 4: cervane.v1.SavedCommit
-	(*StoredWitnessCommits)(nil), // 5: cervane.v1.StoredWitnessCommits
-	(*RestartGap)(nil),           // 6: cervane.v1.RestartGap
-	(*GroupEmpty)(nil),           // 7: cervane.v1.GroupEmpty
-	(*GroupChunk)(nil),           // 8: cervane.v1.GroupChunk
-	(*GroupCommand)(nil),         // 9: cervane.v1.GroupCommand
-	(*GroupCommandBatch)(nil),    // 10: cervane.v1.GroupCommandBatch
-	(*GroupReply)(nil),           // 11: cervane.v1.GroupReply
-	(*GroupReplyBatch)(nil),      // 12: cervane.v1.GroupReplyBatch
-	(*GroupQuery)(nil),           // 13: cervane.v1.GroupQuery
-	(*GroupSubscription)(nil),    // 14: cervane.v1.GroupSubscription
-	(*GroupRecord)(nil),          // 15: cervane.v1.GroupRecord
-	(*GroupRecordBatch)(nil),     // 16: cervane.v1.GroupRecordBatch
-	(*GroupLeadership)(nil),      // 17: cervane.v1.GroupLeadership
-	(*MemberStatus)(nil),         // 18: cervane.v1.MemberStatus
-	(*MemberReport)(nil),         // 19: cervane.v1.MemberReport
-	(*PeerMessage)(nil),          // 20: cervane.v1.PeerMessage
-	(*PeerMessageBatch)(nil),     // 21: cervane.v1.PeerMessageBatch
-	(*MemberSuccessor)(nil),      // 22: cervane.v1.MemberSuccessor
-	(*SnapshotChunk)(nil),        // 23: cervane.v1.SnapshotChunk
-	(*LoggedRequest)(nil),        // 24: cervane.v1.LoggedRequest
-	(*LogEntry)(nil),             // 25: cervane.v1.LogEntry
-	(*GroupSettings)(nil),        // 26: cervane.v1.GroupSettings
-	nil,                          // 27: cervane.v1.StoredWitnessCommits.CommitsEntry
+	(*WitnessedTerm)(nil),        // 4: cervane.v1.WitnessedTerm
+	(*WitnessedTerms)(nil),       // 5: cervane.v1.WitnessedTerms
+	(*SavedCommit)(nil),          // 6: cervane.v1.SavedCommit
+	(*StoredWitnessCommits)(nil), // 7: cervane.v1.StoredWitnessCommits
+	(*RestartGap)(nil),           // 8: cervane.v1.RestartGap
+	(*GroupEmpty)(nil),           // 9: cervane.v1.GroupEmpty
+	(*GroupChunk)(nil),           // 10: cervane.v1.GroupChunk
+	(*GroupCommand)(nil),         // 11: cervane.v1.GroupCommand
+	(*GroupCommandBatch)(nil),    // 12: cervane.v1.GroupCommandBatch
+	(*GroupReply)(nil),           // 13: cervane.v1.GroupReply
+	(*GroupReplyBatch)(nil),      // 14: cervane.v1.GroupReplyBatch
+	(*GroupQuery)(nil),           // 15: cervane.v1.GroupQuery
+	(*GroupSubscription)(nil),    // 16: cervane.v1.GroupSubscription
+	(*GroupRecord)(nil),          // 17: cervane.v1.GroupRecord
+	(*GroupRecordBatch)(nil),     // 18: cervane.v1.GroupRecordBatch
+	(*GroupLeadership)(nil),      // 19: cervane.v1.GroupLeadership
+	(*MemberStatus)(nil),         // 20: cervane.v1.MemberStatus
+	(*MemberReport)(nil),         // 21: cervane.v1.MemberReport
+	(*PeerMessage)(nil),          // 22: cervane.v1.PeerMessage
+	(*PeerMessageBatch)(nil),     // 23: cervane.v1.PeerMessageBatch
+	(*MemberSuccessor)(nil),      // 24: cervane.v1.MemberSuccessor
+	(*SnapshotChunk)(nil),        // 25: cervane.v1.SnapshotChunk
+	(*LoggedRequest)(nil),        // 26: cervane.v1.LoggedRequest
+	(*LogEntry)(nil),             // 27: cervane.v1.LogEntry
+	(*GroupSettings)(nil),        // 28: cervane.v1.GroupSettings
+	nil,                          // 29: cervane.v1.StoredWitnessCommits.CommitsEntry
+	nil,                          // 30: cervane.v1.StoredWitnessCommits.TermsEntry
 }
 var file_cervane_v1_replica_proto_depIdxs = []int32{
-	6,  // 0: cervane.v1.WitnessReport.unchecked_gaps:type_name -> cervane.v1.RestartGap
-	4,  // 1: cervane.v1.WitnessReport.saved_commit:type_name -> cervane.v1.SavedCommit
-	27, // 2: cervane.v1.StoredWitnessCommits.commits:type_name -> cervane.v1.StoredWitnessCommits.CommitsEntry
-	9,  // 3: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
-	0,  // 4: cervane.v1.GroupReply.code:type_name -> cervane.v1.GroupReplyCode
-	11, // 5: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
-	15, // 6: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
-	1,  // 7: cervane.v1.MemberStatus.role:type_name -> cervane.v1.MemberRole
-	26, // 8: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
-	26, // 9: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
-	4,  // 10: cervane.v1.MemberReport.saved_commit:type_name -> cervane.v1.SavedCommit
-	19, // 11: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
-	20, // 12: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
-	22, // 13: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
-	24, // 14: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
-	26, // 15: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
-	4,  // 16: cervane.v1.StoredWitnessCommits.CommitsEntry.value:type_name -> cervane.v1.SavedCommit
-	10, // 17: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
-	13, // 18: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
-	14, // 19: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
-	7,  // 20: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
-	7,  // 21: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
-	7,  // 22: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
-	7,  // 23: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
-	21, // 24: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
-	23, // 25: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
-	2,  // 26: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
-	12, // 27: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
-	8,  // 28: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
-	16, // 29: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
-	17, // 30: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
-	18, // 31: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
-	8,  // 32: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
-	7,  // 33: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
-	7,  // 34: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
-	7,  // 35: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
-	3,  // 36: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
-	27, // [27:37] is the sub-list for method output_type
-	17, // [17:27] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	8,  // 0: cervane.v1.WitnessReport.unchecked_gaps:type_name -> cervane.v1.RestartGap
+	6,  // 1: cervane.v1.WitnessReport.saved_commit:type_name -> cervane.v1.SavedCommit
+	4,  // 2: cervane.v1.WitnessReport.terms:type_name -> cervane.v1.WitnessedTerm
+	4,  // 3: cervane.v1.WitnessedTerms.terms:type_name -> cervane.v1.WitnessedTerm
+	29, // 4: cervane.v1.StoredWitnessCommits.commits:type_name -> cervane.v1.StoredWitnessCommits.CommitsEntry
+	30, // 5: cervane.v1.StoredWitnessCommits.terms:type_name -> cervane.v1.StoredWitnessCommits.TermsEntry
+	11, // 6: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
+	0,  // 7: cervane.v1.GroupReply.code:type_name -> cervane.v1.GroupReplyCode
+	13, // 8: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
+	17, // 9: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
+	1,  // 10: cervane.v1.MemberStatus.role:type_name -> cervane.v1.MemberRole
+	28, // 11: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
+	28, // 12: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
+	6,  // 13: cervane.v1.MemberReport.saved_commit:type_name -> cervane.v1.SavedCommit
+	21, // 14: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
+	22, // 15: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
+	24, // 16: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
+	26, // 17: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
+	28, // 18: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
+	6,  // 19: cervane.v1.StoredWitnessCommits.CommitsEntry.value:type_name -> cervane.v1.SavedCommit
+	5,  // 20: cervane.v1.StoredWitnessCommits.TermsEntry.value:type_name -> cervane.v1.WitnessedTerms
+	12, // 21: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
+	15, // 22: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
+	16, // 23: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
+	9,  // 24: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
+	9,  // 25: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
+	9,  // 26: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
+	9,  // 27: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
+	23, // 28: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
+	25, // 29: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
+	2,  // 30: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
+	14, // 31: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
+	10, // 32: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
+	18, // 33: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
+	19, // 34: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
+	20, // 35: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
+	10, // 36: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
+	9,  // 37: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
+	9,  // 38: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
+	9,  // 39: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
+	3,  // 40: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
+	31, // [31:41] is the sub-list for method output_type
+	21, // [21:31] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_replica_proto_init() }
@@ -2468,8 +2640,8 @@ func file_cervane_v1_replica_proto_init() {
 	if File_cervane_v1_replica_proto != nil {
 		return
 	}
-	file_cervane_v1_replica_proto_msgTypes[17].OneofWrappers = []any{}
-	file_cervane_v1_replica_proto_msgTypes[18].OneofWrappers = []any{
+	file_cervane_v1_replica_proto_msgTypes[19].OneofWrappers = []any{}
+	file_cervane_v1_replica_proto_msgTypes[20].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_Report)(nil),
 	}
@@ -2479,7 +2651,7 @@ func file_cervane_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_replica_proto_rawDesc), len(file_cervane_v1_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

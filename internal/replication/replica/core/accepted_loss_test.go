@@ -2,14 +2,12 @@ package core
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // rebootOnDisks starts each member without its voting record, and runs the group for 2 s.
@@ -29,7 +27,10 @@ func createEmptyDisks() []vfs.FS { return []vfs.FS{vfs.NewMem(), vfs.NewMem(), v
 
 // startRolledBackGroup returns a group that has continued without the commit lost.
 func startRolledBackGroup(t *testing.T) (g *testGroup, lost *pb.SavedCommit) {
-	g = startRecordingGroup(t)
+	return rollBackLastCommit(startRecordingGroup(t))
+}
+
+func rollBackLastCommit(g *testGroup) (_ *testGroup, lost *pb.SavedCommit) {
 	disks := g.copyDisks()
 	g.commitCommand()
 	lost, g.allowsFailures = g.getAppliedCommit(), true
@@ -202,17 +203,6 @@ func TestLateWitnessDoesNotStopAFollowerThatLags(t *testing.T) {
 	if g.deliverLateCommit(followers[0], g.getAppliedCommit()) {
 		t.Error("the follower has stopped with ErrLostCommit, expected it to run")
 	}
-}
-
-// See journal/bug-late-witness-slow-clock.md.
-func TestKnownIssueLossIsDetectedAfterASlowClockPassesTheCommit(t *testing.T) {
-	g, lost := rollBackWithSlowClocks(t, 1)
-	g.runFor(30 * time.Second)
-	var err error
-	if !g.deliverLateCommit(g.members[0], lost) {
-		err = fmt.Errorf("the group serves without commit %v, expected ErrLostCommit", lost)
-	}
-	knownissue.ExpectFailure(t, "the group serves without commit", err)
 }
 
 // The elections of the restarts outnumber the seconds since the acceptance.

@@ -142,6 +142,7 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 	if err != nil {
 		return nil, err
 	}
+	a.recordTermStart(raftEntry)
 	previousTimeMS := a.position.TimeMS
 	// Successive leaders' estimates differ, so monotonicity is enforced here.
 	a.position.TimeMS = max(a.position.TimeMS, logEntry.GetTimeMs())

@@ -47,10 +47,11 @@ type Core struct {
 
 	// These fields mirror Raft as of its last Ready. last covers entries that
 	// are not durable yet.
-	state     raft.SoftState
-	hardState *raftpb.HardState
-	last      logPosition
-	terms     termLog
+	state      raft.SoftState
+	hardState  *raftpb.HardState
+	last       logPosition
+	terms      termLog
+	termStarts termStartLog
 
 	// initial is the value of applied at the member's start.
 	initial, applied Position
@@ -74,6 +75,8 @@ type Core struct {
 	restartGap restartGap
 	// lateCommits are the saved commits of late witnesses that the member's log lacks.
 	lateCommits []*lateCommit
+	// witnessedTerms holds, by term ID, the terms of late witnesses that have yet to be compared.
+	witnessedTerms map[uint64]uint64
 
 	clock              SteadyClock
 	isClockInitialized bool
@@ -138,6 +141,8 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 		progress:  newProgress(now.Monotonic),
 		settings:  newSettingsState(config),
 		loss:      lossEvidence{committed: config.Committed, saved: config.SavedCommit},
+
+		witnessedTerms: map[uint64]uint64{},
 	}
 	c.loss.committed = c.loss.committed.dropIfSuperseded(last.term)
 	c.restartGap = restartGap{

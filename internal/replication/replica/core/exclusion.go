@@ -100,6 +100,7 @@ func (c *Core) loadExclusions() error {
 		}
 		c.exclusions.appendEntries(entries, c.hardState.GetCommit())
 		c.terms.appendEntries(entries)
+		c.termStarts.appendEntries(entries, c.applied.Term)
 		c.loss.observeEntries(entries)
 		index += uint64(len(entries))
 	}

@@ -105,7 +105,7 @@ func (c *Core) askPeers() {
 	question.RecordId, question.IsRecordCurrent = c.voting.id, c.isRecordCurrent()
 	c.fence.nextQuestionAt = c.now.AlignDeadline(c.now.Monotonic+unfencedQuestionInterval, idleInterval)
 	if !c.fence.isLifted {
-		question.RequiredTerm = c.fence.requiredTerm
+		question.RequiredTerm, question.ComparedIndex = c.fence.requiredTerm, c.getCommitIndex()
 		c.fence.nextQuestionAt = c.now.Monotonic + fencedQuestionInterval
 	}
 	for _, receiver := range c.peers {
@@ -146,6 +146,7 @@ func (c *Core) receiveReport(sender *peer, report *pb.MemberReport) {
 }
 
 func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
+	comparedIndex := min(question.GetComparedIndex(), c.getCommitIndex())
 	c.output.Messages = append(c.output.Messages,
 		Message{From: c.config.MemberID, To: asker.id, Report: &pb.MemberReport{
 			IsAnswer:         true,
@@ -178,6 +179,8 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 			ConfirmsRecord:  asker.recordID != 0 && asker.recordID == question.GetRecordId(),
 			RetainedTerm:    new(c.getRetainedLog().term),
 			RetainedIndex:   c.getRetainedLog().index,
+			ComparedIndex:   comparedIndex,
+			ComparedTermId:  c.findTermID(comparedIndex),
 		}})
 	requiredTerm := question.GetRequiredTerm()
 	switch {
@@ -205,6 +208,7 @@ func (c *Core) recordAnswer(sender *peer, answer *pb.MemberReport) {
 		return
 	}
 	sender.answer = answer
+	c.stopIfHistoryIsSuperseded()
 	c.evaluateSurvey()
 }
 

@@ -52,7 +52,7 @@ func decodeEntryTimeMS(data []byte) int64 {
 }
 
 // snapshotHeader precedes the state machine's bytes in a snapshot. After version 1,
-// the digest, from version 4 the time gaps, and the group's settings follow it.
+// the digest, from version 4 the time gaps, from version 6 the term starts, and the group's settings follow it.
 type snapshotHeader struct {
 	Version          uint8
 	TimeMS, OriginMS int64
@@ -68,6 +68,11 @@ func writeSnapshotHeader(writer io.Writer, position Position) error {
 	}
 	if position.Version >= timeGapVersion {
 		if err := binary.Write(writer, binary.LittleEndian, position.Gaps); err != nil {
+			return err
+		}
+	}
+	if position.Version >= termIDVersion {
+		if err := writeTermStarts(writer, position.TermStarts); err != nil {
 			return err
 		}
 	}
@@ -90,6 +95,12 @@ func (a *Applier) restoreHeader(reader io.Reader) error {
 	if header.Version >= timeGapVersion {
 		if err := binary.Read(reader, binary.LittleEndian, &a.position.Gaps); err != nil {
 			return fmt.Errorf("read snapshot's time gaps: %w", err)
+		}
+	}
+	if header.Version >= termIDVersion {
+		var err error
+		if a.position.TermStarts, err = readTermStarts(reader); err != nil {
+			return fmt.Errorf("read snapshot's term starts: %w", err)
 		}
 	}
 	return a.restoreSettings(reader)

@@ -2,6 +2,7 @@ package core
 
 import (
 	"bytes"
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
@@ -55,8 +56,9 @@ type testMember struct {
 	pending Output
 	inbox   []Message
 
-	// record is what the next process of the member finds in memory.
+	// record and served are what the next process of the member finds in memory.
 	record VotingRecord
+	served TermStart
 
 	leadershipCalls []bool
 	// err is the failure that stopped the member, if the group allows failures.
@@ -103,7 +105,9 @@ func (g *testGroup) startMember(id uint64, disk vfs.FS) *testMember {
 	m := &testMember{disk: disk, state: &recordingMachine{group: g}}
 	if previous := g.members[id-1]; previous != nil {
 		g.requireNoError(previous.store.Close())
-		m.record = previous.record
+		if m.record = previous.record; m.record.ID != 0 {
+			m.served = previous.served
+		}
 	}
 	var err error
 	m.store, err = storage.Open(storage.Options{
@@ -117,7 +121,7 @@ func (g *testGroup) startMember(id uint64, disk vfs.FS) *testMember {
 	}, m.store)
 	g.requireNoError(err)
 	config := g.config
-	config.MemberID, config.VotingRecord = id, new(m.record)
+	config.MemberID, config.VotingRecord, config.ServedTermStart = id, new(m.record), m.served
 	m.core, err = New(config, m.store, m.applier.GetPosition(), g.getInstant())
 	g.requireNoError(err)
 	g.members[id-1] = m
@@ -157,7 +161,7 @@ func (g *testGroup) stepMember(m *testMember) []Message {
 	if g.stopOnError(m, err) {
 		return nil
 	}
-	m.record = m.core.GetVotingRecord()
+	m.record, m.served = m.core.GetVotingRecord(), cmp.Or(m.core.GetServedTermStart(), m.served)
 	if g.transfersSnapshots {
 		g.transferSnapshots(m, output.Transfers)
 	}

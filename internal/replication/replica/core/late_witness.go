@@ -106,16 +106,19 @@ func (c *Core) GetOpenRestartGap(now Instant) *pb.RestartGap {
 }
 
 // CompleteRestartGap finds the entries around an earlier run's GetOpenRestartGap. It returns nil if a snapshot has
-// replaced them or a loss has been accepted since, and also while isPending.
+// replaced them without their TermStart, or a loss has been accepted since, and also while isPending.
 func (c *Core) CompleteRestartGap(open *pb.RestartGap) (gap *pb.RestartGap, isPending bool) {
 	if c.loss.isAccepted {
 		return nil, false
 	}
-	for _, termGap := range c.restartGap.termGaps {
+	for _, termGap := range slices.Concat(c.restartGap.termGaps, c.listAppliedTermGaps()) {
 		if termGap.StartTerm < open.EndTerm && open.EndTerm <= termGap.EndTerm {
 			gap = proto.CloneOf(termGap)
 			// The earlier run's clock may have been ahead of the one that has stamped the second entry.
 			gap.MemberStartMs = min(open.MemberStartMs, gap.EndMs-emptyLogStartMargin.Milliseconds())
+			if gap.StartMs == 0 {
+				gap.MemberStartMs = min(gap.MemberStartMs, open.MemberStartMs-emptyLogStartMargin.Milliseconds())
+			}
 			return gap, false
 		}
 	}
@@ -124,6 +127,10 @@ func (c *Core) CompleteRestartGap(open *pb.RestartGap) (gap *pb.RestartGap, isPe
 
 // ReceiveLateWitnessReport takes a witness's answer about a result of GetRestartGap, which may be of an earlier run.
 func (c *Core) ReceiveLateWitnessReport(gap *pb.RestartGap, report *pb.WitnessReport) {
+	for _, witnessed := range report.GetTerms() {
+		c.witnessedTerms[witnessed.GetTermId()] = witnessed.GetTerm()
+	}
+	c.compareWitnessedTerms()
 	if timeMS := report.GetEarlierTimeMs(); gap.GetStartMs() < timeMS && timeMS < gap.GetEndMs() {
 		c.reportLostCommit(gap, &pb.SavedCommit{TimeMs: timeMS})
 	}

@@ -2,7 +2,6 @@ package core
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 func TestLateWitnessStopsOnlyAGroupThatHasLostItsCommit(t *testing.T) {
@@ -51,7 +49,7 @@ func TestLateWitnessStopsOnlyAGroupThatHasLostItsCommit(t *testing.T) {
 
 func TestOpenGapIsCompletedAfterACrash(t *testing.T) {
 	for _, isLost := range []bool{true, false} {
-		g, lost := startRolledBackGroup(t)
+		g, lost := rollBackLastCommit(startRecordingGroupAtVersion(t, votingRecordVersion))
 		open, expected := g.members[0].core.GetOpenRestartGap(g.getInstant()), g.members[0].core.GetRestartGap(g.getInstant())
 		g.commitCommand()
 		if !isLost {
@@ -90,8 +88,7 @@ func TestSnapshotIsNoRestartGap(t *testing.T) {
 	}
 }
 
-// See journal/bug-crash-loses-restart-gap.md. TestOpenGapIsCompletedAfterACrash has no snapshot, and passes.
-func TestKnownIssueOpenGapIsCompletedAfterASnapshot(t *testing.T) {
+func TestOpenGapIsCompletedAfterASnapshot(t *testing.T) {
 	g, lost := startRolledBackGroup(t)
 	openGap := g.members[0].core.GetOpenRestartGap(g.getInstant())
 	g.commitCommand()
@@ -101,9 +98,29 @@ func TestKnownIssueOpenGapIsCompletedAfterASnapshot(t *testing.T) {
 	if gap, _ := m.core.CompleteRestartGap(openGap); gap != nil {
 		m.core.ReceiveLateWitnessReport(gap, &pb.WitnessReport{EarlierTimeMs: lost.TimeMs, SavedCommit: lost})
 	}
-	var err error
 	if g.runFor(testStep); !errors.Is(m.err, ErrLostCommit) {
-		err = fmt.Errorf("member 1 has error=%s, expected ErrLostCommit", fmt.Sprint(m.err))
+		t.Errorf("member 1 has error=%v, expected ErrLostCommit", m.err)
 	}
-	knownissue.ExpectFailure(t, "error=<nil>", err)
+}
+
+func TestOpenGapOfAGenesisIsCompletedAfterACrash(t *testing.T) {
+	for _, isLost := range []bool{true, false} {
+		g := startRecordingGroup(t)
+		saved := g.getAppliedCommit()
+		g.rebootOnDisks(createEmptyDisks())
+		openGap := g.members[0].core.GetOpenRestartGap(g.getInstant())
+		if g.allowsFailures = true; !isLost {
+			saved = g.getAppliedCommit()
+		}
+		g.rebootOnDisks(g.listDisks())
+		m := g.members[0]
+		gap, _ := m.core.CompleteRestartGap(openGap)
+		if gap == nil {
+			t.Fatalf("CompleteRestartGap(%v) = nil, expected a gap", openGap)
+		}
+		m.core.ReceiveLateWitnessReport(gap, &pb.WitnessReport{SavedCommit: saved})
+		if g.runFor(2 * time.Second); errors.Is(m.err, ErrLostCommit) != isLost {
+			t.Errorf("is_lost=%t: member 1 has error=%v", isLost, m.err)
+		}
+	}
 }

@@ -2,14 +2,12 @@ package core
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cervane/cervane/internal/replication/storage"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // checkHistoriesAreNotJoined runs the group for 3 s, and fails if members 1 and 3 serve with and without lostPayload.
@@ -24,9 +22,13 @@ func (g *testGroup) checkHistoriesAreNotJoined() error {
 }
 
 // startGroupWithLostDisk returns a group that serves without lostPayload in the term of that command, and a disk of
-// member 3 with it. No member knows of the loss.
+// member 3 with it. No member knows of the loss. The terms have no IDs, so only times and fingerprints show it.
 func startGroupWithLostDisk(t *testing.T, extendLostLog, extendOtherLog func(*testGroup)) (*testGroup, vfs.FS) {
-	g := startRecordingGroup(t)
+	return startGroupWithLostDiskAtVersion(t, votingRecordVersion, extendLostLog, extendOtherLog)
+}
+
+func startGroupWithLostDiskAtVersion(t *testing.T, version uint8, extendLostLog, extendOtherLog func(*testGroup)) (*testGroup, vfs.FS) {
+	g := startRecordingGroupAtVersion(t, version)
 	disks := g.copyDisks()
 	g.rebootOnDisks(g.listDisks())
 	g.commitPayload(lostPayload)
@@ -133,26 +135,5 @@ func TestRunningMembersDeposeAnElectedDiskOfAnotherHistory(t *testing.T) {
 	g.expectHolderQuarantine()
 	if !wasElected {
 		t.Error("member 3 has not been elected")
-	}
-}
-
-// The leader has no entry to compare with the end of the disk's log. See journal/bug-returned-disk-joins-logs.md.
-func TestKnownIssueDiskThatReturnsAfterACompactionIsQuarantined(t *testing.T) {
-	// The compaction index is the last index of the disk plus extraEntryCount.
-	for extraEntryCount, expected := range []string{"serve different histories", "a snapshot has replaced"} {
-		t.Run(fmt.Sprint(extraEntryCount), func(t *testing.T) {
-			g, holderDisk := startGroupWithLostDisk(t, keepLog, appendIdleEntries)
-			holder := g.startMember(3, holderDisk)
-			for _, m := range g.members[:2] {
-				g.requireNoError(m.applier.BeginSnapshot()())
-				g.requireNoError(m.store.Log.Compact(holder.core.last.index + uint64(extraEntryCount)))
-			}
-			g.transfersSnapshots = true
-			err := g.checkHistoriesAreNotJoined()
-			if holder.store.GetSnapshotMetadata() != nil {
-				err = errors.New("a snapshot has replaced the disk's commits")
-			}
-			knownissue.ExpectFailure(t, expected, err)
-		})
 	}
 }

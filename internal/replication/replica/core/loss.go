@@ -237,7 +237,7 @@ func (c *Core) describeDataLoss() string {
 		return fmt.Sprintf("member %d has the latest log, which does not reach the committed time_ms=%d and term=%d",
 			latestID, committed.TimeMS, committed.Term)
 	default:
-		return ""
+		return c.describeHistoryConflict()
 	}
 }
 

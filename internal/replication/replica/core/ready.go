@@ -58,13 +58,14 @@ func (c *Core) handleReady(ready raft.Ready) {
 		c.last = logPosition{
 			term: ready.Snapshot.GetMetadata().GetTerm(), index: ready.Snapshot.GetMetadata().GetIndex(),
 		}
-		c.terms = termLog{c.last}
+		c.terms, c.termStarts = termLog{c.last}, termStartLog{snapshotIndex: c.last.index}
 		c.exclusions = exclusionLog{{decodeConfState(c.incoming.Metadata.GetConfState()), c.last.index}}
 	}
 	if count := len(ready.Entries); count > 0 {
 		c.last = logPosition{term: ready.Entries[count-1].GetTerm(), index: ready.Entries[count-1].GetIndex()}
 		c.holdEntries(ready.Entries)
 		c.terms.appendEntries(ready.Entries)
+		c.termStarts.appendEntries(ready.Entries, c.applied.Term)
 		c.loss.observeEntries(ready.Entries)
 		c.exclusions.appendEntries(ready.Entries, c.hardState.GetCommit())
 	}

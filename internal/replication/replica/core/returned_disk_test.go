@@ -6,8 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 const latestLogEvidence = "member 3 has the latest log"
@@ -65,33 +63,4 @@ func TestReturnedDiskWithTheSameLastPositionDoesNotCampaign(t *testing.T) {
 	g.requireNoError(g.members[0].err)
 	g.observe = func(Message) bool { return true }
 	g.expectHolderQuarantine()
-}
-
-// See journal/bug-returned-disk-is-elected.md.
-func TestKnownIssueReturnedDiskWithALaterTimeDoesNotReplaceTheServedHistory(t *testing.T) {
-	g, holderDisk := startGroupWithLongerLostDisk(t, 4*time.Second, slowClockError)
-	knownissue.ExpectFailure(t, "member 3 has another entry", g.returnDiskAndWipePeer(holderDisk))
-}
-
-// See journal/bug-returned-disk-stops-group.md.
-func TestKnownIssueGroupWithAReturnedDiskCommitsAfterOneRestart(t *testing.T) {
-	g, holderDisk := startGroupWithLostDisk(t, func(g *testGroup) {
-		// Members 1 and 2 reach this term when they elect a successor to member 3.
-		startNextTerm(g)
-		g.runFor(20 * time.Second)
-	}, keepLog)
-	g.crashMember(g.members[2])
-	g.runFor(2 * time.Second)
-	holder := g.startMember(3, holderDisk)
-	g.requireNoError(g.checkCommit(g.members[:2]...))
-	g.expectDataLoss(latestLogEvidence, holder)
-
-	g.restartMembers(1)
-	err := g.checkCommit(g.members[:2]...)
-	if err != nil {
-		g.expectDataLoss(latestLogEvidence, g.members[0])
-	}
-	g.startMember(3, vfs.NewMem())
-	g.requireNoError(g.checkCommit(g.members...))
-	knownissue.ExpectFailure(t, "have committed nothing", err)
 }

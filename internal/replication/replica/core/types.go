@@ -59,6 +59,8 @@ type Config struct {
 	// VotingRecord is the last result of GetVotingRecord in an earlier run, or the zero value if that is lost. It is nil
 	// if the driver keeps no record.
 	VotingRecord *VotingRecord
+	// ServedTermStart is the last result of GetServedTermStart that the driver has kept with VotingRecord.
+	ServedTermStart TermStart
 	// ExclusionDelay is the time for which a member stays included after its last message, if the others keep records.
 	ExclusionDelay time.Duration
 	// HasWitnesses is true if the driver answers Output.NeedsWitnessReport.
@@ -138,6 +140,8 @@ type Position struct {
 	Checkpoint Checkpoint
 	Exclusion  Exclusion
 	Gaps       TimeGaps
+	// TermStarts holds the latest ones, in log order. It is never modified, only replaced.
+	TermStarts []TermStart
 	// Settings is nil until the group has logged its settings. It is never modified, only replaced.
 	Settings *pb.GroupSettings
 }

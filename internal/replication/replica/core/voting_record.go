@@ -165,7 +165,7 @@ func (c *Core) maySkipSilentPeers() bool {
 	for _, other := range c.peers {
 		best = selectLaterLog(best, getAnsweredLog(other.answer))
 	}
-	return best.coversLog(required) && c.describeDataLoss() == "" && !c.needsAnotherClock()
+	return best.coversLog(required) && c.describeDataLoss() == "" && !c.needsAnotherClock() && !c.lacksServedHistory()
 }
 
 // defersExclusion reports whether subject has been absent only briefly, and every member in contact can restart

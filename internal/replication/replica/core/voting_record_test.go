@@ -12,7 +12,11 @@ import (
 const testExclusionDelay = exclusionTimeouts * testElectionTimeout
 
 func startRecordingGroup(t *testing.T) *testGroup {
-	g := startGroup(t, Config{MaxVersion: votingRecordVersion, ExclusionDelay: testExclusionDelay})
+	return startRecordingGroupAtVersion(t, termIDVersion)
+}
+
+func startRecordingGroupAtVersion(t *testing.T, version uint8) *testGroup {
+	g := startGroup(t, Config{MaxVersion: version, ExclusionDelay: testExclusionDelay})
 	g.commitCommand()
 	return g
 }
