@@ -1,12 +1,14 @@
 package outcome_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/cervane/cervane/internal/lab/sim"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 func killShardAfterLocks(cluster *sim.Cluster, submissionID string) {
@@ -58,4 +60,23 @@ func TestLedgersRecordWhenAnOutcomeWasGivenWithoutTheShard(t *testing.T) {
 			t.Errorf("recipient=%q gave cycle={%v} with bound_ms=%d", name, cycle, boundMS)
 		}
 	}
+}
+
+// Without a record, the audit judges the shard's later time, which the ledger's outage does not explain.
+func TestKnownIssueLookUpAfterALedgersOutageIsRecorded(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	cluster.Submit(preparePair(cluster, "cycle", 1, 2))
+	killShardAfterLocks(cluster, "cycle")
+	cluster.GetLedger(1).IsDown = true
+	cluster.RunFor(pairBound + 2*time.Second)
+	cluster.GetLedger(1).IsDown = false
+	cluster.RunFor(10 * time.Second)
+	if cycle := newIsolatedGateway(t, cluster).lookUpCycle("cycle"); !cycle.GetStatus().IsFinal() {
+		t.Fatalf("cycle={%v}, expected an outcome", cycle)
+	}
+	var err error
+	if newIsolatedGateway(t, cluster).lookUpCycle("cycle").AnsweredAtMs == 0 {
+		err = errors.New("answered_at_ms=0, expected the time of the first look-up")
+	}
+	knownissue.ExpectFailure(t, "answered_at_ms=0", err)
 }

@@ -82,8 +82,14 @@ func (f *Follower) findTimelyAnswer(ctx context.Context, cycle *pb.Cycle) int64 
 	defer cancel()
 	// Without an answer, the outcome stays late.
 	found, _ := f.api.GetCycle(ctx, &pb.GetCycleRequest{SubmissionId: cycle.SubmissionId})
-	if found.GetAnsweredAtMs() > getOutcomeBoundMS(cycle) {
+	return selectAnswerTime(cycle, found.GetAnsweredAtMs())
+}
+
+// selectAnswerTime returns answeredAtMS if it precedes the shard's time, or else 0. The auditor judges a time after
+// the bound, which a ledger's outage may explain.
+func selectAnswerTime(cycle *pb.Cycle, answeredAtMS int64) int64 {
+	if answeredAtMS >= cycle.FinishedAtMs {
 		return 0
 	}
-	return found.GetAnsweredAtMs()
+	return answeredAtMS
 }
