@@ -10,7 +10,7 @@ writes were missing in the same way. `cluster reapply` even removed a member tha
 **Fix.** An accepted loss raises the group's term above the seconds since 1970. The report still reads each group, and then names it if its term
 exceeds both the snapshot's and the backup's time. If that is the registry's shard, each name with an account since the backup stays a member.
 
-**Cost.** One status call for each group. A member that was added, had an account and was removed is added again after such a loss.
+**Cost.** One status call for each group.
 
 **Tests.** `TestLossReportNamesAShardThatLostALaterOutcome`, `TestLossReportNamesALedgerThatLostALaterWrite`,
 `TestReapplyRemovesNoMemberThatARolledBackRegistryLacks`.
@@ -27,8 +27,14 @@ exceeds both the snapshot's and the backup's time. If that is the registry's sha
 
 Both rules missed some losses and named others that had not occurred. [Loss epochs](bug-loss-guessed-from-terms.md) have replaced them.
 
-## Still open
+## A removed member was added again
 
-The member is added again even if the rolled-back registry still has its removal (`TestKnownIssueReapplyKeepsARemovalAfterARegistrysLoss`):
-the registry's list omits a removed name, like one that it has lost. Not tried: `measureRegistryLoss` can leave out the names whose removal
-the ledgers have recorded.
+**Symptom.** After such a loss, or without shard 1, `reapply` added a member again that had been added, had had an account and had been removed
+since the backup. The registry's list omits a removed name, like one that it has lost.
+
+**Fix.** Such a name is no member if a ledger has recorded its removal, and none has a [note](bug-member-unknown-without-shard.md) of it with that
+sequence or a higher one. A gateway uses the same rule without the registry.
+
+**Cost.** One query of each ledger for every 2,000 removed names.
+
+**Test.** `TestReapplyKeepsARemovalAfterARegistrysLoss`.

@@ -19,13 +19,33 @@ Without shard 1, a gateway cannot find a restored revocation's key, as [without 
 
 **Tests.** `TestReapplyKeepsTheRequestIDsOfMemberCalls` and `TestReapplyPredictsAndRemembersChangesOfMembers`.
 
+## A name without an account
+
+**Symptom.** A repeated addition brought back a name that was first added, and removed, after the backup and had no account. An addition's key only
+stops the return of a name that the registry has as removed, and the report lacked this one.
+
+**Fix.** The report also lists the non-members whose removal a ledger has recorded since the backup, so `reapply` adds and removes them.
+
+**Rejected.** Skipping a finished `AddMembers` entirely would report a name that it had rejected as added.
+
+**Cost.** About 2 s of `reapply` for each such name.
+
+**Test.** `TestRepeatedAdditionAfterReapplyKeepsTheRemovalOfANameWithoutAnAccount`.
+
+## A rejected change
+
+**Found by** an independent test of the first fix. `reapply` also stored the key of a removal that it had rejected, so a repetition was a false duplicate.
+A rejected addition of a removed name had the same fault. The keys are hashes, which do not show their member.
+
+**Fix.** `RemoveMember` and `AddMember` store a second key, with the call's key, its kind and the name. `reapply` omits the keys of the changes that it
+rejects, and a later run that applies them stores them.
+
+**Cost.** One more registry command for each such call with a request ID.
+
+**Test.** `TestRemovalThatReapplyRejectedCanBeRepeated`.
+
 ## Still open
 
-The report lacks a name that was first added and then removed without an account, and an addition's key only stops the return of a name
-that the registry has as removed. Restoring the key therefore did not suffice. Skipping a finished `AddMembers` entirely would report
-a name that it had rejected as added. The report would have to list the registry's removed names.
-`TestKnownIssueRepeatedAdditionAfterReapplyKeepsTheRemovalOfANameWithoutAnAccount` shows it.
-
-An independent test of the fix found that `reapply` also stores the ID of a removal that it has rejected, so a repetition is a false duplicate
-(`TestKnownIssueRemovalThatReapplyRejectedCanBeRepeated`). The keys are hashes, so it cannot omit that one, and omitting all would bring back the
-first symptom for every other member. The fix stays for that reason. Storing each key with its member's name has not been tried.
+A gateway of state-machine version 5 stored no second key. Nor does `AddMembers`: its one key covers all of its names, so omitting it for a rejected one
+would let a repetition undo another's removal. `TestKnownIssueCallWithoutASubjectThatReapplyRejectedCanBeRepeated` shows the latter.
+A key for each of its names has not been tried.

@@ -9,7 +9,7 @@ lifted suspension from a lost ledger, and its confirmed post was rejected.
 **Cause.** The loss report dropped the events of the inheritance. The second addition read the earlier ledgers' final controls.
 
 **Fix.** `loss.json` has `inherited_controls` for each added ledger that was read completely. `reapply` reads the second
-inheritance from the journal, and corrects each difference before the ledger's first write. No replicated rule changes.
+inheritance from the journal, and corrects each difference before the ledger's first write.
 It leaves out:
 
 - a control that the ledger's own journal has changed, so that a repeated run undoes nothing;
@@ -18,14 +18,18 @@ It leaves out:
 Setting every account to the recorded values was rejected: it would lift a suspension that followed the restore.
 
 **Cost.** The report makes one query for each inherited control. `reapply` reads the added ledger's journal, and those of the
-earlier ledgers if it would lift a restriction. A restriction that is lifted between the restore and the second addition returns
-on the added ledger. Like a line of the report, a correction overwrites a change that is made while the command runs.
+earlier ledgers if a control differs.
 
 **Test.** `TestReapplyRestoresInheritedControls`.
 
-## Still open
+## A correction undid a later resumption
 
-`TestKnownIssueInheritedControlUndoesNoResumption` shows both undone changes, with the plan and a ledger's state machine. The first also
-showed on a running cluster. Not tried: for the first, `planInheritance` can skip a stricter value if an earlier ledger has a change of that
-control for all ledgers that is not from the report. The second needs a correction that the ledger applies only to a control that has not
-changed since the inheritance.
+**Symptom.** A restriction that was lifted between the restore and the second addition, or while `reapply` ran, returned on the added ledger.
+
+**Fix.** `reapply` also leaves out a stricter value if an earlier ledger has a change for all ledgers to the inherited value that is not from the report.
+From version 6 on, an added ledger records which controls of an account have been set since the inheritance, and ignores a correction of those.
+
+**Cost.** One used ID on an added ledger for each configured account. A correction that the ledger ignores is counted as applied. A line of the
+ledger's file is a lost write, not a correction: as on any ledger, it overwrites a change that precedes its run.
+
+**Tests.** `TestInheritedControlUndoesNoResumption` and `TestReapplyRestoresInheritedControls`.

@@ -1,10 +1,10 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -75,18 +75,30 @@ func (a *Access) measureRegistryLoss(ctx context.Context, backup *Backup, direct
 	// A restored cluster takes the name of any account for a member, also that of one that was added and removed.
 	slices.Sort(report.openedNames)
 	opened := subtractNames(slices.Compact(report.openedNames), kept)
-	known := slices.Concat(kept, opened)
+	entries, err := a.readRevocationEntries(ctx, report, stored.removalSequence)
+	if err != nil {
+		return err
+	}
 	surviving, err := a.listMembers(ctx)
 	if err == nil {
 		err = surviving.checkDescent(stored)
 	}
 	previous := surviving.listNames()
 	if err != nil {
-		previous = known
-	} else if err = a.checkRegistryLoss(ctx, backup); err != nil {
-		// The registry may have lost the addition of a name with an account.
-		previous = append(previous, subtractNames(opened, previous)...)
+		previous = slices.Clone(kept)
+	} else {
+		err = a.checkRegistryLoss(ctx, backup)
 	}
+	if err != nil {
+		if err := a.deleteUndoneRemovals(ctx, report, entries); err != nil {
+			return err
+		}
+		// The registry may have lost the addition of a name with an account.
+		previous = append(previous, subtractNames(opened, slices.Concat(previous, entries.listRemovedNames()))...)
+	}
+	// The key of an addition stops its repetition only for a name that the registry has as removed.
+	known := slices.Concat(kept, opened)
+	known = append(known, subtractNames(entries.listRemovedNames(), known)...)
 	report.Registry = registryLoss{
 		AddedMembers: subtractNames(previous, kept), RemovedMembers: subtractNames(known, previous),
 		CallKeys: slices.DeleteFunc(subtractNames(surviving.callKeys, stored.callKeys), func(key string) bool {
@@ -103,7 +115,8 @@ func (a *Access) measureRegistryLoss(ctx context.Context, backup *Backup, direct
 		report.Registry.supersedeChanges(applied, previous)
 	}
 	report.OtherChangeCount += len(report.Registry.AddedMembers) + len(report.Registry.RemovedMembers)
-	return cmp.Or(ctx.Err(), a.measureRevocationCalls(ctx, report))
+	report.Registry.CallKeys = append(report.Registry.CallKeys, slices.Sorted(maps.Keys(entries.callKeys))...)
+	return ctx.Err()
 }
 
 // checkRegistryLoss is checkAcceptedLoss for the registry's shard.

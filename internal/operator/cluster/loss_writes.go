@@ -112,6 +112,10 @@ func (c *writeCollector) collectRecord(reader *journal.Reader, fallbackID string
 		if err != nil || command.GetSetPaused() != nil {
 			return nil, err
 		}
+		if command.GetReapplication().GetKeepsChangedControls() {
+			// The condition held, so the line applies like any other.
+			command.Reapplication = nil
+		}
 		return []*pb.LedgerCommand{command}, nil
 	}
 	event, err := c.renderer.BuildEvent(reader)

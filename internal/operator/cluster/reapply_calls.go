@@ -2,8 +2,6 @@ package cluster
 
 import (
 	"context"
-	"fmt"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -50,24 +48,16 @@ func (a *Access) finishCalls(ctx context.Context, callKeys []string) error {
 	return group.Wait()
 }
 
-// measureRevocationCalls adds the keys of finished revocations to report, from the ledgers that it has read.
-func (a *Access) measureRevocationCalls(ctx context.Context, report *lossReport) error {
-	isAdded := map[string]bool{}
-	addEntry := func(entry *pb.RevokedToken) {
-		if key, isCall := strings.CutPrefix(entry.TokenId, "call/"); isCall && !isAdded[key] {
-			report.Registry.CallKeys, isAdded[key] = append(report.Registry.CallKeys, key), true
+// omitRejectedCalls returns callKeys without the calls whose change is among rejectionsByKind, which is keyed by kind
+// and then by name. Their repetition must apply.
+func omitRejectedCalls(callKeys []string, rejectionsByKind map[string]map[string]*pb.Error) []string {
+	var omitted []string
+	for _, key := range callKeys {
+		if subject, isSubject := registry.ParseCallSubject(key); isSubject && rejectionsByKind[subject.Kind][subject.Name] != nil {
+			omitted = append(omitted, subject.CallKey)
 		}
 	}
-	readLedger := func(ctx context.Context, group *replica.Client) error { return visitRevocations(ctx, group, addEntry) }
-	for id := uint32(1); int(id) <= a.Config.Settings.LedgerCount; id++ {
-		if report.UnreadLedgers[id] != "" {
-			continue
-		}
-		if err := a.readWhileAnswering(ctx, config.RoleLedger, id, readLedger); err != nil {
-			return fmt.Errorf("read the revocations of ledger=%d: %w", id, err)
-		}
-	}
-	return nil
+	return subtractNames(callKeys, omitted)
 }
 
 func visitRevocations(ctx context.Context, group *replica.Client, visit func(*pb.RevokedToken)) error {

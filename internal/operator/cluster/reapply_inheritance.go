@@ -22,7 +22,8 @@ type controlChange struct {
 // controlHistory is what a ledger's journal since the restore says about controls.
 type controlHistory struct {
 	inherited []controlValue
-	changes   map[controlChange]bool
+	// changes has the value true for a change for all ledgers.
+	changes map[controlChange]bool
 	// hasGap is true if records have expired.
 	hasGap bool
 }
@@ -56,7 +57,7 @@ func (r *ledgerReapplication) readControlHistory(ctx context.Context, origin Man
 	collector := newWriteCollector(backupCursor, func(event LostEvent) {
 		if event.Write != nil {
 			for _, change := range listControlChanges(event.Write.Command) {
-				history.changes[change] = true
+				history.changes[change] = event.Write.Command.GetConfigureAccount().LedgerCount != 0
 			}
 		}
 	})
@@ -88,10 +89,7 @@ func planInheritance(ctx context.Context, ledgers []*ledgerReapplication, report
 			continue
 		}
 		for _, difference := range history.listDifferences(expected) {
-			isKept := false
-			if difference.isLessStrict {
-				isKept, err = r.mayInheritNewRestriction(ctx, ledgers[:index], origin, difference.controlKey)
-			}
+			isKept, err := r.mayInheritNewValue(ctx, ledgers[:index], origin, difference)
 			if err != nil {
 				return err
 			}
@@ -106,7 +104,7 @@ func planInheritance(ctx context.Context, ledgers []*ledgerReapplication, report
 // controlDifference is an expected value that a ledger has not inherited.
 type controlDifference struct {
 	controlValue
-	isLessStrict bool
+	actualValue int64
 }
 
 // listDifferences leaves out each control that has changed since the ledger inherited it, so that none is undone.
@@ -123,33 +121,41 @@ func (h *controlHistory) listDifferences(expected []controlValue) (differences [
 	}
 	for _, value := range expected {
 		if actual := actualValues[value.controlKey]; !isDecided[value.controlKey] && actual != value.Value {
-			differences = append(differences, controlDifference{value, isLessStrict(value.Value, actual)})
+			differences = append(differences, controlDifference{value, actual})
 		}
 		isDecided[value.controlKey] = true
 	}
 	return differences
 }
 
-// mayInheritNewRestriction is false if the journals of all earlier ledgers, sources, show that no client has
-// restricted key since the restore.
-func (r *ledgerReapplication) mayInheritNewRestriction(
-	ctx context.Context, sources []*ledgerReapplication, origin Manifest, key controlKey,
+// mayInheritNewValue reports whether the actual value of difference may come from a client's change since the restore,
+// by the journals of the earlier ledgers, sources. If one is incomplete, the stricter value counts as the later one.
+func (r *ledgerReapplication) mayInheritNewValue(
+	ctx context.Context, sources []*ledgerReapplication, origin Manifest, difference controlDifference,
 ) (bool, error) {
+	isActualStricter := isLessStrict(difference.Value, difference.actualValue)
+	isCause := func(value controlValue) bool {
+		if isActualStricter {
+			return value.Value != 0
+		}
+		// A change for one ledger would not have lifted the restriction on this one.
+		return value.IsForAllLedgers && value.Value == difference.actualValue
+	}
 	for _, source := range sources {
 		history, err := source.readControlHistory(ctx, origin)
-		if err == nil && source.newRestrictions == nil {
-			source.newRestrictions, err = source.findNewRestrictions(history)
+		if err == nil && source.newValues == nil {
+			source.newValues, err = source.findNewValues(history)
 		}
-		if err != nil || history.hasGap || source.newRestrictions[key] {
+		if err != nil || isActualStricter && history.hasGap || slices.ContainsFunc(source.newValues[difference.controlKey], isCause) {
 			return true, err
 		}
 	}
-	return len(sources) < int(r.config.ID)-1, nil
+	return isActualStricter && len(sources) < int(r.config.ID)-1, nil
 }
 
-// findNewRestrictions returns the restrictions in history that come neither from the ledger's file nor from a run.
-func (r *ledgerReapplication) findNewRestrictions(history *controlHistory) (map[controlKey]bool, error) {
-	isInFile, restrictions := map[controlChange]bool{}, map[controlKey]bool{}
+// findNewValues returns the changes in history that come neither from the ledger's file nor from a run.
+func (r *ledgerReapplication) findNewValues(history *controlHistory) (map[controlKey][]controlValue, error) {
+	isInFile, values := map[controlChange]bool{}, map[controlKey][]controlValue{}
 	err := readLostWrites(r.getPath(), r.writeCount, func(_ int, command *pb.LedgerCommand) error {
 		for _, change := range listControlChanges(command) {
 			isInFile[change] = true
@@ -161,12 +167,13 @@ func (r *ledgerReapplication) findNewRestrictions(history *controlHistory) (map[
 			isInFile[change] = true
 		}
 	}
-	for change := range history.changes {
-		if change.Value != 0 && !isInFile[change] && change.requestID != r.getCorrectionID(change.Control) {
-			restrictions[change.controlKey] = true
+	for change, isForAllLedgers := range history.changes {
+		if !isInFile[change] && change.requestID != r.getCorrectionID(change.Control) {
+			change.IsForAllLedgers = isForAllLedgers
+			values[change.controlKey] = append(values[change.controlKey], change.controlValue)
 		}
 	}
-	return restrictions, err
+	return values, err
 }
 
 // getCorrectionID needs no participant, because each has its own request IDs.
@@ -180,7 +187,9 @@ func (r *ledgerReapplication) buildCorrection(value controlValue) *pb.LedgerComm
 	if value.IsForAllLedgers {
 		change.LedgerCount = uint32(r.clusterLedgerCount)
 	}
-	return buildConfiguration(change)
+	command := buildConfiguration(change)
+	command.Reapplication = &pb.Reapplication{KeepsChangedControls: true}
+	return command
 }
 
 // classifyCorrections runs the corrections on state, counts them, and keeps those that are new.

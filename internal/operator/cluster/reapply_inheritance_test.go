@@ -25,6 +25,7 @@ func TestReapplyRestoresInheritedControls(t *testing.T) {
 	applyChanges(original, changes{
 		{Participant: "no-mandate", SelfLocking: new(true), EscrowCap: new(int64(50))},
 		{Participant: "changed-on-2", EscrowCap: new(int64(50))},
+		{Participant: "resumed", Suspended: new(true)},
 	})
 	addNodes(t, original.Access, newAddition(config.RoleLedger))
 	applyChanges(original, changes{
@@ -39,12 +40,13 @@ func TestReapplyRestoresInheritedControls(t *testing.T) {
 	restored, lossDirectory := restoreWithLossReport(t, original, backup, profile)
 	reapplyWrites(t, restored, lossDirectory, false)
 	applyChanges(restored, changes{{Participant: "suspended-again", Suspended: new(true)}})
+	applyChanges(restored, changes{{Participant: "resumed", Suspended: new(false), SelfLocking: new(true)}})
 	addNodes(t, restored.Access, newAddition(config.RoleLedger))
 	applyChanges(restored, changes{{Participant: "changed-on-2", EscrowCap: new(int64(3)), Ledgers: []uint32{2}}})
 	api := restored.NewOperatorClient()
 	expected := map[string]*pb.Account{
 		"no-mandate": {SelfLocking: true, EscrowCap: 50}, "changed-on-2": {EscrowCap: 3},
-		"suspended-on-1": {}, "suspended-again": {Suspended: true},
+		"suspended-on-1": {}, "suspended-again": {Suspended: true}, "resumed": {SelfLocking: true},
 	}
 	for _, expectedCount := range []int{3, 0} {
 		result := reapplyWrites(t, restored, lossDirectory, false)

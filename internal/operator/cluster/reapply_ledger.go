@@ -47,9 +47,9 @@ type ledgerReapplication struct {
 	corrections []*pb.LedgerCommand
 	// sharedChanges is the result of planSharedChanges. The simulation prepends those that are new to lastWrites.
 	sharedChanges []loggedChange
-	// controlHistory and newRestrictions cache readControlHistory and findNewRestrictions.
-	controlHistory  *controlHistory
-	newRestrictions map[controlKey]bool
+	// controlHistory and newValues cache readControlHistory and findNewValues.
+	controlHistory *controlHistory
+	newValues      map[controlKey][]controlValue
 	// suspensions are those in the file of an added ledger.
 	suspensions []*pb.ConfigureAccountCommand
 	// isInherited is keyed by line number, and has the values of pb.Reapplication.is_inherited.

@@ -24,8 +24,8 @@ const appliedMembersFileName = "reapplied-members.json"
 
 // The keys of appliedMembersFileName.
 const (
-	addMemberKind    = "add_member"
-	removeMemberKind = "remove_member"
+	addMemberKind    = registry.AddMemberKind
+	removeMemberKind = registry.RemoveMemberKind
 )
 
 func (a *Access) getAppliedMembersPath() string {
@@ -114,6 +114,7 @@ func (a *Access) reapplyRegistry(
 			},
 		},
 	}
+	rejectionsByKind := map[string]map[string]*pb.Error{}
 	for _, step := range steps {
 		step.pendingNames = subtractNames(step.pendingNames, appliedByKind[step.kind])
 		var rejections map[string]*pb.Error
@@ -139,6 +140,7 @@ func (a *Access) reapplyRegistry(
 				return err
 			}
 		}
+		rejectionsByKind[step.kind] = rejections
 		write := RejectedWrite{File: path, Kind: step.kind}
 		for range len(step.lostNames) - len(step.pendingNames) {
 			result.addResult(write, true, nil)
@@ -150,7 +152,7 @@ func (a *Access) reapplyRegistry(
 	if isDryRun {
 		return nil
 	}
-	return a.finishCalls(ctx, subtractNames(loss.CallKeys, members.callKeys))
+	return a.finishCalls(ctx, subtractNames(omitRejectedCalls(loss.CallKeys, rejectionsByKind), members.callKeys))
 }
 
 // predictRemovalErrors returns the first error, by name, of the simulated ledgers.

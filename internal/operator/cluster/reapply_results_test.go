@@ -1,7 +1,7 @@
 package cluster_test
 
 import (
-	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -158,7 +158,7 @@ func TestReapplyKeepsTheRequestIDsOfMemberCalls(t *testing.T) {
 	sendCalls(true)
 }
 
-func TestKnownIssueRepeatedAdditionAfterReapplyKeepsTheRemovalOfANameWithoutAnAccount(t *testing.T) {
+func TestRepeatedAdditionAfterReapplyKeepsTheRemovalOfANameWithoutAnAccount(t *testing.T) {
 	original := clustertest.Start(t, singleLedgerProfile...)
 	api, ctx := original.NewOperatorClient(), t.Context()
 	backup, _ := createBackup(t, original)
@@ -170,33 +170,53 @@ func TestKnownIssueRepeatedAdditionAfterReapplyKeepsTheRemovalOfANameWithoutAnAc
 	api = restored.NewOperatorClient()
 	requireNoError(t, dropResult(api.AddMember(ctx, addition)))
 	listed, err := api.ListMembers(ctx, &pb.ListMembersRequest{})
-	if listed.GetMemberCount() != 0 {
-		err = errors.New("bob is a member again")
+	if err != nil || listed.MemberCount != 0 {
+		t.Errorf("ListMembers = {%v}, %v; expected no member", listed, err)
 	}
-	knownissue.ExpectFailure(t, "a member again", err)
 }
 
-func TestKnownIssueRemovalThatReapplyRejectedCanBeRepeated(t *testing.T) {
+func TestRemovalThatReapplyRejectedCanBeRepeated(t *testing.T) {
+	requireNoError(t, checkRejectedCallsApply(t, func(api *client.Client) error {
+		return dropResult(api.AddMember(t.Context(), &pb.AddMemberRequest{Participant: "Bob", RequestId: "first"}))
+	}))
+}
+
+// The key of AddMembers has no registry.CallSubject, like those from a gateway of state-machine version 5.
+func TestKnownIssueCallWithoutASubjectThatReapplyRejectedCanBeRepeated(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected Bob and dave", checkRejectedCallsApply(t, func(api *client.Client) error {
+		return dropResult(api.AddMembers(t.Context(), &pb.AddMembersRequest{Participants: []string{"Bob", "dave"}, RequestId: "first"}))
+	}))
+}
+
+// checkRejectedCallsApply replaces "bob" by the removed "Bob" with addLookalike after a backup. It makes reapply reject
+// both changes, and then repeats their calls.
+func checkRejectedCallsApply(t *testing.T, addLookalike func(*client.Client) error) error {
+	t.Helper()
 	original := clustertest.Start(t, singleLedgerProfile...)
 	api, ctx := original.NewOperatorClient(), t.Context()
+	changeMembers(t, original, "Bob", "Bob")
 	requireNoError(t, dropResult(api.AddMembers(ctx, &pb.AddMembersRequest{Participants: []string{"bob", "dave"}})))
 	backup, _ := createBackup(t, original)
 	removal := &pb.RemoveMemberRequest{Participant: "bob", RequestId: "first"}
 	requireNoError(t, dropResult(api.RemoveMember(ctx, removal)))
+	requireNoError(t, addLookalike(api))
 	restored, lossDirectory := restoreWithLossReport(t, original, backup, singleLedgerProfile)
 	api = restored.NewOperatorClient()
 	requireNoError(t, dropResult(api.PostObligation(ctx,
 		&pb.PostObligationRequest{Ledger: 1, Debtor: "bob", Creditor: "dave", Id: "open", Amount: 1})))
-	if result := reapplyWrites(t, restored, lossDirectory, false); len(result.Rejected) != 1 {
-		t.Fatalf("result = %+v, expected the rejection of the removal", result)
+	if result := reapplyWrites(t, restored, lossDirectory, false); len(result.Rejected) != 2 {
+		t.Fatalf("result = %+v, expected the rejection of the removal and of the addition", result)
 	}
 	requireNoError(t, dropResult(api.CancelObligation(ctx,
 		&pb.CancelObligationRequest{Ledger: 1, Debtor: "bob", Id: "open", RequestId: "cancel"})))
-	removed, err := api.RemoveMember(ctx, removal)
-	if removed.GetDuplicate() {
-		err = errors.New("the removal is a duplicate, although this cluster has not applied it")
+	if removed, err := api.RemoveMember(ctx, removal); err != nil || removed.Duplicate {
+		t.Fatalf("RemoveMember = {%v}, %v; expected duplicate=false", removed, err)
 	}
-	knownissue.ExpectFailure(t, "is a duplicate", err)
+	requireNoError(t, addLookalike(api))
+	if names := listMemberNames(t, restored); !slices.Equal(names, []string{"Bob", "dave"}) {
+		return fmt.Errorf("members=%q, expected Bob and dave", names)
+	}
+	return nil
 }
 
 // restoreWithoutLedger2 is restoreWithLossReport after the loss of that ledger.

@@ -1,32 +1,30 @@
 package cluster_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
-func TestKnownIssueReapplyKeepsARemovalAfterARegistrysLoss(t *testing.T) {
+func TestReapplyKeepsARemovalAfterARegistrysLoss(t *testing.T) {
 	original := clustertest.Start(t, minimalProfile...)
 	backup, _ := createBackup(t, original)
-	change := &pb.ConfigureParticipantRequest{RequestId: "open", Participant: "removed", SelfLocking: new(true)}
-	requireNoError(t, dropResult(original.NewOperatorClient().ConfigureParticipant(t.Context(), change)))
-	changeMembers(t, original, "kept", "removed")
-	// The copy of the registry has the removal.
+	for _, name := range []string{"removed", "returned"} {
+		change := &pb.ConfigureParticipantRequest{RequestId: "open", Participant: name, SelfLocking: new(true)}
+		requireNoError(t, dropResult(original.NewOperatorClient().ConfigureParticipant(t.Context(), change)))
+		changeMembers(t, original, "kept", name)
+	}
+	// The copy of the registry has both removals.
 	rollBack := copyGroup(t, original, config.RoleCoordinator)
-	changeMembers(t, original, "lost", "")
+	changeMembers(t, original, "returned", "")
 	rollBack(false)
 
 	restored, lossDirectory := restoreWithLossReport(t, original, backup, minimalProfile)
 	reapplyWrites(t, restored, lossDirectory, false)
-	var err error
-	if names := listMemberNames(t, restored); slices.Contains(names, "removed") {
-		err = fmt.Errorf("members=%q, expected no removed member", names)
+	if names, expected := listMemberNames(t, restored), []string{"kept", "returned"}; !slices.Equal(names, expected) {
+		t.Errorf("members=%q, expected %q", names, expected)
 	}
-	knownissue.ExpectFailure(t, "expected no removed member", err)
 }

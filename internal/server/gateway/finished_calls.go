@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cervane/cervane/internal/settlement/registry"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -35,6 +36,18 @@ func (d *memberDirectory) finishCall(ctx context.Context, callKey string) *pb.Er
 		return nil
 	}
 	return newUnfinishedCallError(err)
+}
+
+// finishMemberCall is finishCall for a call that changes one member. With subject, "cluster reapply" can omit the
+// call's key if it cannot repeat that change.
+func (d *memberDirectory) finishMemberCall(ctx context.Context, subject registry.CallSubject) *pb.Error {
+	if subject.CallKey == "" {
+		return nil
+	}
+	if err := d.finishCall(ctx, subject.EncodeKey()); err != nil {
+		return err
+	}
+	return d.finishCall(ctx, subject.CallKey)
 }
 
 // readCallState is readTotals that also sets IsCallFinished for callKey.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/cervane/cervane/internal/settlement/registry"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -75,7 +76,7 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 		err = g.revokeRemovedMember(ctx, name, callKey, earlierTokens)
 	}
 	if err == nil {
-		err = g.members.finishCall(ctx, callKey)
+		err = g.members.finishMemberCall(ctx, registry.CallSubject{CallKey: callKey, Kind: registry.RemoveMemberKind, Name: name})
 	}
 	if err != nil {
 		return nil, pb.NewError(codeUnavailable, "the removal may be incomplete: %s", err.Message)

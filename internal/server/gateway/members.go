@@ -395,7 +395,8 @@ func (g *Gateway) AddMember(ctx context.Context, request *pb.AddMemberRequest) (
 	if err := g.members.resolveMember(ctx, addition); err != nil {
 		return nil, err
 	}
-	if err := g.members.finishCall(ctx, callKey); err != nil {
+	subject := registry.CallSubject{CallKey: callKey, Kind: registry.AddMemberKind, Name: request.Participant}
+	if err := g.members.finishMemberCall(ctx, subject); err != nil {
 		return nil, err
 	}
 	g.logAction(ctx, "member added", "participant", request.Participant)

@@ -9,6 +9,13 @@ import (
 // inheritedChangeVersion is the first that reads pb.Reapplication.is_inherited.
 const inheritedChangeVersion = 5
 
+// changedControlsVersion is the first that reads pb.Reapplication.keeps_changed_controls.
+const changedControlsVersion = 6
+
+// idChangedControls is a kind of used ID on an added ledger: a participant. Its digest is the controlSet that commands
+// have set since the inheritance.
+const idChangedControls = 'C'
+
 // controlSet is a bit set of an account's controls.
 type controlSet uint8
 
@@ -103,6 +110,31 @@ func (a *account) loadControls(source *pb.Account) {
 	a.allLedgerControls.setControl(controlSelfLocking, source.SelfLockingOnAllLedgers)
 	a.allLedgerControls.setControl(controlSuspended, source.SuspendedOnAllLedgers)
 	a.allLedgerControls.setControl(controlEscrowCap, source.EscrowCapOnAllLedgers)
+}
+
+func getPresentControls(command *pb.ConfigureAccountCommand) (controls controlSet) {
+	controls.setControl(controlSelfLocking, command.SelfLocking != nil)
+	controls.setControl(controlSuspended, command.Suspended != nil)
+	controls.setControl(controlEscrowCap, command.EscrowCap != nil)
+	return controls
+}
+
+// configureUnlessChanged is configureAccountOnce that implements pb.Reapplication.keeps_changed_controls.
+func (l *Ledger) configureUnlessChanged(command *pb.LedgerCommand) *pb.LedgerResult {
+	if l.version < changedControlsVersion || !l.inheritance.hasFinished {
+		return l.configureAccountOnce(command)
+	}
+	change := command.GetConfigureAccount()
+	key, controls := machine.NewIDKey(idChangedControls, "", change.Participant), uint64(getPresentControls(change))
+	changed, _ := l.history.GetID(key)
+	if command.GetReapplication().GetKeepsChangedControls() && changed.Digest&controls != 0 {
+		return &pb.LedgerResult{Duplicate: true}
+	}
+	result := l.configureAccountOnce(command)
+	if result.Error == nil && !result.Duplicate {
+		l.history.PutID(key, machine.IDRecord{Digest: changed.Digest | controls})
+	}
+	return result
 }
 
 // configureAccountOnce leaves ledger_count out of the request's digest, because a repetition may have another one.

@@ -253,7 +253,7 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 		return l.applyOnce(kind.Transfer.Payer, kind.Transfer.RequestId, command,
 			func() *pb.LedgerResult { return l.transferFunds(kind.Transfer) })
 	case *pb.LedgerCommand_ConfigureAccount:
-		return l.configureAccountOnce(command)
+		return l.configureUnlessChanged(command)
 	case *pb.LedgerCommand_AnnounceLedger:
 		return l.announceLedger(kind.AnnounceLedger)
 	case *pb.LedgerCommand_InheritControls:
