@@ -19,15 +19,19 @@ A rotation deletes the stale `ca-next.key`, and refuses mismatched token keys un
 
 **Rejected.** Deleting `ca-next.key` last leaves the false error for a command that is killed while it waits for the nodes to reload.
 
-**Cost.** Between `switch` and `remove`, another `switch` succeeds, with the same signer. An interrupted replacement of an expired
-authority is completed by the documented plain `rotate`, which names `ca.pem` but does not say again that the authority was replaced.
+**Cost.** Between `switch` and `remove`, another `switch` succeeds, with the same signer.
 
 **Tests.** `TestInterruptedAuthorityStepIsRepeatable`, `TestAdditionGeneratesAuthorityAfterInterruptedExpiryReplacement` and
 `TestRotationRefusesMismatchedTokenKeys`.
 
-## Still open
+## An expired authority
 
-If `--authority switch` has replaced an expired authority and is interrupted before the nodes' certificates, its repetition fails with "the
-previous step is not complete", although the manual says to repeat the step. A plain `rotate` then completes it
-(`TestKnownIssueInterruptedSwitchOfAnExpiredAuthorityIsRepeatable`). Not tried: `ReplaceExpiredAuthority` can also report a replacement
-while the admin's certificate is from an authority that the bundle lacks or that has expired. That would repeat the notice too.
+**Symptom.** If `--authority switch` had replaced an expired authority and was interrupted before the nodes' certificates, its repetition failed with
+"the previous step is not complete". A plain `rotate` completed it, but did not say that clients need the new `ca.pem`.
+
+**Fix.** The file `credentials/authority-replaced` exists from before the replacement until the rotation has finished. Meanwhile every `rotate`
+completes that rotation, whatever its `--authority`, and prints the notice.
+
+**Rejected.** Comparing the certificates with the authority misses a command that is killed while it waits for the nodes to reload.
+
+**Test.** `TestInterruptedSwitchOfAnExpiredAuthorityIsRepeatable`.

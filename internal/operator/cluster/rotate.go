@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/cervane/cervane/internal/base/atomicfile"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
@@ -55,14 +57,33 @@ func loadAdminCredentials(directory string) (*auth.Credentials, error) {
 	return auth.LoadCredentials(directory)
 }
 
+// replacementMarkerName is a file among the operator's credentials. It exists from the replacement of an expired
+// authority until RotateCredentials has finished.
+const replacementMarkerName = "authority-replaced"
+
+func (l layout) getReplacementMarkerPath() string {
+	return filepath.Join(l.getOperatorCredentials(), replacementMarkerName)
+}
+
+func (l layout) hasReplacementMarker() bool {
+	_, err := os.Stat(l.getReplacementMarkerPath())
+	return err == nil
+}
+
 // ReplaceExpiredAuthority makes a cluster whose authority has expired accessible
 // to Open. The caller then renews the nodes' certificates with RotateCredentials.
+// Until that has finished, a repetition also sets isReplaced.
 func ReplaceExpiredAuthority(path string) (isReplaced bool, err error) {
-	authority, err := auth.LoadAuthority(locateLayout(path).getOperatorCredentials())
+	layout := locateLayout(path)
+	authority, err := auth.LoadAuthority(layout.getOperatorCredentials())
+	if err == nil && authority.IsExpired() {
+		err = atomicfile.Write(layout.getReplacementMarkerPath(), nil)
+	}
 	if err != nil {
 		return false, err
 	}
-	return authority.ReplaceIfExpired()
+	_, err = authority.ReplaceIfExpired()
+	return err == nil && layout.hasReplacementMarker(), err
 }
 
 // GetCertificateExpiry returns when the certificates that were last written expire.
@@ -100,6 +121,9 @@ func (a *Access) RotateCredentials(ctx context.Context, step AuthorityStep, repl
 	}
 	if !a.layout.hasHosts() {
 		a.waitForLocalReload(ctx)
+	}
+	if err := os.Remove(a.layout.getReplacementMarkerPath()); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return nil
 }
@@ -180,7 +204,7 @@ func (a *Access) advanceAuthority(ctx context.Context, authority *auth.Authority
 		return authority.AddSuccessor()
 	case AuthoritySwitch:
 		// Without a successor, a second authority is the signer's predecessor.
-		if totalCount > 1 && errors.Is(successorErr, fs.ErrNotExist) {
+		if (totalCount > 1 || a.layout.hasReplacementMarker()) && errors.Is(successorErr, fs.ErrNotExist) {
 			return nil
 		}
 		advance = func() error { return a.switchToSuccessor(authority) }

@@ -6,19 +6,24 @@ import (
 
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // "cluster rotate --authority switch" finds an expired authority, replaces it, and ends before RotateCredentials.
-func TestKnownIssueInterruptedSwitchOfAnExpiredAuthorityIsRepeatable(t *testing.T) {
+func TestInterruptedSwitchOfAnExpiredAuthorityIsRepeatable(t *testing.T) {
 	directory := t.TempDir()
 	started := clustertest.StartInDirectory(t, directory, minimalProfile...)
 	requireNoError(t, started.RotateCredentials(t.Context(), cluster.AuthorityAdd, false))
 	setAuthorityExpiry(t, directory, time.Now().Add(-time.Minute))
-	requireNoError(t, dropResult(cluster.ReplaceExpiredAuthority(started.ClusterFile)))
+	expectReplacement := func(expected bool) {
+		t.Helper()
+		if isReplaced, err := cluster.ReplaceExpiredAuthority(started.ClusterFile); err != nil || isReplaced != expected {
+			t.Errorf("ReplaceExpiredAuthority = %t, %v; expected %t", isReplaced, err, expected)
+		}
+	}
+	expectReplacement(true)
 
-	repetitionErr := started.RotateCredentials(t.Context(), cluster.AuthoritySwitch, false)
-	requireNoError(t, started.RotateCredentials(t.Context(), cluster.AuthorityKeep, false))
+	expectReplacement(true)
+	requireNoError(t, started.RotateCredentials(t.Context(), cluster.AuthoritySwitch, false))
 	clustertest.WaitUntil(t, func() error { return started.CheckCredentialsLoaded(t.Context()) })
-	knownissue.ExpectFailure(t, "the previous step is not complete", repetitionErr)
+	expectReplacement(false)
 }
