@@ -40,6 +40,13 @@ which last until 2042.
 
 ## Still open
 
-`TestKnownIssueRestoreWithAClockJustPastAnEarlierOneSkipsUndoneCursors` shows the clock just past the earlier log's start. Not tried: let
-`chooseFirstIndex` also add its margin if the clock is within `maxClockError` past the recorded index. That covers 6 million entries; any
-length needs the margin at every second restore.
+`TestKnownIssueRestoreWithAClockJustPastAnEarlierOneSkipsUndoneCursors` shows the clock just past the earlier log's start.
+
+**Attempts.** Both passed that test:
+
+1. `chooseFirstIndex` also added its margin of 2^36 if the clock was under a minute past the recorded index.
+2. It started at least 6 million entries, which is one minute, after the recorded index.
+
+Each put the second of two restores with right clocks ahead of the time. A restore of another backup 29 s later then started below that log, by 8 days
+of indexes and by 30 s (`TestRestoreOfAnotherBackupFollowsTwoRestoresWithRightClocks`). That trades a fault with a wrong clock for one with right clocks,
+so neither was kept. A right clock one second after a restore gives the same inputs as a slow one that shows that time, so no rule treats them differently.

@@ -19,3 +19,13 @@ func TestKnownIssueRestoreWithAClockJustPastAnEarlierOneSkipsUndoneCursors(t *te
 	}
 	knownissue.ExpectFailure(t, "expected more than the undone cursor", err)
 }
+
+// A margin for the second restore would put its log ahead of the clock, which is all that the third one has.
+func TestRestoreOfAnotherBackupFollowsTwoRestoresWithRightClocks(t *testing.T) {
+	directory := t.TempDir()
+	restoreWithClock(t, directory, backupTime)
+	undoneCursor := restoreWithClock(t, directory, backupTime.Add(time.Second))
+	if firstIndex := restoreWithClock(t, t.TempDir(), backupTime.Add(30*time.Second)); firstIndex <= undoneCursor {
+		t.Errorf("first_index=%d, expected more than the undone cursor=%d", firstIndex, undoneCursor)
+	}
+}
