@@ -15,12 +15,20 @@ earlier members.
 
 **Not kept.** A copy of the cache on the gateway's disk would miss whoever was added while that gateway was down.
 
-**Cost.** One used ID on each ledger for each member that no deposit has added, and one ledger's commit in `AddMember`. A
-note expires after `id_retention`, so a member who has had no account for that long needs the registry again.
+**Cost.** One used ID on each ledger for each member that no deposit has added, and one ledger's commit in `AddMember`.
 
 **Tests.** `TestAdditionOfRemovedNameInvalidatesCaches` and `TestNewGatewayKnowsEveryMemberWithoutRegistry`.
 
-## Still open
+## The notes expired
 
-`TestKnownIssueMemberNoteOutlastsIDRetention` shows the note's expiry on a ledger. Not tried: exempt the notes from the expiry of used IDs,
-or have a gateway renew them.
+**Symptom.** A note expired after `id_retention`, so a member who had had no account for that long needed the registry again.
+
+**Fix.** Each gateway notes all members again at every multiple of a quarter of `id_retention` on its wall clock, at up to 1,000 names a second.
+From version 6 on, a repeated note restarts its retention.
+
+**Rejected.** Notes in the ledgers' state would take memory for every member on every ledger.
+
+**Cost.** Four used IDs for each member and gateway in each `id_retention`, on every ledger. A note can still expire if three renewals in a row
+are missed, because no gateway runs at those times or shard 1 is down throughout: 300 days by default.
+
+**Tests.** `TestRenewedMemberNoteOutlastsIDRetention` and `TestGatewayRenewsMemberNotes`.

@@ -115,6 +115,7 @@ func (g *Gateway) runBackgroundTasks(ctx context.Context) {
 	tasks.Go(func() { g.confirmRevocationsPeriodically(ctx) })
 	tasks.Go(func() { g.advanceClosesPeriodically(ctx) })
 	tasks.Go(func() { g.members.pollMembers(ctx) })
+	tasks.Go(func() { g.renewNotesPeriodically(ctx) })
 	tasks.Go(func() { g.openAddedLedgers(ctx) })
 	tasks.Go(func() { g.recordTokensPeriodically(ctx) })
 	tasks.Go(func() { g.saveQuotasPeriodically(ctx) })

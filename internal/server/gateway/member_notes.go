@@ -3,9 +3,19 @@ package gateway
 import (
 	"context"
 	"slices"
+	"time"
 
+	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// noteRenewalCount is the number of renewals in one id_retention, so that a note outlasts two missed ones.
+	noteRenewalCount = 4
+	// A ledger may read a file for each name, so a renewal sends renewedNameCount of them in each noteRenewalDelay.
+	renewedNameCount = 100
+	noteRenewalDelay = 100 * time.Millisecond
 )
 
 // noteMembers tells the ledgers that names, except the empty ones, were members at removalSequence. A gateway that
@@ -46,4 +56,34 @@ func (d *memberDirectory) cacheNotedMembers(ctx context.Context, names []string)
 		}
 		return err
 	})
+}
+
+// renewNotesPeriodically keeps the notes from expiring. Its schedule follows the wall clock, so that a restart neither
+// postpones nor repeats a renewal.
+func (g *Gateway) renewNotesPeriodically(ctx context.Context) {
+	for {
+		settings := g.config.GetSettings()
+		if !wait.SleepUntilMultiple(ctx, max(settings.IDRetention, settings.HistoryRetention)/noteRenewalCount) {
+			return
+		}
+		g.members.renewNotes(ctx)
+	}
+}
+
+// renewNotes notes every member again. It waits for the registry until ctx ends.
+func (d *memberDirectory) renewNotes(ctx context.Context) {
+	notePage := func(page *pb.RegistryResult) *pb.Error {
+		for names := range slices.Chunk(page.Members, renewedNameCount) {
+			d.noteMembers(ctx, page.RemovalSequence, names)
+			if !wait.SleepUnlessDone(ctx, noteRenewalDelay) {
+				return d.host.convertError(ctx.Err())
+			}
+		}
+		return nil
+	}
+	for nextIndex := uint32(0); ; {
+		if d.readMembers(ctx, &nextIndex, notePage) == nil || !wait.SleepUnlessDone(ctx, memberPollInterval) {
+			return
+		}
+	}
 }

@@ -18,21 +18,20 @@ func TestKnownIssueExpiredIDIsNewAfterAGatewaysLateMarker(t *testing.T) {
 }
 
 // A gateway without the registry knows a member that has no account only by its note.
-func TestKnownIssueMemberNoteOutlastsIDRetention(t *testing.T) {
-	f, notes := newFixture(t), &pb.MemberNotes{Names: []string{"no-account"}}
+func TestRenewedMemberNoteOutlastsIDRetention(t *testing.T) {
+	f, notes := newFixture(t), &pb.MemberNotes{Names: []string{"no-account"}, RemovalSequence: 2}
 	request := &pb.LedgerRequest{Commands: []*pb.LedgerCommand{{Kind: &pb.LedgerCommand_NoteMembers{NoteMembers: notes}}}}
 	f.applyEntry(machine.Request{Caller: machine.RoleGateway, Payload: pb.Encode(request)})
-	checkNote := func() error {
-		result := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_MemberNotes{MemberNotes: notes}})
-		if len(result.MemberNotes) != 1 {
-			return fmt.Errorf("note_count=%d, expected 1", len(result.MemberNotes))
-		}
-		return nil
-	}
 	f.expireAllHistory()
-	require.NoError(t, checkNote())
-	f.history.ExpireIDs(f.timeMS)
-	knownissue.ExpectFailure(t, "note_count=0", checkNote())
+	horizonMS := f.timeMS - 1000
+	notes.RemovalSequence = 1
+	f.applyEntry(machine.Request{Caller: machine.RoleGateway, Payload: pb.Encode(request)})
+	f.expireAllHistory()
+	f.history.ExpireIDs(horizonMS)
+	found := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_MemberNotes{MemberNotes: notes}}).MemberNotes
+	if len(found) != 1 || found[0].RemovalSequence != 2 {
+		t.Errorf("notes=%v, expected one with removal_sequence=2", found)
+	}
 }
 
 // A gateway takes a single result for the pair's only debt of the period.
