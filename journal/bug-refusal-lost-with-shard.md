@@ -15,7 +15,18 @@ marker on the cycle's own ledgers, whose reason the shard adopts if one of them 
 
 **Cost.** Such a refusal takes one commit longer, and stores a marker on each ledger. After a loss, each client's cycle waits for one
 batched read. Any ledger that falls silent delays both until it counts as unavailable, about 3 s. One that answers only status queries
-delays them by 10 s. The effect on throughput was not measured.
+delays them by 10 s.
+
+One run of each build on real processes, on a shared machine, with batches of 300 submissions:
+
+| Batch | 66b26493 | With the fix |
+|---|---|---|
+| First use, with the only ledger down | `REFUSED` in 2.2 s | `REFUSED` in 2.4 s |
+| Its repetition after the loss | `SETTLED` | `REFUSED` |
+| Reuse of settled IDs on other ledgers | `SETTLED` | `ID_CONFLICT` in 30 s |
+| Repetition of those IDs' first use | `ID_CONFLICT` | `SETTLED` |
+| 5,000 new cycles | 0.9 s | 1.1 s |
+| New cycles, just after another ledger is paused | 0.4 s | 3.6 s |
 
 **Tests.** `other_ledgers_test.go` in `internal/settlement/coordinator`. It replaces two expected failures whose simulated shard was rolled
 back without an acceptance, which a real group does not serve. `TestRefusalWithoutALedgerIsReadFromTheOtherLedgers` and
