@@ -172,6 +172,9 @@ func (f *Finder) applyLeg(paid debt, e *event) {
 			f.congestion.observedClaimCount++
 		}
 	}
+	if hop == 0 {
+		f.followForeignLeg(paid.getPayer(), change.committed)
+	}
 	if change != (figureChange{}) || e.kind == kindLegClaimed {
 		f.queueChange(paid, e, change)
 	}

@@ -1,7 +1,10 @@
 package finder
 
 import (
+	"cmp"
+	"maps"
 	"math/bits"
+	"slices"
 
 	"github.com/cervane/cervane/internal/netting/advice"
 	"github.com/cervane/cervane/internal/netting/graph"
@@ -57,6 +60,75 @@ func (f *Finder) addExposure(account graph.Account, amount int64) {
 	limits := f.getLimits(account)
 	limits.exposure += amount
 	f.setLimits(account, limits)
+}
+
+// inheritedExposure counts as exposure the legs that are open at a takeover, because their cycles may await a
+// participant's lock. Their routes are unknown, and so it also counts every other submitter's leg until expiresAtMS.
+type inheritedExposure struct {
+	// amounts is nil outside that period.
+	amounts     map[graph.Account]int64
+	expiresAtMS int64
+	// scannedLedgers is empty in a standby.
+	scannedLedgers graph.LedgerSet
+}
+
+// updateInheritedExposure starts a period of CycleTimeout at a takeover, and when an active finder has loaded a ledger.
+func (f *Finder) updateInheritedExposure() {
+	state, activeLedgers := &f.takeover.exposure, f.loadedLedgers
+	if !f.isActive {
+		activeLedgers = 0
+	}
+	isChanged := state.scannedLedgers != activeLedgers
+	if !isChanged && (state.amounts == nil || f.nowMS < state.expiresAtMS) {
+		return
+	}
+	previous := state.amounts
+	*state = inheritedExposure{expiresAtMS: f.nowMS + f.config.CycleTimeout.Milliseconds(), scannedLedgers: activeLedgers}
+	if isChanged && f.isActive && len(f.participants.selfLocking) > 0 {
+		state.amounts = f.sumForeignLegs()
+	}
+	// The order of the searches must not depend on that of a map.
+	accounts := slices.AppendSeq(slices.Collect(maps.Keys(previous)), maps.Keys(state.amounts))
+	slices.SortFunc(accounts, func(left, right graph.Account) int {
+		return cmp.Or(cmp.Compare(left.Participant, right.Participant), cmp.Compare(left.Ledger, right.Ledger))
+	})
+	for _, account := range slices.Compact(accounts) {
+		f.addExposure(account, state.amounts[account]-previous[account])
+		f.publishAccount(account)
+	}
+}
+
+// sumForeignLegs returns the accounts' committed funds, less those of this finder's open cycles.
+func (f *Finder) sumForeignLegs() map[graph.Account]int64 {
+	ownAmounts, amounts := map[graph.Account]int64{}, map[graph.Account]int64{}
+	for index := range f.cycles.records.GetLength() {
+		record := f.cycles.records.Get(index)
+		committedHops := record.cashHops & record.openHops
+		if record.isLocked {
+			committedHops &^= record.roundedHops
+		}
+		for hopIndex := range committedHops.listHops() {
+			ownAmounts[record.getDebt(hopIndex).getPayer()] += record.amount
+		}
+	}
+	for ledger := range graph.Ledger(len(f.ledgers)) {
+		for participant := range int32(f.graph.GetParticipantCount()) {
+			account := graph.Account{Participant: participant, Ledger: ledger}
+			if committed := f.getAccount(account).committed; committed > 0 && committed > ownAmounts[account] {
+				amounts[account] = committed - ownAmounts[account]
+			}
+		}
+	}
+	return amounts
+}
+
+// followForeignLeg adds the change of committed funds by a leg that is not in one of this finder's open cycles.
+func (f *Finder) followForeignLeg(account graph.Account, change int64) {
+	if amounts := f.takeover.exposure.amounts; amounts != nil && change != 0 {
+		change = max(change, -amounts[account])
+		amounts[account] += change
+		f.addExposure(account, change)
+	}
 }
 
 // assessRisk returns the hops of route whose payers' funds another payer could

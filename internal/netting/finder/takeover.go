@@ -26,6 +26,7 @@ type takeoverState struct {
 	updatedAtMS int64
 	// isAtHubs enables sweeps until the lag is gone. By then their own estimates have samples.
 	isAtHubs bool
+	exposure inheritedExposure
 }
 
 // updateLag lets the lag grow in a standby, and shrink in an active finder.
