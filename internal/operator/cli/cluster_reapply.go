@@ -23,7 +23,8 @@ func newClusterReapplyCommand() *cobra.Command {
 Each ledger's writes keep their order and their IDs, so neither a second run nor
 a member's own retry applies one twice. Cycles are not repeated: the finder nets
 their debts again. A write that its ledger would now reject is listed and not sent,
-so that a later run can apply it; the command then exits with 1.
+so that a later run can apply it; the command then exits with 1. Until then, the
+debts on which cycles could spend that write's funds are held.
 
 The writes first run on a temporary copy of each ledger, in DIRECTORY.`,
 		Example: "  cervane cluster reapply restore-loss --cluster restored --dry-run",
@@ -58,6 +59,11 @@ func writeReapplyResult(writer io.Writer, result *cluster.ReapplyResult, isDryRu
 			location += fmt.Sprintf(", line %d", write.Line)
 		}
 		fmt.Fprintf(writer, "%s: %s is rejected: %s.\n", location, write.Kind, write.Cause)
+	}
+	if len(result.HeldDebts) > 0 {
+		fmt.Fprintf(writer, "Debts on hold, so that no cycle spends the funds of those writes: %d; --json lists them. "+
+			"Repeat the command once the cycles have settled. If a write cannot be funded, "+
+			"\"cervane obligation release\" ends a hold.\n", len(result.HeldDebts))
 	}
 	writeUnknownLoss(writer, result.Loss)
 	if len(result.DifferingSettings) > 0 {

@@ -41,6 +41,8 @@ type ReapplyResult struct {
 	Loss         Loss                   `json:"loss"`
 	CountsByKind map[string]WriteCounts `json:"counts_by_kind"`
 	Rejected     []RejectedWrite        `json:"rejected"`
+	// HeldDebts lists the debts that are held so that no cycle spends the funds of a rejected write.
+	HeldDebts []HeldDebt `json:"held_debts,omitempty"`
 	// DifferingSettings lists the previous cluster's settings that this one does not have, as "KEY=VALUE".
 	DifferingSettings []string `json:"differing_settings"`
 }
@@ -122,7 +124,8 @@ func (a *Access) ReapplyWrites(ctx context.Context, directory string, isDryRun b
 				IsAdded: int(id) > a.Config.Settings.GetInitialLedgerCount(),
 			},
 			group: group, directory: directory, writeCount: report.WriteCounts[id],
-			isAdded: int(id) > origin.countLedgers(), isAnyPaused: pausedCount > 0,
+			decimalPlaces: a.Config.Settings.GetLedger(id).Decimals,
+			isAdded:       int(id) > origin.countLedgers(), isAnyPaused: pausedCount > 0,
 			removedNames: report.Registry.RemovedMembers, clusterLedgerCount: a.Config.Settings.LedgerCount,
 		})
 	}
@@ -160,6 +163,7 @@ func (a *Access) ReapplyWrites(ctx context.Context, directory string, isDryRun b
 	}
 	for _, reapplied := range ledgers {
 		result.Rejected = append(result.Rejected, reapplied.result.Rejected...)
+		result.HeldDebts = append(result.HeldDebts, reapplied.result.HeldDebts...)
 		for kind, counts := range reapplied.result.CountsByKind {
 			result.addCounts(kind, counts)
 		}

@@ -64,19 +64,13 @@ func (r *ledgerReapplication) planHolds(
 		if present.GetState() != pb.ObligationState_OBLIGATION_STATE_OPEN || present.HeldByDebtor == isHeld {
 			continue
 		}
-		hold := &pb.HoldObligationCommand{
-			RequestId: "reapply-" + rand.Text(), Debtor: key.debtor, Id: key.id, Party: key.debtor, Held: isHeld,
-			Operator: reapplyActor.Subject,
-		}
+		holdID := ""
 		if isHeld {
 			// A hold that somebody has released is not placed again, until a further write of its debt applies.
-			hold.RequestId = fmt.Sprintf("reapply-hold-%s-%d-%x", r.config.ClusterID, last.rejectedLine,
+			holdID = fmt.Sprintf("reapply-hold-%s-%d-%x", r.config.ClusterID, last.rejectedLine,
 				xxhash.Sum64String(last.requestID))
 		}
-		command := &pb.LedgerCommand{
-			Kind:          &pb.LedgerCommand_HoldObligation{HoldObligation: hold},
-			Reapplication: &pb.Reapplication{AwaitedRequestId: last.requestID},
-		}
+		command := buildHoldChange(key, holdID, last.requestID)
 		result, err := state.execute(command)
 		if err != nil {
 			return nil, err
@@ -86,4 +80,16 @@ func (r *ledgerReapplication) planHolds(
 		}
 	}
 	return commands, nil
+}
+
+// buildHoldChange returns the debtor's hold for awaitedID, or its release if holdID is empty.
+func buildHoldChange(key obligationKey, holdID, awaitedID string) *pb.LedgerCommand {
+	hold := &pb.HoldObligationCommand{
+		RequestId: cmp.Or(holdID, "reapply-"+rand.Text()), Debtor: key.debtor, Id: key.id, Party: key.debtor,
+		Held: holdID != "", Operator: reapplyActor.Subject,
+	}
+	return &pb.LedgerCommand{
+		Kind:          &pb.LedgerCommand_HoldObligation{HoldObligation: hold},
+		Reapplication: &pb.Reapplication{AwaitedRequestId: awaitedID},
+	}
 }

@@ -35,11 +35,13 @@ type ledgerReapplication struct {
 	group      *replica.Client
 	directory  string
 	writeCount int
+	// decimalPlaces is that of the ledger's amounts in legs.csv.
+	decimalPlaces int
 	// resumeCommand is nil unless the ledger's payments are still suspended.
 	resumeCommand *pb.LedgerCommand
 	// isNew is indexed by line number less one, and is true for each write that the copy has applied.
 	isNew []bool
-	// holdChanges is the result of planHolds.
+	// holdChanges has the results of planHolds and planFundsHolds.
 	holdChanges []*pb.LedgerCommand
 	// firstWrites and lastWrites are the commands of planExtraWrites. The simulation keeps those that are new.
 	firstWrites, lastWrites []*pb.LedgerCommand
@@ -147,6 +149,7 @@ func (r *ledgerReapplication) classifyRun(ctx context.Context, state ledgerCopy)
 // cancellation would write off the part that a rejected payment should have settled.
 func (r *ledgerReapplication) classifyWrites(ctx context.Context, state ledgerCopy) error {
 	rejectedLines, restrictions := map[obligationKey]int{}, map[obligationKey]restriction{}
+	debits := newDebitIndex()
 	isSuperseded, err := r.findSupersededLines(state)
 	if err != nil {
 		return err
@@ -166,6 +169,7 @@ func (r *ledgerReapplication) classifyWrites(ctx context.Context, state ledgerCo
 		isNew := result.Error == nil && !result.Duplicate
 		r.isNew = append(r.isNew, isNew)
 		r.result.addWrite(r.getPath(), lineNumber, command, result)
+		debits.addWrite(command, result)
 		if requestID := getRestrictionID(command); requestID != "" {
 			restrictions[key] = restriction{requestID, lineNumber, rejectedLines[key]}
 		}
@@ -174,6 +178,11 @@ func (r *ledgerReapplication) classifyWrites(ctx context.Context, state ledgerCo
 	if err == nil {
 		r.holdChanges, err = r.planHolds(state, restrictions)
 	}
+	if err != nil {
+		return err
+	}
+	fundsHolds, err := r.planFundsHolds(ctx, state, debits, restrictions)
+	r.holdChanges = append(r.holdChanges, fundsHolds...)
 	return err
 }
 
