@@ -42,6 +42,12 @@ count, whereas an inquiry costs nothing until a swap is held. A missing lock rep
 small query a second, and every 2 s asks about each swap that it holds. The audit and the black-box check accept a guarded refund from the first timeout on, instead of from the leg's own. A
 ledger looks at each escrow past its first timeout with each relay.
 
+**A replaced check.** An independent check, `outage_beyond_the_limit`, stopped the last escrow's ledger for 50 s from 1 s before the final
+timeout, and expected a timely outcome and a late, flagged refund. That refund now commits 28 s before the final timeout, so nothing is late
+or flagged. `TestOutageAtTheFinalTimeoutKeepsTheOutcomeAndFlagsALateRefund` replaces it in the simulation. It runs the same outage twice, once
+after a partition that keeps the escrow held. Both runs require `REFUNDED` 28 s after the final timeout. The second requires a late refund with
+`awaited_ledgers` and its commit time as `released_at_ms`, and fails without the call of `flagIfOverdue`.
+
 ## What no protocol can fix
 
 A ledger without a quorum commits nothing, so its own escrows are late if it is down for long enough.
