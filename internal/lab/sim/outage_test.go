@@ -31,6 +31,8 @@ type outageCase struct {
 	start, length time.Duration
 	// mayFollowRefunds permits a start at which no escrow is held.
 	mayFollowRefunds bool
+	// isFromFinalTimeout makes start relative to the final timeout on the clock of ledger.
+	isFromFinalTimeout bool
 }
 
 func buildOutageOverrides(slowClock uint32) []string {
@@ -70,7 +72,11 @@ func (c outageCase) measureLateness(t *testing.T) (release, outcome time.Duratio
 		}
 		reported, terms := p.lockWithoutShard(c.unlockedLedger)
 		target := p.ledgers[c.ledger-1]
-		p.runFor(max(p.getFirstTimeout(terms, c.slowClock)+c.start-p.getWallTime(), 0))
+		origin := p.getFirstTimeout(terms, c.slowClock)
+		if c.isFromFinalTimeout {
+			origin = time.Duration(swap.GetFinalTimeoutMS(terms))*time.Millisecond - target.config.ClockSkew
+		}
+		p.runFor(max(origin+c.start-p.getWallTime(), 0))
 		if !p.hasHeldEscrow() && !c.mayFollowRefunds {
 			p.failRun("script", "no leg is LOCKED at the start of outage=%+v, expected a held escrow", c)
 		}
@@ -147,11 +153,15 @@ func listOutageCases(starts []time.Duration, unlockedLedgers []uint32, length ti
 }
 
 func TestBoundsHoldThroughTheDocumentedOutage(t *testing.T) {
-	// The starts are the first timeout on each clock, and the end of the last escrow.
+	// The starts are the first timeout on each clock, the end of the last escrow, and 300 ms before the final timeout.
 	cases := listOutageCases([]time.Duration{-4 * time.Second, 0}, []uint32{0}, documentedOutage)
 	latestStarts := map[uint32]time.Duration{1: measureLatestStart(t, 1), 2: measureLatestStart(t, 2)}
 	for _, testCase := range listOutageCases([]time.Duration{0}, []uint32{0}, documentedOutage) {
 		testCase.start = latestStarts[testCase.slowClock]
+		cases = append(cases, testCase)
+	}
+	for _, testCase := range listOutageCases([]time.Duration{-300 * time.Millisecond}, []uint32{0}, documentedOutage) {
+		testCase.isFromFinalTimeout, testCase.mayFollowRefunds = true, true
 		cases = append(cases, testCase)
 	}
 	for _, testCase := range cases {
