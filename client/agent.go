@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -207,7 +208,10 @@ func (a *Agent) startAction(cycleID string) func(context.Context) {
 			Payer: a.config.Participant, SubmissionId: leg.Terms.SubmissionId,
 		}
 		return func(ctx context.Context) {
-			err := a.slots.runCall(ctx, request.Ledger, func() error {
+			err := a.slots.runCall(ctx, request.Ledger, func(ctx context.Context) error {
+				if incoming, outgoing := a.getLegStates(cycle); max(incoming, outgoing) > pb.LegLocked {
+					return errLegEnded
+				}
 				_, err := a.client.LockLeg(ctx, request)
 				return err
 			})
@@ -220,7 +224,10 @@ func (a *Agent) startAction(cycleID string) func(context.Context) {
 			Ledger: leg.Leg.Ledger, Secret: cycle.secret, SubmissionId: leg.Terms.SubmissionId,
 		}
 		return func(ctx context.Context) {
-			err := a.slots.runCall(ctx, request.Ledger, func() error {
+			err := a.slots.runCall(ctx, request.Ledger, func(ctx context.Context) error {
+				if incoming, _ := a.getLegStates(cycle); incoming > pb.LegLocked {
+					return errLegEnded
+				}
 				_, err := a.client.ClaimLeg(ctx, request)
 				return err
 			})
@@ -230,9 +237,15 @@ func (a *Agent) startAction(cycleID string) func(context.Context) {
 	return nil
 }
 
+func (a *Agent) getLegStates(cycle *agentCycle) (incoming, outgoing pb.LegState) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return getLegState(cycle.incoming), getLegState(cycle.outgoing)
+}
+
 // finishAction clears started if the call got no final answer, so that it is made again.
 func (a *Agent) finishAction(ctx context.Context, action, cycleID string, started *bool, err error) {
-	if err == nil {
+	if err == nil || errors.Is(err, errLegEnded) {
 		return
 	}
 	if ctx.Err() == nil {

@@ -6,9 +6,9 @@ func TestEveryLedgerGetsASlotWhileAllOthersAreDead(t *testing.T) {
 	slots, totalCount := newCallSlots(), 0
 	for ledger := range uint32(reservedSlotCount) {
 		for range maxAgentCalls {
-			slots.requestSlot(ledger)
+			slots.requestSlot(ledger, func() {})
 		}
-		runningCount := slots.byLedger[ledger].runningCount
+		runningCount := slots.byLedger[ledger].running.Len()
 		if expected := max((maxAgentCalls-reservedSlotCount)>>(ledger+1), 1); runningCount < expected {
 			t.Errorf("ledger=%d has %d slots, expected at least %d", ledger, runningCount, expected)
 		}

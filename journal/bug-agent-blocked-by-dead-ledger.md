@@ -9,6 +9,6 @@
 **Fix.** The handler never waits. Each call waits for a slot itself, and one ledger gets at most half of those that the other
 ledgers leave. Each ledger also has one reserved slot. A first fix gave a ledger half of all slots; a review noted that two dead ledgers took both halves.
 
-**Cost.** One ledger has 2,016 concurrent locks instead of 4,096. Each dead ledger with that many calls can halve the rest, until its calls time out.
+**Cost.** One ledger has 2,016 concurrent locks instead of 4,096. Each dead ledger with that many calls can halve the rest, until it is [throttled](bug-agent-starved-by-many-dead-ledgers.md).
 
 **Tests.** `TestDeadLedgerHoldsNoLockOnAnother`, `TestTwoDeadLedgersHoldNoLockOnAnother` and `TestEveryLedgerGetsASlotWhileAllOthersAreDead`.
