@@ -24,7 +24,7 @@ From version 6 the ledger finds the oldest debt itself, without a new index: eac
 debtor's pairs merges them. It pays the older debts before a listed one, and skips the debtor after 10,000 such payments in a command.
 It also refuses a command while over 20,000 debts that fell due at once are still being marked, since those looked blocked.
 
-**Cost.** Each command reads the pairs of its funded debtors. These are single runs with a million debts, in one process on a busy machine:
+**Cost.** Each command reads the pairs of its funded debtors. These are single runs with a million debts and the first limit of a million reads, in one process on a busy machine:
 
 | Debts | Payment phase before | After | Longest command after |
 |---|---|---|---|
@@ -36,6 +36,6 @@ It also refuses a command while over 20,000 debts that fell due at once are stil
 
 ## Still open
 
-That cost is quadratic in a dense ledger, and would stall one with 25 million debts for seconds in each command. So a command stops searching after a
-million pairs and debts, which takes over 500,000 open debts, and follows the plan as before.
+That cost is quadratic in a dense ledger, and would stall one with 25 million debts for seconds in each command. So a command [stops searching](bug-close-stalls-ledger.md) after
+20,000 pairs and debts, which takes over 10,000 open debts, and follows the plan as before.
 `TestKnownIssueClosePaysAnUnlistedOlderDebtAfterItsReadLimit` lowers the limit to show it. A permanent index by age would remove the limit; it was not built.

@@ -10,6 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/closing"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
 )
@@ -153,6 +154,34 @@ func TestCloseSpendsDepositJustBeforeCutOff(t *testing.T) {
 	require.NoError(t, f.checkNoDebtIsFunded())
 }
 
+func TestCutOffPaysDuringABackupsPause(t *testing.T) {
+	f := newFixture(t)
+	f.applyText(1, holdOldestDebt)
+	f.runBeforeCutOff(func() {
+		f.applyText(1, releaseOldestDebt, `set_paused {request_id: "x" paused: true lease_ms: 60000 for_backup: true}`)
+	})
+	f.closeDayWithPayments(monday)
+	f.requireStatements("0 +100 -100rent 0", "0 +100 100")
+}
+
+func TestCutOffWaitsUntilEveryDebtIsMarkedDue(t *testing.T) {
+	f := newFixture(t)
+	f.postSmallDebts(20_001, monday+1)
+	f.depositFunds(0, 1)
+	f.applyText(1, `day {advance {date: 20823 pay_due: true pays_at_cut_off: true ledger_count: 2}}`)
+	f.timeMS += swap.DayMS
+	cutOff := pb.NewAdvanceCommand(&pb.LedgerDay{Date: monday + 1, Phase: pb.DayCutOff, PayDue: true, LedgerCount: 2})
+	f.applyCommand(2, cutOff)
+	if err := f.applyCommand(1, cutOff).Error; !err.GetRetryable() {
+		t.Errorf("cut-off has error=%v, expected a retryable one", err)
+	}
+	f.advanceCloses()
+	require.NoError(t, f.checkNoDebtIsFunded())
+	if date := f.closer.GetClosedDate(); date != monday+1 {
+		t.Errorf("closed date=%d, expected %d", date, monday+1)
+	}
+}
+
 func TestPaymentAtTheCutOffIsInItsStatement(t *testing.T) {
 	f := newFixture(t)
 	f.applyText(1, holdOldestDebt)
@@ -172,6 +201,7 @@ func TestCutOffPaysNoExcludedDebt(t *testing.T) {
 		`configure_account {request_id: "x" participant: "alice" self_locking: true}`,
 		`configure_account {request_id: "x" participant: "bob" suspended: true}`,
 		`set_paused {request_id: "x" paused: true}`,
+		`set_paused {request_id: "x" paused: true lease_ms: 60000}`,
 		`day {advance {date: 20821 phase: DAY_PHASE_CUT_OFF pay_due: true ledger_count: 2 is_reapplied: true}}`,
 	} {
 		t.Run(exclusion, func(t *testing.T) {

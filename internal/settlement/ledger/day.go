@@ -99,7 +99,9 @@ func (l *Ledger) advanceDay(command *pb.LedgerDay, storesAction bool) *pb.Ledger
 		day.PaysAtCutOff = day.PaysAtCutOff || command.PaysAtCutOff
 		// A repeated cut-off follows the repetition of its payments.
 		if day.PaysAtCutOff && command.Phase >= pb.DayCutOff && !command.IsReapplied {
-			l.payBeforeCutOff(day.Date)
+			if rejection := l.payBeforeCutOff(day.Date); rejection != nil {
+				return rejection
+			}
 		}
 	}
 	if previousPhase < pb.DayFenced {

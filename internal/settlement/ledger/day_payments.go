@@ -19,11 +19,13 @@ const (
 	maxUnlistedPayments = 10_000
 	// maxCutOffPasses bounds how often a cut-off spends one debtor's funds, which may circulate.
 	maxCutOffPasses = 16
+	// cutOffReadFactor multiplies maxDueReads for a cut-off, which pays only once for each date.
+	cutOffReadFactor = 5
 )
 
-// maxDueReads bounds the pairs and obligations that one command reads to find such debts, which take about 0.3 s.
-// Only tests change it.
-var maxDueReads = 1_000_000
+// maxDueReads bounds the pairs and obligations that one command reads to find such debts, which take about 10 ms.
+// Every command of a plan may read the same ones again. Only tests change it.
+var maxDueReads = 20_000
 
 // payDueObligations pays each debt as far as its debtor's free funds reach.
 func (l *Ledger) payDueObligations(command *pb.PayDueCommand) *pb.LedgerResult {
@@ -37,14 +39,13 @@ func (l *Ledger) payDueObligations(command *pb.PayDueCommand) *pb.LedgerResult {
 		return &pb.LedgerResult{Day: result}
 	}
 	if l.version >= debtQueueVersion && l.hasUnmarkedDueObligations() {
-		return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"ledger=%d has yet to mark some obligations as due", l.config.ID)
+		return l.newUnmarkedDueRejection()
 	}
 	if l.version >= 4 {
 		defer l.setActor(l.actor)
 		l.setActor(wire.NewActor(pb.ActorRole_ACTOR_ROLE_OPERATOR, swap.CloseOperator, ""))
 	}
-	isSkipped, payer := map[string]bool{}, newDuePayer(l, command.Date)
+	isSkipped, payer := map[string]bool{}, newDuePayer(l, command.Date, maxDueReads)
 	for index, debt := range command.Debts {
 		if isSkipped[debt.Debtor] {
 			continue
@@ -69,13 +70,17 @@ func (l *Ledger) payDueObligations(command *pb.PayDueCommand) *pb.LedgerResult {
 }
 
 // payBeforeCutOff pays the debts that were posted, released or funded after the last plan of the close of date.
-func (l *Ledger) payBeforeCutOff(date uint32) {
-	if l.paused || l.hasUnmarkedDueObligations() {
-		return
+// It returns a rejection if the cut-off must be retried. A backup captures again after a cut-off, so it delays none.
+func (l *Ledger) payBeforeCutOff(date uint32) *pb.LedgerResult {
+	if l.paused && !l.isPausedOnlyByBackup() {
+		return nil
+	}
+	if l.hasUnmarkedDueObligations() {
+		return l.newUnmarkedDueRejection()
 	}
 	defer l.setActor(l.actor)
 	l.setActor(wire.NewActor(pb.ActorRole_ACTOR_ROLE_OPERATOR, swap.CloseOperator, ""))
-	payer, passCounts := newDuePayer(l, date), map[int32]int{}
+	payer, passCounts := newDuePayer(l, date, cutOffReadFactor*maxDueReads), map[int32]int{}
 	spendFunds := func(debtor int32) {
 		if paidCount := len(payer.payees); passCounts[debtor] < maxCutOffPasses && paidCount < maxUnlistedPayments {
 			if payer.payOlderDebts(debtor, math.MaxUint64); len(payer.payees) > paidCount {
@@ -89,6 +94,12 @@ func (l *Ledger) payBeforeCutOff(date uint32) {
 	for index := 0; index < len(payer.payees); index++ {
 		spendFunds(payer.payees[index])
 	}
+	return nil
+}
+
+func (l *Ledger) newUnmarkedDueRejection() *pb.LedgerResult {
+	return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"ledger=%d has yet to mark some obligations as due", l.config.ID)
 }
 
 // hasUnmarkedDueObligations reports whether maxDuePerEntry has left flagNotDue on an obligation that is due.
@@ -111,11 +122,11 @@ type duePayer struct {
 	payees        []int32
 	unlistedCount int
 	// readCount omits empty pairs, because replicas remove them at different times.
-	readCount int
+	readCount, maxReadCount int
 }
 
-func newDuePayer(l *Ledger, date uint32) *duePayer {
-	return &duePayer{ledger: l, date: date, queues: map[int32]*timerHeap{}}
+func newDuePayer(l *Ledger, date uint32, maxReadCount int) *duePayer {
+	return &duePayer{ledger: l, date: date, queues: map[int32]*timerHeap{}, maxReadCount: maxReadCount}
 }
 
 func (p *duePayer) getFreeFunds(number int32) int64 {
@@ -143,11 +154,11 @@ func (p *duePayer) payDebt(id string, target *obligation) bool {
 }
 
 // payOlderDebts pays the due debts of debtor with a sequence below endSequence, oldest first. It returns false if it
-// leaves one of them unpaid although debtor has free funds. After maxDueReads it finds none, so the plan's order applies.
+// leaves one of them unpaid although debtor has free funds. At maxReadCount it finds none, so the plan's order applies.
 func (p *duePayer) payOlderDebts(debtor int32, endSequence uint64) bool {
-	for l := p.ledger; p.getFreeFunds(debtor) > 0 && p.readCount < maxDueReads; {
+	for l := p.ledger; p.getFreeFunds(debtor) > 0 && p.readCount < p.maxReadCount; {
 		queue := p.getQueue(debtor)
-		if queue.Len() == 0 || (*queue)[0].sequence >= endSequence {
+		if p.readCount >= p.maxReadCount || queue.Len() == 0 || (*queue)[0].sequence >= endSequence {
 			break
 		}
 		oldest := obligationRef{l.getDebts(debtor), (*queue)[0].index}
@@ -168,12 +179,13 @@ func (p *duePayer) payOlderDebts(debtor int32, endSequence uint64) bool {
 }
 
 // getQueue reads each pair of debtor at its first call. No obligation becomes nettable or is freed during a command.
+// The result is incomplete, and must not be used, once readCount has reached maxReadCount.
 func (p *duePayer) getQueue(debtor int32) *timerHeap {
 	if queue := p.queues[debtor]; queue != nil {
 		return queue
 	}
 	queue, debts := &timerHeap{}, p.ledger.getDebts(debtor)
-	for index := debts.getDebtor(debtor).pairs.getFirst(); index != compact.None; {
+	for index := debts.getDebtor(debtor).pairs.getFirst(); index != compact.None && p.readCount < p.maxReadCount; {
 		owner := debts.pairs.records.Get(index)
 		if !owner.isEmpty() {
 			p.readCount++

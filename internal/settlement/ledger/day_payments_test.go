@@ -49,6 +49,26 @@ func TestWorkersChangeNoPaymentOfAClose(t *testing.T) {
 	}
 }
 
+func TestSearchForUnlistedDebtsStopsAtItsReadLimit(t *testing.T) {
+	const date, debtCount, expectedReadCount = 2, 21_000, 20_000
+	for _, creditorCount := range []int{1, debtCount} {
+		f := newFixture(t)
+		f.advanceTo(date * swap.DayMS)
+		f.depositFunds("alice", 1)
+		var posts []any
+		for index := range debtCount {
+			posts = append(posts, &pb.PostCommand{
+				Debtor: "alice", Id: fmt.Sprint(index), Creditor: fmt.Sprint("firm-", index%creditorCount), Amount: 1,
+				ValueDate: date,
+			})
+		}
+		f.applyEntry(buildRequest(posts))
+		if readCount := f.ledger.CountDueReads(date - 1); readCount != expectedReadCount {
+			t.Errorf("creditorCount=%d: readCount=%d, expected %d", creditorCount, readCount, expectedReadCount)
+		}
+	}
+}
+
 // See journal/bug-pay-due-released-debt.md.
 func TestKnownIssueClosePaysAnUnlistedOlderDebtAfterItsReadLimit(t *testing.T) {
 	setMaxDueReads(t, 1)

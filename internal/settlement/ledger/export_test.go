@@ -8,3 +8,12 @@ func (l *Ledger) RaiseOpenCount(count int) { l.debts.partitions[0].obligations.o
 
 // MaxDueReads is the limit of one command of a close.
 var MaxDueReads = &maxDueReads
+
+// CountDueReads returns the reads of one search for the due debts of every account. None may be due on date.
+func (l *Ledger) CountDueReads(date uint32) int {
+	payer := newDuePayer(l, date, maxDueReads)
+	for debtor := range int32(l.accounts.getCount()) {
+		payer.payOlderDebts(debtor, l.debts.lastSequence+1)
+	}
+	return payer.readCount
+}
