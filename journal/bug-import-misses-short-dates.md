@@ -23,18 +23,18 @@ one letter counts only at the start of the cell or after a date word. The test i
 ## Phrases and payment terms
 
 Independent tests also loaded `15 de setembre del 2027`, `15 de septiembre del año 2027` and `1º de out. de 2027`, which no list of phrases had.
-One rule now matches the structure: a day, a month, up to three words of at most four letters, and a year. The month is any word after a
-genitive preposition, or one that starts like a known month. The formats of `15EYL27`, `15 Eyl 27 Çar`, `Eyl 15, 2027` and
+One rule now matches a day, a [listed month](bug-import-takes-prefixes-for-months.md), up to three words such as `del`, and a year.
+The formats of `15EYL27`, `15 Eyl 27 Çar`, `Eyl 15, 2027` and
 `2027. szept. 15., szerda` count too. Test: `TestDatePhraseWithUnknownWordsIsRefused`.
 
 An invoice of last week with `Net 30` was due at once as well. A row's payment term is now added to its unused dates, so that file is refused,
 and one of overdue invoices loads. Test: `TestInvoiceWithinItsPaymentTermIsRefused`.
 
-**Cost.** `Cuota 3 de alquiler del 2027`, `2 sets for 2027`, `10ABC28`, `Lot 12, 2027`, and an export date beside `Net 30` need `--column value_date=`.
+**Cost.** Without a [known invoice date](bug-import-misses-payment-terms.md), an export date beside `Net 30` needs `--column value_date=`.
 
 ## Still open
 
 `TestKnownIssueDueDateInTheFormOfOtherDataIsRefused` has two kinds of cells. `9/15` and `270915` are byte for byte an instalment and an
 order number. The others differ from an ordinary cell that must load only by an unknown word: `Eylül 15, 2027` (`Week 12, 2027`),
-`15 Eylül 27 Çar` (`10 boxes 28 kg`) and `15 desembre del 2027` (`3 licences for 2028`). Only a list of months separates those, and
+`15 Eylül 27 Çar` (`10 boxes 28 kg`) and `15 de payares del 2027` (`3 de alquiler del 2027`). Only a list of months separates those, and
 [the one that was tried](bug-import-takes-words-for-months.md) was incomplete.

@@ -26,6 +26,18 @@ oct october oktober okt octobre octubre ottobre ott outubro
 nov november novembre noviembre novembro
 dec december dezember dez décembre déc diciembre dic dicembre dezembro`
 
+// These months count only in forms that ordinary text has with any other word. Each is read as December.
+const (
+	// phraseMonths are Spanish, Portuguese, Catalan, Galician and Maltese.
+	phraseMonths = `setiembre set out gener febrer març maig juny juliol agost setembre desembre
+xaneiro febreiro xuño xullo decembro
+jannar frar marzu mejju ġunju lulju awwissu settembru ottubru novembru diċembru`
+	// abbreviatedMonths are Turkish and Polish.
+	abbreviatedMonths = `oca şub nis haz tem ağu eyl eki kas ara sty lut kwi cze lip sie wrz paź lis gru`
+	hungarianMonths   = `január febr február márc március ápr április máj május jún június júl július augusztus
+szept szeptember október`
+)
+
 // weekdaySpellings has the weekdays of the languages of monthSpellings that are not in ignoredWords.
 const weekdaySpellings = `tues weds thur thurs montag dienstag mittwoch donnerstag freitag samstag sonntag
 lundi mardi mercredi jeudi vendredi samedi dimanche lun mar mer jeu ven sam dim
@@ -67,14 +79,9 @@ func buildWordReplacements() map[string]string {
 	return replacements
 }
 
-// buildMonthPrefixPattern returns the alternation of the first three letters of each of monthSpellings.
-func buildMonthPrefixPattern() string {
-	var prefixes []string
-	for spelling := range strings.FieldsSeq(monthSpellings) {
-		prefixes = append(prefixes, string([]rune(spelling)[:3]))
-	}
-	slices.Sort(prefixes)
-	return strings.Join(slices.Compact(prefixes), "|")
+// buildAlternation returns a pattern without a group that matches any of words, which white space separates.
+func buildAlternation(words string) string {
+	return `(?:` + strings.Join(strings.Fields(words), "|") + `)`
 }
 
 // normalizeCharacter returns the lower case of a letter, a hyphen for any dash or connector, a slash for a backslash,

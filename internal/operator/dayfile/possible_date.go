@@ -46,7 +46,8 @@ var datePatterns = []datePattern{
 	newDatePattern(contextText, `(\d\d?)_MONTH_(\d{4})|MONTH_(\d\d?)[-/. ]+(\d{4})`, "$1$5 $2$4 $3$6"),
 	newDatePattern(contextText, `(\d\d?) / (\d\d?) / (\d{4})`, "$1/$2/$3"),
 	newDatePattern(contextText, `(\d\d?)[-/. ]+\pL{3,}[-/. ]+(\d{4})`, "$1 dec $2"),
-	newDatePattern(contextText, `(\d{4})\. \pL{3,}\.? (\d\d?)\.`, "$2 dec $1"),
+	newDatePattern(contextText, `(\d{4})\. MONTH\.? (\d\d?)\.`, "$3 $2 $1"),
+	newDatePattern(contextText, `(\d{4})\. `+buildAlternation(hungarianMonths)+`\.? (\d\d?)\.`, "$2 dec $1"),
 
 	newDatePattern(contextCellStart, `(\d\d?[-/.]\d\d?[-/.]\d\d)`, "$1"),
 	newDatePattern(contextCellStart, `(\d\d?)_MONTH_(\d\d)|MONTH_(\d\d?)[-/. ]+(\d\d)`, "$1$5 $2$4 $3$6"),
@@ -59,7 +60,8 @@ var datePatterns = []datePattern{
 	newDatePattern(contextWholeCell, `(\d\d)(\d\d)(\d{4})`, "$1/$2/$3"),
 	newDatePattern(contextWholeCell, `(\d\d?)_\pL+_(\d{4})|(\d{4})_\pL{3,}_(\d\d?)`, "$1$4 dec $2$3"),
 	newDatePattern(contextWholeCell, `(\d\d?)[-/. ]+\pL{3,}[-/. ]+(\d\d)`, "$1 dec $2"),
-	newDatePattern(contextWholeCell, `(\d\d)\pL{3}(\d\d)|(\d\d?) \pL{3} (\d\d) \pL{3}`, "$1$3 dec $2$4"),
+	newDatePattern(contextWholeCell,
+		`(\d\d?) ?`+buildAlternation(abbreviatedMonths)+` ?(\d\d)(?: \pL{3})?`, "$1 dec $2"),
 	newDatePattern(contextWholeCell, `(\d\d?)/(\d\d?)`, "$1/$2/NEXT"),
 	// These Portuguese and Italian abbreviations are also English words, so they need a year.
 	newDatePattern(contextWholeCell, `(\d\d?)_(?:set|out)_(\d\d)`, "$1 oct $2"),
@@ -83,16 +85,17 @@ var (
 		"NAME", strings.Join(strings.Fields(monthSpellings), "|")))
 )
 
-// datePhrase matches a date by its structure, in NFC text. The groups are the day, the month and the year. The month is
-// any word after a genitive preposition, or one that starts like a known month. Only short words separate it from the
-// year, which excludes a quantity with a description.
-var datePhrase = regexp.MustCompile(`(?i)\b(\d\d?)(?:` +
-	`\.?[\pL°]{0,3} (?:d\pL |of |\pL\pL['’] )(\pL{3,})|` +
-	`(?:\.?[ºª°]? |\pL{0,3} d['’])((?:` + buildMonthPrefixPattern() + `)\pL*))` +
-	`[., ]+(?:\pL{1,4}[.,'’ ]+){0,3}(20\d\d)\b`)
+// yearPrefixWords may separate a month from its year.
+const yearPrefixWords = `de del dell do da di du l of in the year any an année anno año ano im des jahr jahre jahres
+van het jaar år`
 
-// monthFirstDate matches a whole cell in the format "MMM d, y" of any locale.
-var monthFirstDate = regexp.MustCompile(`^(\pL{3})\.? (\d\d?), (20\d\d)$`)
+// datePhrase matches a day, a listed month and a year in NFC text, with a group for each.
+var datePhrase = regexp.MustCompile(`(?i)\b(\d\d?)(?:\.?[\pL°]{0,3} (?:d\pL |of |ta['’] |d['’])|\.?[ºª°]? )` +
+	`(` + buildAlternation(monthSpellings+" "+phraseMonths) + `)[., ]+` +
+	`(?:` + buildAlternation(yearPrefixWords) + `[.,'’ ]+){0,3}(20\d\d)\b`)
+
+// monthFirstDate matches a whole cell in the format "MMM d, y".
+var monthFirstDate = regexp.MustCompile(`(?i)^(` + buildAlternation(abbreviatedMonths) + `)\.? (\d\d?), (20\d\d)$`)
 
 // parseDatePhrases returns the readings of all matches of datePhrase and monthFirstDate in text.
 func parseDatePhrases(text string, today time.Time) (readings []dateReading) {

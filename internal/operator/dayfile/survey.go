@@ -30,6 +30,8 @@ type columnSurvey struct {
 	numberCount, dateCount int
 	// hasCertainDate is true if some date is not a plain number, and hasDateHeader if the header matches dateHeader.
 	hasCertainDate, hasDateHeader bool
+	// These are true if the header matches termsHeader or invoiceDateHeader.
+	hasTermsHeader, hasInvoiceDateHeader bool
 	// excludedOrders holds the orders under which some date has no reading.
 	excludedOrders DateOrder
 	// futureDates holds a cell that is after today, for each order that reads one so.
@@ -44,7 +46,9 @@ func (t *table) surveyRows() *survey {
 	}
 	unusedIndexes := t.listUnusedIndexes()
 	for _, index := range unusedIndexes {
-		result.columns[index].hasDateHeader = dateHeader.MatchString(norm.NFC.String(t.header[index]))
+		column, header := &result.columns[index], norm.NFC.String(t.header[index])
+		column.hasDateHeader, column.hasTermsHeader = dateHeader.MatchString(header), termsHeader.MatchString(header)
+		column.hasInvoiceDateHeader = invoiceDateHeader.MatchString(header)
 	}
 	for records := t.newRecordReader(); ; {
 		cells, _, err := records.readRecord()
@@ -61,10 +65,14 @@ func (t *table) surveyRows() *survey {
 			result.minCellCount = min(cmp.Or(result.minCellCount, len(cells)), len(cells))
 			result.maxCellCount = max(result.maxCellCount, len(cells))
 		}
-		termDays := t.findPaymentTermDays(cells, unusedIndexes)
+		term, hasInvoiceDate := t.findPaymentTerm(cells, unusedIndexes, result.columns)
 		for _, index := range unusedIndexes {
-			if index < len(cells) && cells[index] != "" {
-				result.columns[index].addValue(t, cells[index], termDays)
+			switch column := &result.columns[index]; {
+			case index >= len(cells) || cells[index] == "":
+			case hasInvoiceDate && !column.hasInvoiceDateHeader:
+				column.addValue(t, cells[index], paymentTerm{})
+			default:
+				column.addValue(t, cells[index], term)
 			}
 		}
 	}
@@ -89,7 +97,7 @@ func (s *survey) addDate(cell dateCell) {
 	s.dateOrders[cell.shape] = orders
 }
 
-func (s *columnSurvey) addValue(t *table, value string, termDays int) {
+func (s *columnSurvey) addValue(t *table, value string, term paymentTerm) {
 	s.valueCount++
 	if value == t.options.Debtor {
 		s.debtorCount++
@@ -97,7 +105,7 @@ func (s *columnSurvey) addValue(t *table, value string, termDays int) {
 		s.currencyCount++
 	}
 	if t.needsUnusedDates() {
-		s.addDate(t, value, termDays)
+		s.addDate(t, value, term)
 	}
 }
 

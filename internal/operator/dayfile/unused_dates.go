@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,40 +14,22 @@ import (
 // maxPossibleDateYears is the distance from today beyond which a number, or text with numbers, is no date.
 const maxPossibleDateYears = 10
 
-// futureDate is a cell that is after today once termDays, the payment term of its row, are added.
+// futureDate is a cell that is after today once term is added.
 type futureDate struct {
-	cell     string
-	termDays int
+	cell string
+	term paymentTerm
 }
 
-// paymentTerm matches the end of a cell such as "2/10 net 30". Exactly one group has the number of days.
-var paymentTerm = regexp.MustCompile(`(?i)\b(?:(?:net[- ]?|n/)(\d{1,3})(?: days| eom)?|` +
-	`(\d{1,3}) (?:days|tage|jours) net(?:to)?|(?:due|payable) (?:with)?in (\d{1,3}) days)$`)
-
-// findPaymentTermDays returns the longest payment term in the cells at unusedIndexes, or 0.
-func (t *table) findPaymentTermDays(cells []string, unusedIndexes []int) (termDays int) {
-	for _, index := range unusedIndexes {
-		if index >= len(cells) || !t.needsUnusedDates() || !strings.ContainsAny(cells[index], "0123456789") {
-			continue
-		}
-		if match := paymentTerm.FindStringSubmatch(cells[index]); match != nil {
-			dayCount, _ := strconv.Atoi(strings.Join(match[1:], ""))
-			termDays = max(termDays, dayCount)
-		}
-	}
-	return termDays
-}
-
-// addDate counts value, a cell of an unused column, if it may be a date. termDays is the payment term of its row.
-func (s *columnSurvey) addDate(t *table, value string, termDays int) {
+// addDate counts value, a cell of an unused column, if it may be a date. term is added to it.
+func (s *columnSurvey) addDate(t *table, value string, term paymentTerm) {
 	// Exports write zeros for no date.
 	if value == "00000000" || !strings.ContainsAny(value, "0123456789") {
 		return
 	}
 	s.numberCount++
 	lastDueDate := t.today
-	if termDays > 0 {
-		lastDueDate = t.options.Now.AddDate(0, 0, -termDays).Format(time.DateOnly)
+	if term != (paymentTerm{}) {
+		lastDueDate = term.getLastDueInvoiceDate(t.options.Now)
 	}
 	var cell dateCell
 	if !isTextWithOneNumber(value) {
@@ -79,7 +60,7 @@ func (s *columnSurvey) addDate(t *table, value string, termDays int) {
 		if reading.order == 0 || !hasStatedOrder {
 			reading.order = allDateOrders
 		}
-		s.futureDates[reading.order] = futureDate{value, termDays}
+		s.futureDates[reading.order] = futureDate{value, term}
 	}
 }
 
@@ -106,8 +87,10 @@ func (s *columnSurvey) findFutureDate(statedOrder DateOrder) string {
 	for _, orders := range slices.Sorted(maps.Keys(s.futureDates)) {
 		switch date := s.futureDates[orders]; {
 		case orders&permittedOrders == 0:
-		case date.termDays > 0:
-			return fmt.Sprintf("%q plus %d days of its payment term", date.cell, date.termDays)
+		case date.term.hasMonthEnd:
+			return fmt.Sprintf("%q plus %d days and the rest of a month of its payment term", date.cell, date.term.dayCount)
+		case date.term.dayCount > 0:
+			return fmt.Sprintf("%q plus %d days of its payment term", date.cell, date.term.dayCount)
 		default:
 			return strconv.Quote(date.cell)
 		}

@@ -84,7 +84,7 @@ func TestDueDateWithAnAffixIsRefused(t *testing.T) {
 
 // See journal/bug-import-misses-short-dates.md.
 func TestKnownIssueDueDateInTheFormOfOtherDataIsRefused(t *testing.T) {
-	for _, cell := range []string{"9/15", "270915", "15 Eylül 27 Çar", "Eylül 15, 2027", "15 desembre del 2027"} {
+	for _, cell := range []string{"9/15", "270915", "15 Eylül 27 Çar", "Eylül 15, 2027", "15 de payares del 2027"} {
 		t.Run(cell, func(t *testing.T) {
 			options := ReadOptions{Now: testNow, HasAttributes: true}
 			_, err := mixedFormat.NewReader(options).LoadObligations(writeFile(t, buildUnusedColumnFile(cell)))
