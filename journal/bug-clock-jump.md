@@ -24,17 +24,18 @@ overrule the median after a gap of a day was built and [removed](bug-start-time-
 
 ## What cannot be prevented
 
-If the whole cluster starts with a majority of wrong clocks, the disks and clocks are those of a true outage of that length with a
+If every machine reboots and the cluster starts with a majority of wrong clocks, the disks and clocks are those of a true outage of that length with a
 minority of stale clocks, after
 which timeouts must fire and the time must be the present. So that jump is adopted: timeouts fire, debts fall due, and a date can
 close. The group's time then stays ahead, and only a restore takes it back.
 
-Memory that outlasts the processes does not help. With the machines' monotonic clocks, a cluster could tell a restart during a jump
+That proof needs the reboots. If only the processes restart, the jump is adopted too, but by choice.
+With the machines' monotonic clocks, a cluster could tell such a restart during a jump
 from an outage. It could not tell it from a restart by which the operator adopts a true correction of clocks that were behind: the
 same clocks step by the same amount in both. Refusing both would leave a corrected cluster wrong for ten times the correction, or until
-every machine reboots. `TestKnownIssueStartWithEveryClockAheadKeepsTheTime` shows the limit.
+every machine reboots, unless the operator could confirm a correction. That was not built. `TestKnownIssueStartWithEveryClockAheadKeepsTheTime` shows the limit.
 
-### The close cannot be withheld either
+### After a reboot, the close cannot be withheld either
 
 Take any interval G. In execution A the cluster is down for G and starts with right clocks. In execution B it restarts at once, with
 every clock G ahead. The machines reboot in both, and no client calls. Disks, clocks and messages are then equal, so the closer does the same in both.
@@ -51,9 +52,10 @@ the closer's fixture with a daily schedule:
 
 Both fail `TestHistoryExpiresAfterASingleClose` and `TestUnreadableScheduleIsAnErrorAndBoundsTheOpenDay`. After a true outage above the limit,
 no due debt is paid and history grows without a bound until an operator acts. Every limit trades one broken promise for another, so it was not kept.
-Only a time source outside the cluster separates the two executions.
+After the reboots, only a time source outside the cluster separates the two executions.
 
 `TestScheduleClosesAndPaysAfterAnOutageOfDays` is A, and `TestKnownIssueStartWithEveryClockAheadClosesNoDate` is B. They run the same function, so at most one can pass.
+That function models no monotonic clock, so it shows nothing about a restart without a reboot.
 A second prototype closed the date but paid nothing if the last cut-off was 96 h old. A then left a funded due debt unpaid, after outages of 5 and 30 days.
 
 ## Cost
