@@ -11,7 +11,8 @@ was refused beside the period `Jan 2027`, or beside its past due date.
 the later of the two readings of "end of month" applies. If a header names the invoice date, the term is added only to that.
 
 **Cost.** A code such as `Z090` under that header counts as 90 days, and so would `Cabinet 90`. Under another header, `30 days` and `N30` are still
-no term, because they are also a duration and a part number. A term that counts from a later delivery date is counted from a known invoice date.
+no term, because they are also a duration and a part number, whereas the part number `NET-50` is one. There, a number above 99 needs a unit, except 120, 150 and 180.
+A term that counts from a later delivery date is counted from a known invoice date.
 
 **Tests.** `TestEveryNumberUnderATermsHeaderIsAPaymentTerm` and the three after it. The cells `Net 120.00`, `net 25 kg` and `Cabinet 30`
 had to load under the header `Terms`; they now must load under another.

@@ -83,6 +83,7 @@ func TestPaymentTermUnderAnotherHeaderNeedsAKnownPhrase(t *testing.T) {
 	}
 	for _, cell := range []string{
 		"Net 120.00", "net 25 kg", "Cabinet 30", "Hosting 30 days", "N30", "net $100", "Net 100 €", "net 19%",
+		"Gross 119 net 100", "NET-100",
 	} {
 		testCases = append(testCases, buildRowCase("Issued,Other", "2027-03-01,"+cell, ""))
 	}

@@ -23,8 +23,10 @@ var (
 	invoiceDateHeader = regexp.MustCompile(`(?i)^\PL*(?:(?:invoice|inv|bill|document|doc|issue)\PL*date|issued|` +
 		`(?:rechnungs|beleg|factuur|faktura)datum|(?:date|fecha|data)(?: de)? fa[ct]tur[ae])\PL*$`)
 	// termPhrase matches a payment term under any header. In its source, "_" is any separator.
+	// Above 99, only a customary term counts without a unit, because "net 100" is more often an amount.
 	termPhrase = regexp.MustCompile(strings.NewReplacer("_", `[-_.,:;)\s\pZ]*`, "DAYS", `(?:days?|tagen?|jours)`).Replace(
-		`(?i)(?:(?:^|\PL)(?:net_|n/)\d{1,3}_(?:$|(?:d|DAYS|eom|end of month)\b|\()|\b\d{1,3}_DAYS_net(?:to)?\b|` +
+		`(?i)(?:(?:^|\PL)(?:net_|n/)(?:(?:\d\d?|1[258]0)_(?:$|\()|\d{1,3}_(?:d|DAYS|eom|end of month)\b)|` +
+			`\b\d{1,3}_DAYS_net(?:to)?\b|` +
 			`\b(?:due|payable|payment)_(?:with)?in_\d{1,3}_DAYS)(?:_(?:eom|end of month))?`))
 	// termNumber has groups for a number's integer part, a percent sign and a unit of months.
 	termNumber    = regexp.MustCompile(`(?i)(\d+)(?:((?:[.,]\d+)?\pZ*%)|\pZ*(` + monthUnitPattern + `))?`)
