@@ -22,21 +22,21 @@ tens of thousands of repetitions beyond their bound. Now 4,000 waiters share one
 
 **Tests.** `settlements_test.go` in `internal/settlement/outcome`.
 
-## A settlement that only the shard has logged
+## Still open
 
-It read `IN_DOUBT` while both the shard and one of its ledgers were down. The other ledgers then hold the same as if that ledger had not
-claimed, in which case `SETTLED` would be false. So no status is right for both, and the answer is now `UNAVAILABLE`, unless a reachable
-leg is still open. A submission that the shard has accepted keeps `IN_DOUBT`, because its cycle was in flight during the call.
+A settlement that only the shard has logged reads `IN_DOUBT` while both the shard and one of its ledgers are down
+(`TestKnownIssueLoggedSettlementIsReadWithoutItsShardAndOneLedger`). The other ledgers then hold the same as if that ledger had not
+claimed, in which case `SETTLED` would be false.
 
-The cost is that a cycle which is really in doubt gets that error too, without its shard. The expected failure demanded two statuses for
-those equal states. `TestLoggedSettlementIsNotInDoubtWithoutItsShardAndOneLedger` replaces it, and runs both.
+**Failed attempt.** Gateways answered `UNAVAILABLE` in both states, unless a reachable leg was still open. An independent test on real
+processes showed the cost for a cycle that is really in doubt. When its shard stopped, `GetCycle` changed from `IN_DOUBT` with
+`awaited_ledgers` to an error that named no ledger, against the [guarantees](../docs/guarantees.md). A new `cycle watch` exited with 1
+instead of following the cycle to `SETTLED`. That was worse than the bug, so the change was reverted.
 
 **Failed attempt.** The shard sent the record of each settlement to the cycle's ledgers, as a third write. The look-up then was `UNAVAILABLE`
 instead of `SETTLED`, because no reachable group has the missing ledger's legs. A ledger must not learn who is on another's legs, and `SETTLED` with
 empty legs fails the audit, as above. So the write was not kept: every cycle would pay for it, and only a repeated submission would gain.
 
-## Still open
-
-A logged refusal reads `IN_DOUBT` from a ledger that has missed its cancellation, without the shard and the marked ledgers
+A logged refusal also reads `IN_DOUBT` from a ledger that has missed its cancellation, without the shard and the marked ledgers
 (`TestKnownIssueLoggedRefusalIsReadFromALedgerThatMissedItsCancellation`). That ledger holds an open leg, as it does when there is no
 outcome, for which `IN_DOUBT` is [promised](../docs/guarantees.md).

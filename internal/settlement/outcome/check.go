@@ -235,10 +235,6 @@ func (t *Tracker) updateWaiter(pending *waiter, cycle *pb.Cycle) bool {
 		t.answerCycleLocked(pending, cycle, now)
 	case now.Sub(pending.startedAt) <= t.getAnswerBound(submission, cycle):
 		t.requestCheckLocked(pending)
-	case !pending.isAccepted && mayHaveLoggedOutcome(cycle):
-		t.answerLocked(pending, nil, pb.NewError(codeUnavailable,
-			"shard=%d and ledgers=%v did not answer, and may have the outcome of submission_id=%q; repeat it with the same ID",
-			t.config.Shard, cycle.AwaitedLedgers, pending.id), now)
 	case pending.isAccepted || cycle.CycleId != "":
 		cycle.Status = pb.CycleStatus_CYCLE_STATUS_IN_DOUBT
 		t.answerLocked(pending, cycle, nil, now)

@@ -74,7 +74,7 @@ func (r *Resolver) findInLedgers(ctx context.Context, submissionID string, isUnk
 	if !isKnown(found.cycle) || isKnownByMarkerOnly(found.cycle) && mayBeReuse {
 		return nil, isUnknownToShard && haveAllAnswered
 	}
-	if isIncompleteSettlement(found.cycle) || mayHaveLoggedOutcome(found.cycle) {
+	if isIncompleteSettlement(found.cycle) {
 		return nil, false
 	}
 	setUnconfirmedLedgers(found.cycle, found.views)
@@ -82,13 +82,6 @@ func (r *Resolver) findInLedgers(ctx context.Context, submissionID string, isUnk
 	r.recordOutcomes(ctx, round, found)
 	r.recordLookUp(ctx, found)
 	return found.cycle, isUnknownToShard && haveAllAnswered
-}
-
-// mayHaveLoggedOutcome reports whether cycle, which is derived without its shard, is IN_DOUBT although no known leg is
-// open. The shard may then have reported an outcome that the reachable ledgers do not prove.
-func mayHaveLoggedOutcome(cycle *pb.Cycle) bool {
-	return cycle.Status == pb.CycleStatus_CYCLE_STATUS_IN_DOUBT && slices.ContainsFunc(cycle.Legs, swap.IsUnknownLeg) &&
-		!slices.ContainsFunc(cycle.LegStatuses, func(status *pb.LegStatus) bool { return swap.IsOpen(status.State) })
 }
 
 // setUnconfirmedLedgers names the ledgers without a view on which a cycle that did not settle may hold an escrow.
