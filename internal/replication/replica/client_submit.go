@@ -62,6 +62,12 @@ func (c *Client) Execute(ctx context.Context, payload []byte, priority Priority)
 	}
 }
 
+// IsVersionRefusedSince reports whether the group has refused machine.NewestVersion after startTime.
+func (c *Client) IsVersionRefusedSince(startTime time.Time) bool {
+	refusedAt := c.versionRefusedAt.Load()
+	return refusedAt != nil && refusedAt.After(startTime)
+}
+
 // sendCommands keeps one Submit stream open to the leader.
 func (c *Client) sendCommands() {
 	for c.ctx.Err() == nil {
@@ -118,6 +124,9 @@ func (c *Client) receiveReplies(stream pb.GroupService_SubmitClient) error {
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
+			if status.Code(err) == codes.FailedPrecondition {
+				c.versionRefusedAt.Store(new(time.Now()))
+			}
 			return err
 		}
 		if c.config.OnTermID != nil && batch.GetTermId() != 0 {

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -70,4 +71,18 @@ func TestKnownIssueNewerNodeWritesToAGroupBeforeItsUpgrade(t *testing.T) {
 	t.Parallel()
 	_, err := startGroup(t, nil).submitWithNewerVersion()
 	knownissue.ExpectFailure(t, "until every member supports more", err)
+}
+
+func TestClientReportsAVersionRefusal(t *testing.T) {
+	t.Parallel()
+	g, startTime := startGroup(t, nil), time.Now()
+	g.addKey("current")
+	newer, _ := g.submitWithNewerVersion()
+	actual := [3]bool{
+		g.client.IsVersionRefusedSince(startTime), newer.IsVersionRefusedSince(startTime),
+		newer.IsVersionRefusedSince(time.Now().Add(testTimeout)),
+	}
+	if expected := [3]bool{false, true, false}; actual != expected {
+		t.Errorf("IsVersionRefusedSince = %v, expected %v", actual, expected)
+	}
 }

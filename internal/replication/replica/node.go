@@ -241,6 +241,12 @@ func (n *Node) Stop() error {
 	return n.err
 }
 
+// HandOverToOlderPeer reports whether it has started a transfer of leadership to a member of an earlier version.
+func (n *Node) HandOverToOlderPeer() (isStarted bool) {
+	n.driveCore(func(now core.Instant) { isStarted = n.core.HandOverToOlderPeer(now) })
+	return isStarted
+}
+
 // Done is closed when the member has stopped, by Stop or by a storage failure.
 func (n *Node) Done() <-chan struct{} { return n.done }
 

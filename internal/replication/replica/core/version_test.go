@@ -89,3 +89,25 @@ func TestSnapshotOfAnUnknownVersionIsRefused(t *testing.T) {
 		t.Errorf("restoreHeader = %v, expected %v", err, ErrUnknownVersion)
 	}
 }
+
+func TestLeadershipGoesOnlyToAnOlderPeer(t *testing.T) {
+	g := startGroup(t, Config{})
+	if leader, _ := g.getRoles(); leader.core.HandOverToOlderPeer(g.getInstant()) {
+		t.Fatal("HandOverToOlderPeer = true with equal versions, expected false")
+	}
+	g.restartWithVersion(1, machine.OldestVersion+1)
+	newer := g.restartWithVersion(3, machine.OldestVersion+1)
+	leader, _ := g.getRoles()
+	leader.core.callRaft(func() { leader.core.raft.TransferLeader(3) })
+	g.runFor(time.Second)
+	if g.members[0].core.HandOverToOlderPeer(g.getInstant()) {
+		t.Fatal("HandOverToOlderPeer = true on a follower, expected false")
+	}
+	if !newer.core.HandOverToOlderPeer(g.getInstant()) {
+		t.Fatal("HandOverToOlderPeer = false on the newer leader, expected true")
+	}
+	g.runFor(time.Second)
+	if leader, _ := g.getRoles(); leader != g.members[1] {
+		t.Errorf("leader_id=%d, expected 2", leader.core.config.MemberID)
+	}
+}
