@@ -7,11 +7,18 @@ member; separate calls, and the build of format 4, give the opposite. A post to 
 
 **Cause.** Since d926e086, `matchNames` registers the new names before `addRemovedNames` adds the removed ones.
 
-**Fix.** `splitPage` ends a registry command before the look-alike of a removed name that the batch adds, so that name returns first. The additions
+**Fix.** `matchInOrder` adds a removed name that precedes a look-alike in the same registry command, so that name returns first. The additions
 also keep their own order, and precede the look-ups. Before, a transfer to `Beta` on one ledger moved its addition ahead of `beta`'s on another.
 
-**Rejected.** One command for the removed and the new names: the registry would skip all of it for a repeated `AddMembers`, which would then report no rejection.
+**A regression.** The first fix ended the command before each such look-alike. An independent test measured 45 s for 900 pairs, instead of 0.09 s.
+One command for all had been rejected because the registry skips it for a repeated `AddMembers`. The gateway now answers that case with a second
+command. The test with 1,500 pairs took 1.3 s instead of 23 s (one run each).
 
-**Cost.** One query for a batch that has look-alikes among its new names, and up to two commands for each removed one of them.
+**Repeated calls.** The same test suspected that a repeated `AddMembers([acme, Acme])` after `acme`'s removal added `Acme`, and rejected neither.
+It did. A name that follows a skipped look-alike is now only looked up, and gets the first call's rejection. A repetition still adds a name
+whose removed look-alike does not precede it in the call, and says so; that undoes no change.
 
-**Test.** `TestBatchAddsARemovedNameBeforeALaterLookalike`.
+**Cost.** One query for a batch that has look-alikes among its new names, and one more command for a repeated call.
+
+**Tests.** `TestManyRemovedNamesReturnBeforeTheirLookalikes`, `TestRepeatedAdditionAddsNoLookalikeOfARemovedName` and
+`TestBatchAddsARemovedNameBeforeALaterLookalike`.

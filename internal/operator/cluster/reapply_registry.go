@@ -179,6 +179,10 @@ func predictAdditionErrors(names, members []string) map[string]*pb.Error {
 				"participant=%q looks like the member %q", name, membersByKey[keys[keyIndex]])
 			continue
 		}
+		if index >= len(members) && wildcardIndex.ExceedsLimit(ownKeys) {
+			rejections[name] = swap.NewWildcardLimitError("participant", name)
+			continue
+		}
 		for _, key := range ownKeys {
 			membersByKey[key] = name
 			wildcardIndex.AddKey(key)

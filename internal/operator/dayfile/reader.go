@@ -81,6 +81,9 @@ func (r *Reader) addName(name string) (string, error) {
 			return name, fmt.Errorf("%+q is a look-alike of %+q in an earlier row; use one spelling", name, first)
 		}
 	}
+	if r.wildcardIndex.ExceedsLimit(keys) && (isMember == nil || !isMember(name)) {
+		return name, errors.New(swap.NewWildcardLimitError("name", name).Message)
+	}
 	for _, key := range keys {
 		r.firstNames[key] = cmp.Or(r.firstNames[key], name)
 		r.wildcardIndex.AddKey(key)

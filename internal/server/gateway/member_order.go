@@ -3,9 +3,9 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
-	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -16,54 +16,111 @@ func listLookalikeKeys(member *pb.MemberName) []string {
 
 // lookalikeKeySet holds the look-alike keys of several names.
 type lookalikeKeySet struct {
-	keys          compact.StringSet
+	namesByKey    map[string]string
 	wildcardIndex swap.WildcardIndex
 }
 
 func (s *lookalikeKeySet) addKeys(member *pb.MemberName) {
+	if s.namesByKey == nil {
+		s.namesByKey = map[string]string{}
+	}
 	for _, key := range listLookalikeKeys(member) {
-		if _, isAdded := s.keys.AddString(key); isAdded {
+		if s.namesByKey[key] == "" {
+			s.namesByKey[key] = member.Name
 			s.wildcardIndex.AddKey(key)
 		}
 	}
 }
 
-func (s *lookalikeKeySet) hasAnyKey(member *pb.MemberName) bool {
-	return slices.ContainsFunc(s.wildcardIndex.ExpandKeys(listLookalikeKeys(member)),
-		func(key string) bool { return s.keys.FindString(key) != compact.None })
+// findLookalike returns an added name that shares a key with member, or "".
+func (s *lookalikeKeySet) findLookalike(member *pb.MemberName) string {
+	for _, key := range s.wildcardIndex.ExpandKeys(listLookalikeKeys(member)) {
+		if name := s.namesByKey[key]; name != "" {
+			return name
+		}
+	}
+	return ""
 }
 
-// splitPage divides members into segments in which no name follows a look-alike that is a removed name among additions.
-// addRemovedNames adds such a name after the rest of its segment, which then cannot change any result.
-func (d *memberDirectory) splitPage(
+// findOrderedReturns returns those additions of removed names that may precede a look-alike in members, each with its
+// knownRemovalSequence. addRemovedNames would add them after that look-alike.
+func (d *memberDirectory) findOrderedReturns(
 	ctx context.Context, members []*pb.MemberName, additions map[string]memberReference,
-) (segments [][]*pb.MemberName, _ *pb.Error) {
+) (map[string]memberReference, *pb.Error) {
 	var candidates []*pb.MemberName
-	laterKeys := lookalikeKeySet{}
+	var laterKeys lookalikeKeySet
 	for _, member := range slices.Backward(members) {
-		if _, isNew := additions[member.Name]; isNew && laterKeys.hasAnyKey(member) {
+		if _, isNew := additions[member.Name]; isNew &&
+			(laterKeys.findLookalike(member) != "" || laterKeys.wildcardIndex.ExceedsLimit(listLookalikeKeys(member))) {
 			candidates = append(candidates, member)
 		}
 		laterKeys.addKeys(member)
 	}
-	if len(candidates) == 0 {
-		return [][]*pb.MemberName{members}, nil
+	returns := map[string]memberReference{}
+	if len(candidates) == 0 || newActionTemplate(ctx) == nil {
+		return returns, nil
 	}
 	matches, err := d.matchPage(ctx, candidates, nil)
+	for name, match := range matches {
+		if addition := additions[name]; match.isRemoved {
+			addition.knownRemovalSequence = new(match.removalSequence)
+			returns[name] = addition
+		}
+	}
+	return returns, err
+}
+
+// matchInOrder answers one page of names with at most three commands. Among look-alikes it adds the first, also if
+// that is a removed name. skippedKeys collects the removed names that a repeated call does not add again. Their later
+// look-alikes are rejected as they were in the first call.
+func (d *memberDirectory) matchInOrder(
+	ctx context.Context, names []string, additions map[string]memberReference, skippedKeys *lookalikeKeySet,
+) (map[string]memberMatch, *pb.Error) {
+	members, err := d.buildMemberNames(ctx, names)
 	if err != nil {
 		return nil, err
 	}
-	startIndex, removedKeys := 0, lookalikeKeySet{}
-	for index, member := range members {
-		if removedKeys.hasAnyKey(member) {
-			segments, startIndex = append(segments, members[startIndex:index]), index
-			removedKeys = lookalikeKeySet{}
+	returns, err := d.findOrderedReturns(ctx, members, additions)
+	if err != nil {
+		return nil, err
+	}
+	if len(returns) > 0 {
+		merged := maps.Clone(additions)
+		maps.Copy(merged, returns)
+		matches, err := d.matchPage(ctx, members, merged)
+		if err != nil {
+			return nil, err
 		}
-		if matches[member.Name].isRemoved {
-			removedKeys.addKeys(member)
+		if !matches[names[0]].isSkipped {
+			return matches, d.addRemovedNames(ctx, members, additions, matches)
 		}
 	}
-	return append(segments, members[startIndex:]), nil
+	additions = maps.Clone(additions)
+	skippedLookalikes := map[string]string{}
+	for _, member := range members {
+		if lookalike := skippedKeys.findLookalike(member); lookalike != "" {
+			skippedLookalikes[member.Name] = lookalike
+			delete(additions, member.Name)
+		} else if _, isSkipped := returns[member.Name]; isSkipped {
+			skippedKeys.addKeys(member)
+		}
+	}
+	matches, err := d.matchPage(ctx, members, additions)
+	if err == nil {
+		err = d.addRemovedNames(ctx, members, additions, matches)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range members {
+		match := matches[member.Name]
+		if match.isSkipped {
+			skippedKeys.addKeys(member)
+		}
+		match.member = cmp.Or(match.member, skippedLookalikes[member.Name])
+		matches[member.Name] = match
+	}
+	return matches, nil
 }
 
 // markRemovedPayees sets isRemoved in matches for the names with needsAccount whose addition the registry has refused,

@@ -42,7 +42,7 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 	wasRemoved := matches[name].isRemoved
 	if !wasRemoved {
 		if lookalike := matches[name].member; lookalike != name {
-			return nil, g.members.explainNonMember(memberReference{field: "participant", name: name}, lookalike)
+			return nil, g.members.explainNonMember(memberReference{field: "participant", name: name}, memberMatch{member: lookalike})
 		}
 		if err := g.checkUnused(ctx, name); err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -21,7 +22,7 @@ import (
 const registryTimeout = 2 * time.Second
 
 const (
-	// maxLookalikeKeyBytes is the size of the longest name. A longer key is replaced by its digest.
+	// maxLookalikeKeyBytes is the size of the longest name. A longer key is replaced by up to two digests.
 	maxLookalikeKeyBytes = 128
 	// maxMatchedNames keeps a request below 8 MiB if each name has 20 keys of that size.
 	maxMatchedNames = 3000
@@ -143,7 +144,7 @@ func (d *memberDirectory) resolveMembers(
 				reference.field, reference.name)
 		case registryError == nil:
 			reference.mayRegister = reference.mayRegister && !match.isRemoved
-			return d.explainNonMember(reference, match.member)
+			return d.explainNonMember(reference, match)
 		case !reference.isAddition && d.cache.hasNames(reference.name):
 			return nil
 		}
@@ -163,6 +164,10 @@ type memberMatch struct {
 	isRemoved bool
 	// isContended is true for one of pb.RegistryResult.contended_names.
 	isContended bool
+	// hasCapacity is true if the registry had fewer than registry.MaxMembers names after the addition.
+	hasCapacity bool
+	// isSkipped is true if the registry has ignored the addition, because its call had finished.
+	isSkipped bool
 	// removalSequence is that of the answer, if isRemoved.
 	removalSequence uint64
 }
@@ -173,6 +178,10 @@ func newMemberName(name string) *pb.MemberName {
 		// Normalization can make a key 11 times as long as its name.
 		if len(key) > maxLookalikeKeyBytes {
 			keys[index] = fmt.Sprintf("\x00%x", sha256.Sum256([]byte(key)))
+			// Gateways of earlier releases compare only the first digest.
+			if digest, canMatch := swap.DigestKeepingWildcards(key); canMatch && !slices.Contains(keys, digest) {
+				keys = append(keys, digest)
+			}
 		}
 	}
 	member := &pb.MemberName{Name: name, ConfusableKeys: keys[1:]}
@@ -218,41 +227,19 @@ func (d *memberDirectory) matchNames(
 		return nil, err
 	}
 	matches := make(map[string]memberMatch, len(names))
+	var skippedKeys lookalikeKeySet
 	for page := range slices.Chunk(names, maxMatchedNames) {
-		if err := d.matchSegments(ctx, page, additions, matches); err != nil {
+		pageMatches, err := d.matchInOrder(ctx, page, additions, &skippedKeys)
+		if err != nil {
 			if len(matches) > 0 {
-				// The earlier segments may have added members.
+				// The earlier pages may have added members.
 				err = pb.NewError(codeUnavailable, "%s", err.Message)
 			}
 			return nil, err
 		}
+		maps.Copy(matches, pageMatches)
 	}
 	return matches, nil
-}
-
-// matchSegments adds the answers for one page of names to matches.
-func (d *memberDirectory) matchSegments(
-	ctx context.Context, names []string, additions map[string]memberReference, matches map[string]memberMatch,
-) *pb.Error {
-	members, err := d.buildMemberNames(ctx, names)
-	if err != nil {
-		return err
-	}
-	segments, err := d.splitPage(ctx, members, additions)
-	if err != nil {
-		return err
-	}
-	for _, segment := range segments {
-		segmentMatches, err := d.matchPage(ctx, segment, additions)
-		if err == nil {
-			err = d.addRemovedNames(ctx, segment, additions, segmentMatches)
-		}
-		if err != nil {
-			return err
-		}
-		maps.Copy(matches, segmentMatches)
-	}
-	return nil
 }
 
 func (d *memberDirectory) matchPage(
@@ -302,11 +289,14 @@ func (d *memberDirectory) matchPage(
 	}
 	matches := make(map[string]memberMatch, len(names))
 	for index, name := range slices.Concat(newNames, lookupNames) {
-		matches[name.Name] = memberMatch{member: answers[index]}
+		matches[name.Name] = memberMatch{
+			member: answers[index], isSkipped: registered.GetIsCallFinished(),
+			hasCapacity: registered != nil && registered.MemberCount < registry.MaxMembers,
+		}
 	}
 	for _, name := range slices.Concat(registered.GetRemovedNames(), found.GetRemovedNames()) {
 		matches[name] = memberMatch{
-			member: matches[name].member, isRemoved: true, removalSequence: registered.GetRemovalSequence(),
+			member: matches[name].member, isRemoved: true, removalSequence: cmp.Or(registered, found).RemovalSequence,
 		}
 	}
 	for _, name := range registered.GetContendedNames() {
@@ -320,12 +310,12 @@ func (d *memberDirectory) matchPage(
 	return matches, nil
 }
 
-// explainNonMember returns the error of reference, given the member that it looks like, or "".
-func (d *memberDirectory) explainNonMember(reference memberReference, lookalike string) *pb.Error {
+// explainNonMember returns the error of reference, given the registry's answer.
+func (d *memberDirectory) explainNonMember(reference memberReference, match memberMatch) *pb.Error {
 	switch {
-	case lookalike != "":
+	case match.member != "":
 		return pb.NewError(codeInvalidArgument, "%s=%+q is a look-alike of the member %+q; use the member's exact name",
-			reference.field, reference.name, lookalike)
+			reference.field, reference.name, match.member)
 	case reference.isOperatorPost && !d.postsAddMembers:
 		return pb.NewError(codeNotFound,
 			`%s=%+q is not a member of the network; "participant add", "participant import" or AddMember adds one`,
@@ -335,6 +325,9 @@ func (d *memberDirectory) explainNonMember(reference memberReference, lookalike 
 	}
 	if err := swap.ValidateNewName(reference.field, reference.name); err != nil {
 		return err
+	}
+	if match.hasCapacity {
+		return swap.NewWildcardLimitError(reference.field, reference.name)
 	}
 	return pb.NewError(codeOverloaded, "the network has its maximum of %d members and cannot add %s=%+q",
 		registry.MaxMembers, reference.field, reference.name)

@@ -81,7 +81,7 @@ func (d *memberDirectory) previewMembers(ctx context.Context, writes []deferredW
 		if err.GetCode() == codeNotFound && d.mayRegister(reference) {
 			return swap.ValidateNewName(reference.field, reference.name)
 		} else if err.GetCode() == codeNotFound {
-			return d.explainNonMember(reference, "")
+			return d.explainNonMember(reference, memberMatch{})
 		}
 		return err
 	}

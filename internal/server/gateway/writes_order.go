@@ -55,7 +55,7 @@ func (o additionOrder) explainLookalikes(ctx context.Context, members *memberDir
 		additionIndex, isAdded := o.additionIndexes[match.member]
 		for _, early := range referencesByName[name] {
 			if isAdded && additionIndex < early.additionCount {
-				early.write.earlyErrors[early.index] = members.explainNonMember(early.reference, match.member)
+				early.write.earlyErrors[early.index] = members.explainNonMember(early.reference, match)
 			}
 		}
 	}

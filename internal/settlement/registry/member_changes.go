@@ -49,6 +49,8 @@ func (s *state) registerMember(
 	}
 	switch {
 	case match != "":
+	case !isPending && entry.Version >= wildcardVersion && s.members.wildcardIndex.ExceedsLimit(listKeys(member)):
+		// findMember may have missed a look-alike, so the name is refused with an empty match.
 	case !isPending && s.hasReservedKey(recorder.history, member, entry):
 		result.ContendedNames = append(result.ContendedNames, member.Name)
 	case wasRemoved && knowsRemoval && *member.KnownRemovalSequence < getLastRemoval(recorder.history, member.Name):

@@ -1,6 +1,8 @@
 package registry_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -39,4 +41,33 @@ func TestWildcardKeysMatchFromVersion6(t *testing.T) {
 		entry.TimeMS += 120_000
 		expectMatches(t, addMember(second), second)
 	}
+}
+
+func TestWildcardNameIsRefusedInsteadOfComparedWithALargeBucket(t *testing.T) {
+	host, history := registry.NewHost(&echoMachine{}), memory.NewHistory()
+	entry := machine.Entry{Version: 6, TimeMS: 1, NeedsResponses: true}
+	addMember := func(name string) *pb.RegistryResult {
+		names := &pb.MemberNames{Names: []*pb.MemberName{{Name: name, LookalikeKey: strings.ReplaceAll(name, "?", "\x01")}}}
+		command := &pb.RegistryCommand{Kind: &pb.RegistryCommand_RegisterMembers{RegisterMembers: names}}
+		entry.Index, entry.Requests = entry.Index+1, []machine.Request{newRequest(command)}
+		return decodeResult(t, history.Apply(host, &entry)[0])
+	}
+	for number := range 33 {
+		suffix := strings.NewReplacer("0", "i", "1", "l").Replace(fmt.Sprintf("%06b", number))
+		if number == 32 {
+			expectMatches(t, addMember("a??????"), "aiiiiii")
+			expectMatches(t, addMember("blllliiiiii"), "b????iiiiii")
+		}
+		expectMatches(t, addMember("a"+suffix), "a"+suffix)
+		expectMatches(t, addMember("b????"+suffix), "b????"+suffix)
+	}
+	for range 2 {
+		expectMatches(t, addMember("a??????"), "")
+		expectMatches(t, addMember("blllliiiiii"), "")
+		expectMatches(t, addMember("allllll"), "allllll")
+		expectMatches(t, addMember("b????iiiiii"), "b????iiiiii")
+		host = reloadHost(t, host)
+	}
+	entry.Version = 5
+	expectMatches(t, addMember("a??????"), "a??????")
 }
