@@ -27,6 +27,8 @@ A review of the first prototype changed four things (`miss_checkpoint_test.go` i
 - A finder could overwrite the checkpoint with the request that acquired the lease. It must now name the epoch in which it has read it.
 - Every answer to a lease request carried the checkpoint. Now only a new holder's does.
 
+The checkpoint also [restored a rejection that a mandate had ended](bug-checkpoint-ignores-mandate.md).
+
 **Left.** Each newly rejected debt costs three back-offs.
 The withheld debt is the agent's own, also if it objects to the party that pays it. The cycles in flight when an
 agent or its gateway stops are still refused.

@@ -21,6 +21,7 @@ type savedMisses struct {
 	participant, creditor string
 	// ledgerID is 0 for the misses of participant on all ledgers.
 	ledgerID uint32
+	cursor   uint64
 }
 
 // checkpointImport holds the part of a checkpoint that needs a ledger outside appliedLedgers.
@@ -36,7 +37,7 @@ func (f *Finder) ImportMisses(checkpoint *pb.MissCheckpoint, ageMS int64) {
 	for _, saved := range slices.Concat(checkpoint.GetParticipants(), checkpoint.GetDebts()) {
 		misses := swap.MissHistory{Count: saved.Count, LastAtMS: imported.savedAtMS - saved.AgeMs}
 		imported.pending = append(imported.pending,
-			savedMisses{misses, saved.Participant, saved.Creditor, saved.Ledger})
+			savedMisses{misses, saved.Participant, saved.Creditor, saved.Ledger, saved.Cursor})
 	}
 	f.backOffs.imported = imported
 }
@@ -52,8 +53,9 @@ func (f *Finder) ExportMisses() *pb.MissCheckpoint {
 		for _, missed := range f.rejections.byDebtor[participant] {
 			if missed.missCount > 0 {
 				misses := swap.MissHistory{Count: uint32(missed.missCount), LastAtMS: missed.missedAtMS}
+				cursor := cmp.Or(missed.uncheckedCursor, f.ledgers[missed.ledger].cursor)
 				counts = append(counts,
-					savedMisses{misses, f.getName(participant), f.getName(missed.Creditor), getLedgerID(missed.ledger)})
+					savedMisses{misses, f.getName(participant), f.getName(missed.Creditor), getLedgerID(missed.ledger), cursor})
 			}
 		}
 	}
@@ -69,7 +71,7 @@ func (f *Finder) ExportMisses() *pb.MissCheckpoint {
 		if len(*list) < maxCheckpointCount {
 			*list = append(*list, &pb.MissCount{
 				Participant: saved.participant, Creditor: saved.creditor, Ledger: saved.ledgerID,
-				Count: saved.Count, AgeMs: f.nowMS - saved.LastAtMS,
+				Count: saved.Count, AgeMs: f.nowMS - saved.LastAtMS, Cursor: saved.cursor,
 			})
 		}
 	}
@@ -108,7 +110,7 @@ func (f *Finder) applySavedMisses(saved savedMisses) (isApplied bool) {
 		}
 		missed := f.rejections.addDebt(debt{pairgraph.Pair{Debtor: participant, Creditor: creditor}, ledger})
 		if missed.missCount < int(saved.Count) {
-			missed.missCount, missed.missedAtMS = int(saved.Count), saved.LastAtMS
+			missed.missCount, missed.missedAtMS, missed.uncheckedCursor = int(saved.Count), saved.LastAtMS, saved.cursor
 		}
 	}
 	f.refreshBackOff(participant, record)

@@ -104,3 +104,39 @@ func TestCheckpointKeepsTheDebtsOfALedgerThatIsNotLoaded(t *testing.T) {
 		t.Errorf("%d cycles were abandoned, expected %d", len(f.abandoned), expectedCount)
 	}
 }
+
+func (f *fixture) runMandateChecks() {
+	for _, check := range f.finder.ListMandateChecks() {
+		isFound, err := check.FindMandate(func(query []byte) ([]byte, error) { return f.queryLedger(check.LedgerID, query), nil })
+		if err != nil {
+			f.t.Fatal(err)
+		}
+		f.finder.FinishMandateCheck(check, isFound)
+	}
+	if checks := f.finder.ListMandateChecks(); len(checks) > 0 {
+		f.t.Fatalf("checks=%v, expected none", checks)
+	}
+}
+
+func TestCheckpointKeepsARejectionUnlessAWithdrawnMandateFollowsIt(t *testing.T) {
+	for _, hasMandate := range []bool{true, false} {
+		f, id := newRejectingFixture(t, true)
+		f.runFor(3 * time.Minute)
+		f.approveLock = func(*pb.CycleSubmission) bool { return true }
+		startSuccessor := f.saveCheckpoint()
+		// The mandate is on the second page of events.
+		for range pb.GetPageSize(0) {
+			f.depositFunds(1, "member", 1)
+		}
+		f.setSelfLocking("member", !hasMandate)
+		f.setSelfLocking("member", true)
+		startSuccessor(1, 2, 3)
+		// The first successor stops before its checks.
+		f.restartWithCheckpoint()
+		f.runMandateChecks()
+		f.runFor(3 * time.Second)
+		if isSettled := f.getOpenAmount(1, id) == 0; isSettled != hasMandate {
+			t.Errorf("is_settled=%t, expected %t", isSettled, hasMandate)
+		}
+	}
+}

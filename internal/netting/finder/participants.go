@@ -44,7 +44,7 @@ func (f *Finder) setSelfLocking(account graph.Account, isSelfLocking bool) {
 	previous := f.participants.selfLocking[account.Participant]
 	if previous.Contains(account.Ledger) != isSelfLocking {
 		f.participants.selfLocking[account.Participant] = previous ^ account.Ledger.AsSet()
-		f.rejections.markChanged(account.Participant)
+		f.rejections.resetMissCounts(account)
 		f.updateBlocked(account.Participant)
 	}
 }

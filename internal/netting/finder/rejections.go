@@ -27,6 +27,8 @@ type missedDebt struct {
 	// missCount leaves out probes, and counts cycles that were in flight together once.
 	missCount  int
 	missedAtMS int64
+	// uncheckedCursor is that of an imported missCount until FinishMandateCheck, and otherwise 0.
+	uncheckedCursor uint64
 	// isProbeMissed lasts while the debtor is unresponsive.
 	isProbeMissed, isWithheld bool
 }

@@ -1,14 +1,20 @@
 package node
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
 	"github.com/cervane/cervane/internal/netting/finder"
+	"github.com/cervane/cervane/internal/replication/replica"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const missCheckpointInterval = time.Second
+const (
+	missCheckpointInterval = time.Second
+	// mandateQueryTimeout bounds the read of one page of a debtor's events.
+	mandateQueryTimeout = 10 * time.Second
+)
 
 type datedCheckpoint struct {
 	checkpoint *pb.MissCheckpoint
@@ -20,6 +26,8 @@ type datedCheckpoint struct {
 type checkpointExchange struct {
 	// received is the next checkpoint to import, and exported the next to store in shard 1.
 	received, exported atomic.Pointer[datedCheckpoint]
+	// mandateChecks leads to runMandateChecks. Each export offers the unfinished checks again.
+	mandateChecks chan []finder.MandateCheck
 	// The lease goroutine owns receivedEpoch.
 	receivedEpoch uint64
 	// The planning goroutine owns importedEpoch and exportedAt.
@@ -54,5 +62,38 @@ func (e *checkpointExchange) synchronizeFinder(core *finder.Finder, now time.Tim
 	} else if e.importedEpoch != 0 && now.Sub(e.exportedAt) >= missCheckpointInterval {
 		e.exportedAt = now
 		e.exported.Store(&datedCheckpoint{core.ExportMisses(), now, e.importedEpoch})
+		if checks := core.ListMandateChecks(); len(checks) > 0 {
+			select {
+			case e.mandateChecks <- checks:
+			default:
+			}
+		}
 	}
+}
+
+// runMandateChecks ends the imported rejections that a mandate has ended since their checkpoint.
+func (v *finderView) runMandateChecks(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case checks := <-v.checkpoints.mandateChecks:
+			hasLedgerFailed := map[uint32]bool{}
+			for _, check := range checks {
+				hasLedgerFailed[check.LedgerID] = hasLedgerFailed[check.LedgerID] || v.checkMandate(ctx, check) != nil
+			}
+		}
+	}
+}
+
+func (v *finderView) checkMandate(ctx context.Context, check finder.MandateCheck) error {
+	isFound, err := check.FindMandate(func(query []byte) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, mandateQueryTimeout)
+		defer cancel()
+		return v.ledgers[check.LedgerID-1].client.Query(ctx, query, replica.Linearizable)
+	})
+	if err == nil {
+		v.postInput(func() { v.core.FinishMandateCheck(check, isFound) })
+	}
+	return err
 }

@@ -88,6 +88,7 @@ func newFinderView(role *finderRole) *finderView {
 		submissions: make(chan []finder.Cycle, finderInputCapacity),
 		stopped:     make(chan struct{}),
 		wakeUp:      make(chan struct{}, 1),
+		checkpoints: checkpointExchange{mandateChecks: make(chan []finder.MandateCheck)},
 	}
 	for _, client := range role.environment.GetLedgerClients() {
 		view.ledgers = append(view.ledgers, finderSource{client: client})
@@ -112,6 +113,7 @@ func (v *finderView) runUntilFailure(ctx context.Context) error {
 	}
 	group.Go(v.sendSubmissions)
 	group.Go(v.planCycles)
+	group.Go(func() error { return v.runMandateChecks(ctx) })
 	group.Go(func() error { return v.waitForConfigChange(ctx) })
 	return group.Wait()
 }

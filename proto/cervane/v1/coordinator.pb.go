@@ -692,7 +692,9 @@ type MissCount struct {
 	Ledger   uint32 `protobuf:"varint,3,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	Count    uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	// The time from the last miss to the checkpoint.
-	AgeMs         int64 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	AgeMs int64 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// For a debt: count reflects the participant's mandates up to this cursor of ledger.
+	Cursor        uint64 `protobuf:"varint,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -758,6 +760,13 @@ func (x *MissCount) GetCount() uint32 {
 func (x *MissCount) GetAgeMs() int64 {
 	if x != nil {
 		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *MissCount) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
 	}
 	return 0
 }
@@ -3000,13 +3009,14 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"knownEpoch\"x\n" +
 	"\x0eMissCheckpoint\x129\n" +
 	"\fparticipants\x18\x01 \x03(\v2\x15.cervane.v1.MissCountR\fparticipants\x12+\n" +
-	"\x05debts\x18\x02 \x03(\v2\x15.cervane.v1.MissCountR\x05debts\"\x8e\x01\n" +
+	"\x05debts\x18\x02 \x03(\v2\x15.cervane.v1.MissCountR\x05debts\"\xa6\x01\n" +
 	"\tMissCount\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12\x1a\n" +
 	"\bcreditor\x18\x02 \x01(\tR\bcreditor\x12\x16\n" +
 	"\x06ledger\x18\x03 \x01(\rR\x06ledger\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x15\n" +
-	"\x06age_ms\x18\x05 \x01(\x03R\x05ageMs\"\xc5\x01\n" +
+	"\x06age_ms\x18\x05 \x01(\x03R\x05ageMs\x12\x16\n" +
+	"\x06cursor\x18\x06 \x01(\x04R\x06cursor\"\xc5\x01\n" +
 	"\vFinderLease\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x12\x14\n" +
