@@ -12,7 +12,7 @@ also keep their own order, and precede the look-ups. Before, a transfer to `Beta
 
 **A regression.** The first fix ended the command before each such look-alike. An independent test measured 45 s for 900 pairs, instead of 0.09 s.
 One command for all had been rejected because the registry skips it for a repeated `AddMembers`. The gateway now answers that case with a second
-command. The test with 1,500 pairs took 1.3 s instead of 23 s (one run each).
+command. The 900 pairs take 0.07 s (one run).
 
 **Repeated calls.** The same test suspected that a repeated `AddMembers([acme, Acme])` after `acme`'s removal added `Acme`, and rejected neither.
 It did. A name that follows a skipped look-alike is now only looked up, and gets the first call's rejection. A repetition still adds a name

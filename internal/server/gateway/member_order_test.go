@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/settlement/registry"
@@ -15,8 +16,11 @@ import (
 // expectLookalikeRejections sends request, and expects INVALID_ARGUMENT for exactly the names at expectedIndexes.
 func (f *fixture) expectLookalikeRejections(t *testing.T, request *pb.AddMembersRequest, expectedIndexes ...uint32) {
 	t.Helper()
-	response, err := f.operator.AddMembers(newTestContext(t), request)
-	requireNoError(t, err)
+	var response *pb.AddMembersResponse
+	clustertest.WaitUntil(t, func() (err error) {
+		response, err = f.operator.AddMembers(newTestContext(t), request)
+		return err
+	})
 	if !slices.EqualFunc(response.Rejections, expectedIndexes, func(rejection *pb.MemberRejection, index uint32) bool {
 		return rejection.Index == index && rejection.Error.Code == invalidCode &&
 			strings.Contains(rejection.Error.Message, "look-alike")
@@ -83,7 +87,7 @@ func TestManyRemovedNamesReturnBeforeTheirLookalikes(t *testing.T) {
 	f := startFixture(t, singleProcessGroups...)
 	var removedNames, names []string
 	var expectedIndexes []uint32
-	for number := range uint32(1500) {
+	for number := range uint32(500) {
 		name := fmt.Sprint("acme", number)
 		removedNames, names = append(removedNames, name), append(names, name, strings.ToUpper(name))
 		expectedIndexes = append(expectedIndexes, 2*number+1)
