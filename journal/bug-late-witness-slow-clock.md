@@ -14,6 +14,7 @@ of unfenced members includes a holder of each surviving commit, so the commit is
 If the group has reached both the term and the time of the commit before the witness answers, the pair equals that of a commit
 since the restart. So from version 6, replies also carry a [term ID](bug-returned-disk-after-compaction.md). A witness keeps the last 8 of each
 group, and a commit is lost if the applied history has another ID for its term, or has skipped that term. A later loss epoch supersedes them.
+Each ID also has the [time of its last reply](bug-running-witness-slow-clock.md).
 
 **Cost.** Such a loss is reported up to a second after the witness's answer.
 

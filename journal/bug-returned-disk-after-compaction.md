@@ -27,9 +27,20 @@ but two returned disks on slow clocks look the same.
 **Tests.** `TestDiskThatReturnsAfterACompactionIsQuarantined`, `TestFencedMembersWithTwoHistoriesWaitForTheOperator`,
 `TestDiskFromBeforeAnAcceptanceStopsNoStartOfItsGroup`, `TestTermIDsAgreeWhileASnapshotIsInstalledAndReplayed`, `TestDiscardedTermStartsProveNothing`.
 
+The IDs change the result of five earlier tests, which still run at version 5. `term_id_returned_disk_test.go` repeats them at version 6.
+
+| Scenario | Version 5 | Version 6 |
+|---|---|---|
+| The disk returns as both peers restart | Quarantine | Every member waits for the operator |
+| It has the same last position as one restarted peer, and the other is empty | Quarantine | Every member waits for the operator |
+| It has a later time, and both peers run | Election, then quarantine | Quarantine before any Raft message |
+| It has a later time, and every member reboots | Election, then a loss report | A loss report without an election |
+| It has a later term, and both peers serve | A loss report | Quarantine, but only by the IDs of both peers |
+
 ## Still open
 
 Snapshots before version 6 hold no IDs, and their format is frozen. Later ones hold a bounded number. Without an ID, only times and
-fingerprints are compared, as before: `TestKnownIssueRollbackIsDetectedWithoutTermIDs`.
+fingerprints are compared, as before: `TestKnownIssueRollbackIsDetectedWithoutTermIDs`. The [outage after one restart](bug-returned-disk-stops-group.md)
+and the [open gap that a snapshot covers](bug-crash-loses-restart-gap.md) then remain too.
 
 The IDs do not cover a disk's entries after its stored commit index, which a healthy member also has from a deposed leader.

@@ -39,7 +39,7 @@ func (n *Node) queryWitnesses() {
 	report, silent := n.config.QueryWitnesses(n.ctx)
 	if n.config.Permit == PermitRestore {
 		// The groups of a backup capture their snapshots at different times.
-		report.CommittedTimeMs, report.CommittedTerm, report.SavedCommit, silent = 0, 0, nil, nil
+		report.CommittedTimeMs, report.CommittedTerm, report.SavedCommit, report.Terms, silent = 0, 0, nil, nil, nil
 	}
 	n.markerMutex.Lock()
 	defer n.markerMutex.Unlock()

@@ -82,10 +82,28 @@ func (f *witnessFile) observeCommit(group string, committed core.CommitBound) {
 	observed := &pb.SavedCommit{Term: committed.Term, TimeMs: committed.TimeMS}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if core.SelectLaterCommit(f.latest.Commits[group], observed) == observed {
-		f.latest.Commits[group] = observed
+	f.latest.Commits[group] = core.SelectLaterCommit(f.latest.Commits[group], observed)
+	if isExtended := f.extendTerm(group, committed); isExtended || f.latest.Commits[group] == observed {
 		f.recordChange()
 	}
+}
+
+// extendTerm raises the LastTimeMs of the most recent use of committed.Term. The caller holds f.mutex.
+func (f *witnessFile) extendTerm(group string, committed core.CommitBound) (isExtended bool) {
+	terms := f.latest.Terms[group].GetTerms()
+	for index, known := range slices.Backward(terms) {
+		if known.Term != committed.Term {
+			continue
+		}
+		if committed.TimeMS <= known.LastTimeMs {
+			return false
+		}
+		terms = slices.Clone(terms)
+		terms[index] = &pb.WitnessedTerm{Term: known.Term, TermId: known.TermId, LastTimeMs: committed.TimeMS}
+		f.latest.Terms[group] = &pb.WitnessedTerms{Terms: terms}
+		return true
+	}
+	return false
 }
 
 func (f *witnessFile) observeTerm(group string, term, termID uint64) {

@@ -9,8 +9,11 @@ import (
 	"path/filepath"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/replica/core"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 func TestWitnessFileKeepsTheLastReplyOfItsOwnCluster(t *testing.T) {
@@ -85,5 +88,26 @@ func TestWitnessFileKeepsTheLastReplyAcrossACrash(t *testing.T) {
 		if _, err := os.Stat(memoryPath); !errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("Stat(%q) = %v after a stop, expected ErrNotExist", memoryPath, err)
 		}
+	}
+}
+
+func TestMergedReportHasTheLastTimeOfEachWitnessedTerm(t *testing.T) {
+	const group = "ledger-1"
+	file := loadWitnessFile(t.TempDir(), "", "first", slog.New(slog.DiscardHandler))
+	// A rolled-back group with a slow clock has used term 5 again.
+	expected := &pb.WitnessReport{Terms: []*pb.WitnessedTerm{
+		{Term: 5, TermId: 1, LastTimeMs: 900}, {Term: 5, TermId: 3, LastTimeMs: 200}, {Term: 6, TermId: 5, LastTimeMs: 300},
+	}}
+	for _, term := range expected.Terms {
+		for _, ageMS := range []int64{20, 0, 10} {
+			file.observeTerm(group, term.Term, term.TermId)
+			file.observeCommit(group, core.CommitBound{Term: term.Term, TimeMS: term.LastTimeMs - ageMS})
+		}
+	}
+	reports := &witnessReports{}
+	reports.addReport(&pb.WitnessReport{Terms: file.listTerms(group)})
+	reports.addReport(&pb.WitnessReport{})
+	if actual := (&pb.WitnessReport{Terms: reports.mergeReports().Terms}); !proto.Equal(actual, expected) {
+		t.Errorf("merged terms = %v, expected %v", actual, expected)
 	}
 }

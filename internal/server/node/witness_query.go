@@ -36,6 +36,7 @@ type witnessReports struct {
 	mutex     sync.Mutex
 	committed core.CommitBound
 	saved     *pb.SavedCommit
+	terms     []*pb.WitnessedTerm
 	// The offsets are the witnesses' clocks less the time since startTime.
 	nodeOffsets, groupOffsets []time.Duration
 	silent                    []replica.Witness
@@ -53,17 +54,18 @@ func (r *witnessReports) addReport(report *pb.WitnessReport) {
 	defer r.mutex.Unlock()
 	r.committed = r.committed.Merge(core.GetCommitBound(report))
 	r.saved = core.SelectLaterCommit(r.saved, report.SavedCommit)
+	r.terms = append(r.terms, report.Terms...)
 	r.nodeOffsets = append(r.nodeOffsets, offset)
 	if report.IsGroupTime {
 		r.groupOffsets = append(r.groupOffsets, offset)
 	}
 }
 
-// mergeReports returns the latest commit, and the median of the clocks. Those of running groups take precedence,
-// because cycles need the groups' clocks to agree.
+// mergeReports returns the latest commit, every term, and the median of the clocks. Those of running groups take
+// precedence, because cycles need the groups' clocks to agree.
 func (r *witnessReports) mergeReports() *pb.WitnessReport {
 	merged, offsets := r.committed.BuildReport(), r.groupOffsets
-	merged.SavedCommit = r.saved
+	merged.SavedCommit, merged.Terms = r.saved, r.terms
 	if len(offsets) == 0 {
 		offsets = r.nodeOffsets
 	}

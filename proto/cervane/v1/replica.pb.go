@@ -305,9 +305,11 @@ func (x *WitnessReport) GetTerms() []*WitnessedTerm {
 
 // WitnessedTerm is a term in which a group has committed an entry. After a rollback, the same term has another ID.
 type WitnessedTerm struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	TermId        uint64                 `protobuf:"fixed64,2,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Term   uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	TermId uint64                 `protobuf:"fixed64,2,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	// The latest time in a reply of the term, or 0.
+	LastTimeMs    int64 `protobuf:"varint,3,opt,name=last_time_ms,json=lastTimeMs,proto3" json:"last_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +354,13 @@ func (x *WitnessedTerm) GetTerm() uint64 {
 func (x *WitnessedTerm) GetTermId() uint64 {
 	if x != nil {
 		return x.TermId
+	}
+	return 0
+}
+
+func (x *WitnessedTerm) GetLastTimeMs() int64 {
+	if x != nil {
+		return x.LastTimeMs
 	}
 	return 0
 }
@@ -2328,10 +2337,12 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x0fearlier_time_ms\x18\x06 \x01(\x03R\rearlierTimeMs\x12=\n" +
 	"\x0eunchecked_gaps\x18\a \x03(\v2\x16.cervane.v1.RestartGapR\runcheckedGaps\x12:\n" +
 	"\fsaved_commit\x18\b \x01(\v2\x17.cervane.v1.SavedCommitR\vsavedCommit\x12/\n" +
-	"\x05terms\x18\t \x03(\v2\x19.cervane.v1.WitnessedTermR\x05terms\"<\n" +
+	"\x05terms\x18\t \x03(\v2\x19.cervane.v1.WitnessedTermR\x05terms\"^\n" +
 	"\rWitnessedTerm\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
-	"\aterm_id\x18\x02 \x01(\x06R\x06termId\"A\n" +
+	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12 \n" +
+	"\flast_time_ms\x18\x03 \x01(\x03R\n" +
+	"lastTimeMs\"A\n" +
 	"\x0eWitnessedTerms\x12/\n" +
 	"\x05terms\x18\x01 \x03(\v2\x19.cervane.v1.WitnessedTermR\x05terms\":\n" +
 	"\vSavedCommit\x12\x12\n" +

@@ -199,6 +199,11 @@ func (m *WitnessedTerm) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastTimeMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.TermId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TermId))
@@ -2030,6 +2035,9 @@ func (m *WitnessedTerm) SizeVT() (n int) {
 	if m.TermId != 0 {
 		n += 9
 	}
+	if m.LastTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastTimeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3152,6 +3160,25 @@ func (m *WitnessedTerm) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TermId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTimeMs", wireType)
+			}
+			m.LastTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -117,14 +117,16 @@ func (g *testGroup) expectOnlyMismatches() {
 	}
 }
 
+func appendCheckpointAndThreeTerms(g *testGroup) {
+	// The digests cover the number of commands, but not their payloads.
+	g.commitCommand()
+	g.runFor(checkpointInterval * idleInterval)
+	startThreeTerms(g)
+}
+
 func TestDigestsOfServingPeersQuarantineNoMemberThatReportsALoss(t *testing.T) {
 	const checkpointDuration = checkpointInterval * idleInterval
-	g, holderDisk := startGroupWithLostDisk(t, func(g *testGroup) {
-		// The digests cover the number of commands, but not their payloads.
-		g.commitCommand()
-		g.runFor(checkpointDuration)
-		startThreeTerms(g)
-	}, keepLog)
+	g, holderDisk := startGroupWithLostDisk(t, appendCheckpointAndThreeTerms, keepLog)
 	holder := g.startMember(3, holderDisk)
 	g.runFor(3 * checkpointDuration)
 	g.expectDataLoss(latestLogEvidence, holder)

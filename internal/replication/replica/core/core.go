@@ -75,8 +75,8 @@ type Core struct {
 	restartGap restartGap
 	// lateCommits are the saved commits of late witnesses that the member's log lacks.
 	lateCommits []*lateCommit
-	// witnessedTerms holds, by term ID, the terms of late witnesses that have yet to be compared.
-	witnessedTerms map[uint64]uint64
+	// witnessedTerms holds, by term ID, the last witnessed commit of each term that has yet to be compared.
+	witnessedTerms map[uint64]CommitBound
 
 	clock              SteadyClock
 	isClockInitialized bool
@@ -142,7 +142,7 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 		settings:  newSettingsState(config),
 		loss:      lossEvidence{committed: config.Committed, saved: config.SavedCommit},
 
-		witnessedTerms: map[uint64]uint64{},
+		witnessedTerms: map[uint64]CommitBound{},
 	}
 	c.loss.committed = c.loss.committed.dropIfSuperseded(last.term)
 	c.restartGap = restartGap{

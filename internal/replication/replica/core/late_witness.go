@@ -127,10 +127,7 @@ func (c *Core) CompleteRestartGap(open *pb.RestartGap) (gap *pb.RestartGap, isPe
 
 // ReceiveLateWitnessReport takes a witness's answer about a result of GetRestartGap, which may be of an earlier run.
 func (c *Core) ReceiveLateWitnessReport(gap *pb.RestartGap, report *pb.WitnessReport) {
-	for _, witnessed := range report.GetTerms() {
-		c.witnessedTerms[witnessed.GetTermId()] = witnessed.GetTerm()
-	}
-	c.compareWitnessedTerms()
+	c.addWitnessedTerms(report)
 	if timeMS := report.GetEarlierTimeMs(); gap.GetStartMs() < timeMS && timeMS < gap.GetEndMs() {
 		c.reportLostCommit(gap, &pb.SavedCommit{TimeMs: timeMS})
 	}

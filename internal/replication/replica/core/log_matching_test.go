@@ -47,8 +47,8 @@ func appendIdleEntries(g *testGroup) { g.runFor(3 * idleInterval) }
 const slowClockError = -time.Minute
 
 // startGroupWithLongerLostDisk extends the disk's log by lostDuration. After the rollback, each wall clock has clockError.
-func startGroupWithLongerLostDisk(t *testing.T, lostDuration, clockError time.Duration) (*testGroup, vfs.FS) {
-	return startGroupWithLostDisk(t, func(g *testGroup) {
+func startGroupWithLongerLostDisk(t *testing.T, version uint8, lostDuration, clockError time.Duration) (*testGroup, vfs.FS) {
+	return startGroupWithLostDiskAtVersion(t, version, func(g *testGroup) {
 		g.runFor(lostDuration)
 		g.wallErrors = [3]time.Duration{clockError, clockError, clockError}
 	}, keepLog)
@@ -87,16 +87,16 @@ func TestDiskThatReturnsBeforeALossReportJoinsNoOtherHistory(t *testing.T) {
 }
 
 func TestElectedDiskOfAnotherHistoryWaitsForTheOperator(t *testing.T) {
-	testOperatorSelection(t, slowClockError, "member 3 has another entry")
+	testOperatorSelection(t, votingRecordVersion, slowClockError, "member 3 has another entry")
 }
 
 func TestLatestDiskOfAnotherHistoryWaitsForTheOperator(t *testing.T) {
-	testOperatorSelection(t, 0, latestLogEvidence)
+	testOperatorSelection(t, votingRecordVersion, 0, latestLogEvidence)
 }
 
-func testOperatorSelection(t *testing.T, clockError time.Duration, evidence string) {
+func testOperatorSelection(t *testing.T, version uint8, clockError time.Duration, evidence string) {
 	for _, keepsHolder := range []bool{false, true} {
-		g, holderDisk := startGroupWithLongerLostDisk(t, 3*idleInterval, clockError)
+		g, holderDisk := startGroupWithLongerLostDisk(t, version, 3*idleInterval, clockError)
 		g.members[2].disk = holderDisk
 		g.rebootOnDisks(g.listDisks())
 		g.requireNoError(g.checkHistoriesAreNotJoined())
@@ -124,7 +124,7 @@ func testOperatorSelection(t *testing.T, clockError time.Duration, evidence stri
 }
 
 func TestRunningMembersDeposeAnElectedDiskOfAnotherHistory(t *testing.T) {
-	g, holderDisk := startGroupWithLongerLostDisk(t, 4*time.Second, slowClockError)
+	g, holderDisk := startGroupWithLongerLostDisk(t, votingRecordVersion, 4*time.Second, slowClockError)
 	holder := g.startMember(3, holderDisk)
 	// Members 1 and 2 exchange no Raft message until member 3 is elected.
 	wasElected := false

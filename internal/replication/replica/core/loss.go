@@ -125,6 +125,7 @@ func (c *Core) ReceiveWitnessReport(now Instant, report *pb.WitnessReport) {
 	c.loss.isWitnessReportPending, c.loss.hasWitnessReport = false, true
 	c.loss.committed = c.loss.committed.Merge(GetCommitBound(report))
 	c.loss.saved = SelectLaterCommit(c.loss.saved, report.GetSavedCommit())
+	c.addWitnessedTerms(report)
 	if steadyTime := time.Duration(report.GetSteadyTimeNs()); steadyTime != 0 {
 		c.loss.witnessClockOffset = steadyTime - now.Monotonic
 	}

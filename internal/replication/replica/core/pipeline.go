@@ -121,6 +121,6 @@ func (c *Core) FinishTasks(now Instant, tasks []Task, applied Position) {
 	c.backlog.observeApplied(now.Monotonic, entries)
 	c.applied = applied
 	c.recordCheckpoint(applied.Checkpoint)
-	c.compareWitnessedTerms()
 	c.liftFenceIfCaughtUp()
+	c.compareWitnessedTerms()
 }

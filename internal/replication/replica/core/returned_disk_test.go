@@ -54,13 +54,18 @@ func TestSequentialDiscardsServeNothingBeforeTheAcceptance(t *testing.T) {
 // No log is later than the served history's, so the surveys complete.
 func TestReturnedDiskWithTheSameLastPositionDoesNotCampaign(t *testing.T) {
 	g, holderDisk := startGroupWithLostDisk(t, appendIdleEntries, appendIdleEntries)
+	g.returnDiskWithTheSameLastPosition(holderDisk)
+	g.expectHolderQuarantine()
+}
+
+// returnDiskWithTheSameLastPosition reboots with an empty member 2, while member 1 cannot campaign.
+func (g *testGroup) returnDiskWithTheSameLastPosition(holderDisk vfs.FS) {
 	g.observe = func(message Message) bool { return message.From != 1 || message.Raft.GetType() != raftpb.MsgPreVote }
 	servedLast := g.members[0].core.last
 	if last := g.startMember(3, holderDisk).core.last; last != servedLast {
-		t.Fatalf("the disk ends at %v, expected %v", last, servedLast)
+		g.t.Fatalf("the disk ends at %v, expected %v", last, servedLast)
 	}
 	g.rebootOnDisks([]vfs.FS{g.members[0].disk, vfs.NewMem(), holderDisk})
 	g.requireNoError(g.members[0].err)
 	g.observe = func(Message) bool { return true }
-	g.expectHolderQuarantine()
 }

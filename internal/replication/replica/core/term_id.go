@@ -178,19 +178,39 @@ func (p *peer) describeOtherHistory() string {
 	return fmt.Sprintf("member %d has committed another history through index=%d", p.id, p.answer.ComparedIndex)
 }
 
-// compareWitnessedTerms stops the member if a witness has had a reply from a term that the applied history lacks. It
-// keeps the terms that the history has not reached.
+func (c *Core) addWitnessedTerms(report *pb.WitnessReport) {
+	for _, witnessed := range report.GetTerms() {
+		commit := CommitBound{Term: witnessed.GetTerm(), TimeMS: witnessed.GetLastTimeMs()}
+		c.witnessedTerms[witnessed.GetTermId()] = commit.Merge(c.witnessedTerms[witnessed.GetTermId()])
+	}
+	c.compareWitnessedTerms()
+}
+
+// compareWitnessedTerms stops the member if a witness has had a reply from a term that the applied history lacks, or
+// ends before that reply. It keeps the commits that the history has not reached. A fenced member compares none, because
+// its group may continue another member's history.
 func (c *Core) compareWitnessedTerms() {
+	if c.IsFenced() {
+		return
+	}
 	starts := c.applied.TermStarts
-	for termID, term := range c.witnessedTerms {
-		index, isFound := slices.BinarySearchFunc(starts, term, func(start TermStart, term uint64) int { return cmp.Compare(start.Term, term) })
-		if index == len(starts) {
+	for termID, commit := range c.witnessedTerms {
+		index, isFound := slices.BinarySearchFunc(starts, commit.Term, func(start TermStart, term uint64) int { return cmp.Compare(start.Term, term) })
+		var isLost bool
+		switch {
+		case index == len(starts):
+			continue
+		case starts[index].ID != termID:
+			// A term before starts[0] may have been discarded.
+			isLost = isFound || index > 0
+		case index+1 < len(starts):
+			isLost = starts[index+1].PreviousTimeMS < commit.TimeMS
+		case c.applied.TimeMS < commit.TimeMS:
 			continue
 		}
 		delete(c.witnessedTerms, termID)
-		// A term before starts[0] may have been discarded.
-		if (isFound || index > 0) && starts[index].ID != termID && !hasLaterLossEpoch(c.hardState.GetTerm(), term) {
-			c.config.Logger.Error("a late witness knows a term that the log lacks", "term", term, "term_id", termID)
+		if isLost && !hasLaterLossEpoch(c.hardState.GetTerm(), commit.Term) {
+			c.config.Logger.Error("a witness knows a commit that the log lacks", "term", commit.Term, "term_id", termID, "time_ms", commit.TimeMS)
 			c.stopAfterLostCommit()
 		}
 	}

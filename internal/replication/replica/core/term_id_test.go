@@ -142,7 +142,8 @@ func TestDiskFromBeforeAnAcceptanceStopsNoStartOfItsGroup(t *testing.T) {
 func (g *testGroup) buildWitnessReport() *pb.WitnessReport {
 	leader, _ := g.getRoles()
 	start := getLastTermStart(leader.core.applied.TermStarts)
-	return &pb.WitnessReport{SavedCommit: g.getAppliedCommit(), Terms: []*pb.WitnessedTerm{{Term: start.Term, TermId: start.ID}}}
+	saved := g.getAppliedCommit()
+	return &pb.WitnessReport{SavedCommit: saved, Terms: []*pb.WitnessedTerm{{Term: start.Term, TermId: start.ID, LastTimeMs: saved.TimeMs}}}
 }
 
 func (g *testGroup) deliverLateReport(m *testMember, report *pb.WitnessReport) (isStopped bool) {
@@ -182,6 +183,74 @@ func TestLossIsDetectedAfterASlowClockPassesTheCommit(t *testing.T) {
 			t.Errorf("report %v has stopped the group after an acceptance", report)
 		}
 	}
+}
+
+// The witness has not restarted, and so reports no SavedCommit. The disks have the first entry of the commit's term.
+func TestLostEndOfATermIsDetectedWithSlowClocks(t *testing.T) {
+	for _, isLost := range []bool{true, false} {
+		g := startRecordingGroup(t)
+		disks := g.copyDisks()
+		g.runFor(idleInterval)
+		g.commitCommand()
+		report := &pb.WitnessReport{Terms: g.buildWitnessReport().Terms}
+		if !isLost {
+			disks = g.listDisks()
+		}
+		g.wallErrors = [3]time.Duration{slowClockError, slowClockError, slowClockError}
+		g.rebootOnDisks(disks)
+		if isStopped := g.deliverLateReport(g.members[0], report); isStopped != isLost {
+			t.Errorf("is_lost=%t: is_stopped=%t after report %v", isLost, isStopped, report)
+		}
+	}
+}
+
+// rebootWithWitnessReport gives report to each member during its survey.
+func (g *testGroup) rebootWithWitnessReport(disks []vfs.FS, report *pb.WitnessReport) {
+	g.config.HasWitnesses, g.allowsFailures = true, true
+	g.rebootOnDisks(disks)
+	g.config.HasWitnesses = false
+	for _, m := range g.members {
+		now := g.getInstant()
+		now.Wall += g.wallErrors[m.getID()-1]
+		m.core.ReceiveWitnessReport(now, report)
+	}
+	g.runFor(2 * time.Second)
+}
+
+func TestTermsOfAWitnessInTheSurveyAreCompared(t *testing.T) {
+	g := startRecordingGroup(t)
+	earlierDisks := g.copyDisks()
+	startThreeTerms(g)
+	returnedDisks := g.copyDisks()
+	g.rebootOnDisks(earlierDisks)
+	g.commitCommand()
+	report := g.buildWitnessReport()
+	g.rebootWithWitnessReport(g.listDisks(), report)
+	g.expectNoFailure(g.members...)
+
+	g.rebootWithWitnessReport(returnedDisks, report)
+	for _, m := range g.members {
+		if !m.core.IsFenced() && !errors.Is(m.err, ErrLostCommit) {
+			t.Fatalf("member %d is unfenced with error=%v, expected ErrLostCommit", m.getID(), m.err)
+		}
+	}
+	if err := errors.Join(g.members[0].err, g.members[1].err, g.members[2].err); !errors.Is(err, ErrLostCommit) {
+		t.Fatalf("the members have error=%v, expected ErrLostCommit", err)
+	}
+
+	g.restartAfterLostCommit(1, 2, 3)
+	g.acceptLossOn(g.members...)
+	g.rebootWithWitnessReport(g.listDisks(), report)
+	g.expectNoFailure(g.members...)
+}
+
+func TestWitnessedTermDoesNotStopAFencedMemberWithAReturnedDisk(t *testing.T) {
+	g, holderDisk := startGroupWithLostDiskAtVersion(t, termIDVersion, keepLog, appendIdleEntries)
+	report := g.buildWitnessReport()
+	g.rebootWithWitnessReport([]vfs.FS{g.members[0].disk, g.members[1].disk, holderDisk}, report)
+	g.expectOperatorSelection(g.members...)
+	g.rebootWithWitnessReport([]vfs.FS{g.members[0].disk, g.members[1].disk, vfs.NewMem()}, report)
+	g.expectNoFailure(g.members...)
 }
 
 func TestWitnessedTermDoesNotStopAFollowerThatHasNotAppliedIt(t *testing.T) {
@@ -228,7 +297,7 @@ func TestDiscardedTermStartsProveNothing(t *testing.T) {
 		applier.recordTermStart(&raftpb.Entry{Term: new(term), Index: new(term), Data: data})
 		applier.position.Index, applier.position.TimeMS = term, int64(term)
 	}
-	c := &Core{applied: applier.position, witnessedTerms: map[uint64]uint64{1: 1}}
+	c := &Core{applied: applier.position, fence: fence{isLifted: true}, witnessedTerms: map[uint64]CommitBound{1: {Term: 1}}}
 	c.compareWitnessedTerms()
 	if c.err != nil || c.findTermID(1) != 0 || c.findTermID(2) == 0 {
 		t.Errorf("error=%v and term IDs %d and %d, expected nil and an ID only at index=2", c.err, c.findTermID(1), c.findTermID(2))
