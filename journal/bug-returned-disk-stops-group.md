@@ -16,3 +16,17 @@ undo confirmed writes, which is worse than an outage. The disk does hold lost co
 member 3 is quarantined at their first answers, and starts again without a log.
 
 **Test.** `TestGroupWithAReturnedDiskCommitsAfterOneRestart`, with the restart during and after the disk's return.
+
+## The marker of the returned disk
+
+An independent test of that fix returned the whole data directory, with a later term. `replica.initialized` lies outside the quarantine, so the
+empty member reported the disk's commits as lost, and member 1 adopted that report at its restart.
+
+A member that is quarantined because an unfenced peer has another term ID now removes the commit bounds from its marker, and those of
+its last run from its voting record. A first attempt did so only after the survey's comparison, and failed on real processes: the digests
+had stopped the member first.
+
+**Cost.** The quarantine and its log line are then the only traces of the lost commits. A peer that is fenced before the quarantine can still
+adopt the bound of a later term, and reports that real loss until `accept-loss`.
+
+**Tests.** `TestMemberCatchesUpAfterTheQuarantineOfAReturnedDiskWithAMarker`, `TestDigestsThatPrecedeTheSurveyReportASupersededHistory`.

@@ -56,6 +56,23 @@ func (n *Node) queryWitnesses() {
 	})
 }
 
+// discardSupersededBounds follows the quarantine of a disk with another history than the group serves. No log reaches
+// the commits of that disk, so their bounds would fence the member and each peer that restarts. The marker of a
+// core.ErrLostCommit stays, and so does the voting record of earlier runs. Every worker has ended.
+func (n *Node) discardSupersededBounds() {
+	if marker := n.readMarker(); marker.CommittedTimeMs != core.LostCommitBound.TimeMS {
+		n.replaceMarker(&pb.WitnessReport{UncheckedGaps: marker.UncheckedGaps})
+	}
+	if n.records == nil {
+		return
+	}
+	record := n.records.stored
+	record.Committed = n.records.initialCommit
+	if err := n.records.writeRecord(record); err != nil {
+		n.config.Logger.Warn("cannot remove a quarantined commit from the voting record", "path", n.config.RecordPath, "error", err)
+	}
+}
+
 // AcceptDataLoss implements the group service.
 func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.GroupEmpty) (*pb.GroupEmpty, error) {
 	n := s.node

@@ -3,6 +3,8 @@ package replica
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -37,6 +39,64 @@ func (g *testGroup) expectLossReports(members ...*testMember) {
 			g.t.Fatalf("member %d has fenced=false, expected a loss report", status.MemberId)
 		}
 	}
+}
+
+// copyDirectories stops every member, and returns a copy of each data directory.
+func (g *testGroup) copyDirectories() (copies []string) {
+	for _, member := range g.members {
+		g.killMember(member)
+		copies = append(copies, g.t.TempDir())
+		requireNoError(g.t, os.CopyFS(copies[len(copies)-1], os.DirFS(member.directory)))
+	}
+	return copies
+}
+
+func (g *testGroup) startFromCopy(member *testMember, copyDirectory string) {
+	requireNoError(g.t, os.RemoveAll(member.directory))
+	requireNoError(g.t, os.CopyFS(member.directory, os.DirFS(copyDirectory)))
+	g.startMember(member)
+}
+
+// addKeysOnEveryMember waits until each member has applied each key. A write stores the commit index of earlier ones.
+func (g *testGroup) addKeysOnEveryMember(keys ...string) {
+	g.waitUntilCaughtUp()
+	for _, key := range keys {
+		g.addKey(key)
+		for _, member := range g.members {
+			waitUntil(g.t, "the key on every member", func() (hasKey bool) {
+				member.node.WithState(func() { _, hasKey = member.state.ordinals[key] })
+				return hasKey
+			})
+		}
+	}
+}
+
+func TestMemberCatchesUpAfterTheQuarantineOfAReturnedDiskWithAMarker(t *testing.T) {
+	g := startGroup(t, nil)
+	g.addKeysOnEveryMember("common")
+	earlierCopies := g.copyDirectories()
+	g.restartAllMembers()
+	g.addKeysOnEveryMember("lost 1", "lost 2", "lost 3")
+	returnedCopy, holder := g.copyDirectories()[2], g.members[2]
+	for index, member := range g.members {
+		g.startFromCopy(member, earlierCopies[index])
+	}
+	g.addKeysOnEveryMember("served")
+
+	g.killMember(holder)
+	stopped := &Node{config: Config{Directory: holder.directory, FS: vfs.Default}}
+	stopped.replaceMarker(&pb.WitnessReport{CommittedTimeMs: 1, CommittedTerm: 1000, SavedCommit: &pb.SavedCommit{Term: 1000}})
+	recordPath := filepath.Join(t.TempDir(), RecordPrefix+"3")
+	g.configure = func(config *Config) { config.RecordPath = recordPath }
+	g.startFromCopy(holder, returnedCopy)
+	waitUntil(t, "the stop of member 3", func() bool { return holder.node.ctx.Err() != nil })
+	holder.server.Stop()
+	err := holder.node.Stop()
+	if holder.node = nil; !errors.Is(err, core.ErrSupersededHistory) {
+		t.Fatalf("member 3 has error=%v, expected ErrSupersededHistory", err)
+	}
+	g.startMember(holder)
+	g.addKeysOnEveryMember("later")
 }
 
 func TestSavedCommitIsKeptAcrossARestartWithoutWitnesses(t *testing.T) {

@@ -267,10 +267,13 @@ func (n *Node) shutDown() {
 		n.coreMutex.Unlock()
 		n.replaceMarker(marker)
 	}
-	n.err = errors.Join(n.store.Close(), n.records.closeFile())
+	closeErr := n.store.Close()
+	if n.quarantineIfCorrupt(cause) && errors.Is(cause, core.ErrSupersededHistory) {
+		n.discardSupersededBounds()
+	}
+	n.err = errors.Join(closeErr, n.records.closeFile())
 	if !errors.Is(cause, errStopped) {
 		n.err = fmt.Errorf("member %d of %s failed: %w", n.config.MemberID, n.config.Group, cause)
-		n.quarantineIfCorrupt(cause)
 	}
 	close(n.done)
 }

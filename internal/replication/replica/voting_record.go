@@ -31,6 +31,8 @@ type recordFile struct {
 	file      *os.File
 	directory string
 	stored    core.VotingRecord
+	// initialCommit is stored.Committed at the start of a member.
+	initialCommit core.CommitBound
 	// served is the decoded payload of a member.
 	served  core.TermStart
 	payload []byte
@@ -76,6 +78,7 @@ func (c *Config) openRecordFile() *recordFile {
 			"path", c.RecordPath, "error", err)
 		return nil
 	}
+	records.initialCommit = records.stored.Committed
 	// Without a payload, served stays the zero value.
 	_, _ = binary.Decode(records.payload, binary.LittleEndian, &records.served)
 	return records

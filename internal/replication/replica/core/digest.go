@@ -145,8 +145,11 @@ func (c *Core) compareDigests(sender *peer, answer *pb.MemberReport) {
 		return
 	}
 	if c.digests.hasRestarted && state.mismatchedIndex != 0 && answer.GetConfirmedIndex() >= state.mismatchedIndex {
-		c.err = fmt.Errorf("the state differs from that of a majority at index=%d: %w",
-			state.mismatchedIndex, storage.ErrCorrupt)
+		cause := storage.ErrCorrupt
+		if !answer.GetIsFenced() && c.hasOtherTermID(answer) {
+			cause = ErrSupersededHistory
+		}
+		c.err = fmt.Errorf("the state differs from that of a majority at index=%d: %w", state.mismatchedIndex, cause)
 	}
 }
 

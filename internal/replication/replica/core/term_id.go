@@ -23,6 +23,9 @@ const (
 	maxTermStartCount = 1024
 )
 
+// ErrSupersededHistory stops a member whose group serves another history than that of the member's disk.
+var ErrSupersededHistory = fmt.Errorf("the group serves another history: %w", storage.ErrCorrupt)
+
 // TermStart describes the first entry of a term that has termIDVersion or later. It has a fixed size, for encoding/binary.
 type TermStart struct {
 	Term, Index uint64
@@ -141,8 +144,10 @@ func (c *Core) lacksServedHistory() bool {
 }
 
 // hasOtherHistory reports whether the survey proves that other and this member have committed different entries.
-func (c *Core) hasOtherHistory(other *peer) bool {
-	ownID, otherID := c.findTermID(other.answer.GetComparedIndex()), other.answer.GetComparedTermId()
+func (c *Core) hasOtherHistory(other *peer) bool { return c.hasOtherTermID(other.answer) }
+
+func (c *Core) hasOtherTermID(answer *pb.MemberReport) bool {
+	ownID, otherID := c.findTermID(answer.GetComparedIndex()), answer.GetComparedTermId()
 	return ownID != 0 && otherID != 0 && ownID != otherID
 }
 
@@ -154,7 +159,7 @@ func (c *Core) stopIfHistoryIsSuperseded() {
 		other := c.getPeer(id)
 		if !other.answer.IsFenced &&
 			(2*len(conflictingIDs) > c.config.MemberCount || hasLaterLossEpoch(other.answer.CommittedTerm, c.last.term)) {
-			c.err = fmt.Errorf("%s: %w", other.describeOtherHistory(), storage.ErrCorrupt)
+			c.err = fmt.Errorf("%s: %w", other.describeOtherHistory(), ErrSupersededHistory)
 		}
 	}
 }

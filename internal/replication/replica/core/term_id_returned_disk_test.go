@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -107,4 +108,13 @@ func TestOnlyTheTermIDsOfAMajorityQuarantineAMemberThatReportsALoss(t *testing.T
 
 	g.observe = func(Message) bool { return true }
 	g.expectQuarantineByTermID()
+}
+
+func TestDigestsThatPrecedeTheSurveyReportASupersededHistory(t *testing.T) {
+	g, holderDisk := startGroupWithLostDiskAtVersion(t, termIDVersion, appendCheckpointAndThreeTerms, keepLog)
+	g.observe = func(message Message) bool { return message.From != 2 || message.To != 3 }
+	holder := g.startMember(3, holderDisk)
+	if g.runFor(3 * checkpointInterval * idleInterval); !errors.Is(holder.err, ErrSupersededHistory) {
+		t.Errorf("member 3 has error=%v, expected ErrSupersededHistory", holder.err)
+	}
 }
