@@ -333,3 +333,37 @@ func TestKnownIssueRollbackIsDetectedWithoutTermIDs(t *testing.T) {
 		knownissue.ExpectFailure(t, "serves without the commit", err)
 	})
 }
+
+// acceptLossWithSlowClocks returns a report with the time of the lost commit and no term, like another ledger's watermark.
+func (g *testGroup) acceptLossWithSlowClocks() *pb.WitnessReport {
+	disks := g.copyDisks()
+	g.runFor(time.Second)
+	watermark := &pb.WitnessReport{CommittedTimeMs: g.getAppliedCommit().TimeMs}
+	g.wallErrors = [3]time.Duration{-20 * time.Second, -20 * time.Second, -20 * time.Second}
+	g.rebootWithWitnessReport(disks, watermark)
+	g.acceptLossOn(g.members...)
+	return watermark
+}
+
+func TestWatermarkShowsALossWithinALossEpoch(t *testing.T) {
+	g := startRecordingGroup(t)
+	g.acceptLossWithSlowClocks()
+	disks := g.copyDisks()
+	g.runFor(30 * time.Second)
+	g.rebootWithWitnessReport(disks, &pb.WitnessReport{CommittedTimeMs: g.getAppliedCommit().TimeMs})
+	g.expectDataLoss("no log reaches", g.members...)
+}
+
+// See journal/bug-watermark-outlasts-acceptance.md.
+func TestKnownIssueAcceptanceSupersedesAWatermarkWithSlowClocks(t *testing.T) {
+	g := startRecordingGroup(t)
+	watermark := g.acceptLossWithSlowClocks()
+	g.rebootWithWitnessReport(g.listDisks(), watermark)
+	var err error
+	if first := g.members[0].core; first.IsFenced() {
+		err = fmt.Errorf("member 1 is fenced with data_loss=%q", first.getDataLoss())
+		g.acceptLossOn(g.members...)
+		g.expectNoFailure(g.members...)
+	}
+	knownissue.ExpectFailure(t, "no log reaches", err)
+}
