@@ -134,6 +134,9 @@ func (p *process) pauseChild() (release func()) {
 	defer p.mutex.Unlock()
 	p.pauseCount++
 	p.signalLocked(syscall.SIGSTOP)
+	if p.running != nil {
+		waitUntilStopped(p.running.Pid)
+	}
 	return func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()

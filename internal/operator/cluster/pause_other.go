@@ -1,0 +1,6 @@
+//go:build !linux
+
+package cluster
+
+// waitUntilStopped does not wait, because it needs Linux's waitid.
+func waitUntilStopped(int) {}
