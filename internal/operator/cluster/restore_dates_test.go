@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -66,6 +67,13 @@ func TestRestoreDatesNoCycleAfterACutOffThatALedgerLacks(t *testing.T) {
 				resumption := &pb.PauseLedgerRequest{Ledger: ledger + 1, RequestId: "resume"}
 				requireNoError(t, dropResult(s.api.PauseLedger(s.ctx, resumption)))
 			}
+			// A late ledger has fenced expectedDate, and refuses cycles until the other one has repeated that cut-off.
+			clustertest.WaitUntil(t, func() error {
+				if date := readBusinessDate(t, restored); date != "" && date == testCase.expectedDate {
+					return fmt.Errorf("business_date=%q, expected a later one", date)
+				}
+				return nil
+			})
 			s.settleCycle("cycle")
 			for _, withdrawal := range []*pb.FundsRequest{
 				{Ledger: 1, Participant: s.creditor, RequestId: "spend", Amount: 300},

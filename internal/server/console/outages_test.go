@@ -34,7 +34,8 @@ func (c *consoleTest) startSelfLockingCycle(t *testing.T, first, second string, 
 	clustertest.WaitUntil(t, func() error {
 		open, err := c.api.ListOpenLegs(t.Context(), &pb.ListOpenLegsRequest{Ledger: 2, Participant: first})
 		for _, leg := range open.GetLegs() {
-			if leg.Leg.Payer == first && leg.Status.AwaitsPayer {
+			// The shard cancels the first attempt, which is optimistic, and with it any lock.
+			if leg.Leg.Payer == first && leg.Status.AwaitsPayer && leg.Terms.Attempt > 0 {
 				_, err := c.api.LockLeg(t.Context(),
 					&pb.LockLegRequest{Ledger: 2, CycleId: leg.CycleId, LegIndex: leg.Status.LegIndex, Payer: first})
 				return err
