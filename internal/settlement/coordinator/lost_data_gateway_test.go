@@ -59,7 +59,7 @@ func (g *lossGateway) SubmitToShard(_ int, request *pb.CoordinatorRequest, done 
 func (c *lossCluster) submitThroughGateway(submission *pb.CycleSubmission) *pb.SubmitResult {
 	g := &lossGateway{lossCluster: c}
 	settings := outcome.Settings{FirstTimeout: 30 * time.Second, Stagger: 30 * time.Second, MaxInFlightCycles: 10}
-	tracker := outcome.NewResolver(g, 2, swap.Shards{Count: 1}).NewTracker(outcome.TrackerConfig{
+	tracker := outcome.NewResolver(g, len(c.groups)-1, swap.Shards{Count: 1}).NewTracker(outcome.TrackerConfig{
 		Shard: 1, GetSettings: func() outcome.Settings { return settings },
 		OnRegistered: func(int) {}, OnAnswered: func(time.Duration) {}, OnDerived: func() {},
 	})

@@ -29,7 +29,7 @@ type lossGroup struct {
 type lossCluster struct {
 	t      *testing.T
 	nowMS  int64
-	groups [3]*lossGroup
+	groups []*lossGroup
 	shard  *coordinator.Machine
 	driver *coordinator.Driver
 	// isCallLost selects the shard's calls that fail.
@@ -41,10 +41,15 @@ var lossSubmission = &pb.CycleSubmission{SubmissionId: "cycle", Amount: 10, Legs
 	{Ledger: 1, Payer: "bob", Payee: "alice", Allocations: []*pb.Allocation{{ObligationId: "debt", Amount: 10}}},
 }}
 
-func newLossCluster(t *testing.T) *lossCluster {
+func newLossCluster(t *testing.T) *lossCluster { return newLossClusterWithLedgers(t, 2) }
+
+func newLossClusterWithLedgers(t *testing.T, ledgerCount uint32) *lossCluster {
 	c := &lossCluster{t: t, nowMS: 1_800_000_000_000, isCallLost: func(*coordinator.Call) bool { return false }}
+	c.groups = make([]*lossGroup, 1+ledgerCount)
+	for index := range ledgerCount {
+		c.resetLedger(index+1, 0)
+	}
 	for _, leg := range lossSubmission.Legs {
-		c.resetLedger(leg.Ledger, 0)
 		c.fundLeg(leg)
 	}
 	c.resetShard(0)
@@ -59,7 +64,7 @@ func (c *lossCluster) fundLeg(leg *pb.Leg) {
 }
 
 func (c *lossCluster) resetLedger(id uint32, lossMS int64) {
-	state := ledger.New(ledger.Config{ID: id, LedgerCount: 2})
+	state := ledger.New(ledger.Config{ID: id, LedgerCount: len(c.groups) - 1})
 	c.groups[id] = &lossGroup{state: state, history: memory.NewHistory(), lossMS: lossMS}
 }
 
@@ -67,8 +72,10 @@ func (c *lossCluster) resetShard(lossMS int64) {
 	c.shard = coordinator.NewMachine(1)
 	c.groups[0] = &lossGroup{state: c.shard, history: memory.NewHistory(), lossMS: lossMS}
 	c.applyRequest(0, machine.RoleSelf, nil)
+	ledgers := make([]coordinator.LedgerConfig, len(c.groups)-1)
+	ledgers[1].CommitDelay = time.Millisecond
 	c.driver = coordinator.NewDriver(coordinator.Config{
-		Ledgers:    []coordinator.LedgerConfig{{}, {CommitDelay: time.Millisecond}},
+		Ledgers:    ledgers,
 		ShardCount: 1, FirstTimeout: 30 * time.Second, MinStagger: 30 * time.Second, MaxStagger: 30 * time.Second,
 		ClockSkewMargin: time.Second, RefundGuard: true, MaxInFlight: 10, IDRetention: time.Hour,
 		Reservation: pb.ReservationStrategy_RESERVATION_STRATEGY_OPTIMISTIC,

@@ -37,6 +37,8 @@ type earlierUse struct {
 	isUsed bool
 	// isOnOwnLedger is true if one of the cycle's ledgers has such a cycle, or a gateway's marker.
 	isOnOwnLedger bool
+	// isClaimedOnOtherLedger is true if a ledger outside the cycle has a claimed leg, which proves other content.
+	isClaimedOnOtherLedger bool
 }
 
 // advanceBroadcast queues a call of kind for each available ledger that has not answered, and reports whether none is awaited.
@@ -89,12 +91,13 @@ func (c *cycle) getEarlierRefusal() pb.RefusalReason {
 	return c.earlierUse.refusal
 }
 
-// isReuseOnOtherLedgers reports whether the ID was used with other content. With isOnOwnLedger, or without the answer
-// of a ledger of c, that is left to withdrawReuse and endAbandonedCycle, because c may repeat the first use.
+// isReuseOnOtherLedgers reports whether the ID was used with other content. With isOnOwnLedger, that is left to
+// withdrawReuse and endAbandonedCycle, because c may repeat the first use. So it is without the answer of a ledger of c,
+// unless isClaimedOnOtherLedger: any other record may be that of a withdrawn reuse.
 func (c *cycle) isReuseOnOtherLedgers() bool {
 	use := c.earlierUse
 	return use != nil && use.isUsed && !use.isOnOwnLedger && use.refusal == reasonNone &&
-		c.record.getLedgerSet()&^use.query.answered == 0
+		(use.isClaimedOnOtherLedger || c.record.getLedgerSet()&^use.query.answered == 0)
 }
 
 func (c *cycle) observeEarlierUse(ledger wire.LedgerSet, record *pb.SubmissionRecord) {
@@ -108,6 +111,9 @@ func (c *cycle) observeEarlierUse(ledger wire.LedgerSet, record *pb.SubmissionRe
 		})
 	if c.record.getLedgerSet()&ledger != 0 && (hasCycle || record.Refusal == swap.ReasonAbandoned) {
 		use.isOnOwnLedger = true
+	}
+	if c.record.getLedgerSet()&ledger == 0 && (record.HasExpiredClaim || swap.HasLegInState(record, pb.LegClaimed)) {
+		use.isClaimedOnOtherLedger = true
 	}
 	use.isUsed = use.isUsed || hasCycle || record.RefusalDigest != 0
 }

@@ -101,6 +101,52 @@ func TestReuseOnOtherLedgersAfterAShardsLossIsAConflict(t *testing.T) {
 	}
 }
 
+// checkPartlyReachableReuse has the shard lose submission, whose answer is expected. The ID is then reused on
+// ledgers 2 and 3 while ledger 3 is cut off.
+func (c *lossCluster) checkPartlyReachableReuse(submission *pb.CycleSubmission, expected string) error {
+	require.NoError(c.t, c.checkAnswer(submission, time.Second, expected))
+	c.resetShard(c.nowMS)
+	reuse := proto.CloneOf(lossSubmission)
+	reuse.Legs[1].Ledger = 3
+	c.fundLeg(reuse.Legs[1])
+	c.cutOffLedger(3)
+	return c.checkAnswer(reuse, 15*time.Second, answerConflict)
+}
+
+func TestPartlyReachableReuseDoesNotTakeASettledID(t *testing.T) {
+	c := newLossClusterWithLedgers(t, 3)
+	submission := c.prepareLocalCycle(1)
+	require.NoError(t, c.checkPartlyReachableReuse(submission, answerSettled))
+	c.restoreCalls()
+	c.runFor(10 * time.Second)
+	c.requireOutcome(pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED)
+	if result := c.submitThroughGateway(submission); result.GetCycle().GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+		t.Errorf("result={%v}, expected %s", result, answerSettled)
+	}
+}
+
+func TestKnownIssuePartlyReachableReuseDoesNotTakeAnUnsettledID(t *testing.T) {
+	c := newLossClusterWithLedgers(t, 3)
+	submission := c.prepareLocalCycle(1)
+	submission.Legs[1].Allocations[0].ObligationId = "unknown"
+	err := c.checkPartlyReachableReuse(submission, "CYCLE_STATUS_REFUSED REFUSAL_REASON_STALE_OBLIGATION")
+	knownissue.ExpectFailure(t, "answer="+answerRefused, err)
+}
+
+// Ledger 1 has only the marker of a withdrawn reuse, and ledger 3 has the only record of the first use.
+func TestPartlyReachableRepetitionAfterAWithdrawnReuseIsNoConflict(t *testing.T) {
+	c := newLossClusterWithLedgers(t, 3)
+	submission := c.prepareLocalCycle(3)
+	require.NoError(t, c.checkAnswer(submission, time.Second, answerSettled))
+	c.resetShard(c.nowMS)
+	require.NoError(t, c.checkAnswer(c.prepareLocalCycle(1), time.Second, answerConflict))
+	c.resetShard(c.nowMS)
+	c.cutOffLedger(3)
+	c.submitCycle(submission)
+	c.restoreCalls()
+	require.NoError(t, c.checkAnswer(submission, 15*time.Second, answerSettled))
+}
+
 // Ledger 1 answers the shard's status queries, and so stays available.
 func TestOtherLedgerThatIgnoresACycleDelaysItsOutcomeByATimeout(t *testing.T) {
 	for _, expected := range []string{answerSettled, answerRefused} {
