@@ -55,7 +55,49 @@ func (g *Gateway) readCyclePage(
 	for _, shard := range g.shards {
 		sources = append(sources, g.newCycleSource(shard, resolveSelection(request), request))
 	}
+	if request.Selection == selectUnconfirmed || request.Selection == selectAll && request.Status.IsFinal() {
+		return g.readPageWithUnloggedOutcomes(ctx, sources, request, position)
+	}
 	return readPage(ctx, sources, position, pb.GetPageSize(request.GetLimit()), request.AllowPartial)
+}
+
+// readPageWithUnloggedOutcomes reads sources, which have the logged outcomes, and then each shard's unlogged ones.
+func (g *Gateway) readPageWithUnloggedOutcomes(
+	ctx context.Context, sources []pageSource[*pb.Cycle], request *pb.ListCyclesRequest, position pagePosition,
+) (page[*pb.Cycle], *pb.Error) {
+	for _, shard := range g.shards {
+		sources = append(sources, g.newUnloggedOutcomeSource(shard, request))
+	}
+	listed, err := readPage(ctx, sources, position, pb.GetPageSize(request.GetLimit()), request.AllowPartial)
+	slices.Sort(listed.unreachableGroups)
+	listed.unreachableGroups = slices.Compact(listed.unreachableGroups)
+	// The sources of one page are read concurrently, so a shard may log an outcome between its two reads.
+	isListed := map[string]bool{}
+	listed.items = slices.DeleteFunc(listed.items, func(cycle *pb.Cycle) bool {
+		isDuplicate := isListed[cycle.CycleId]
+		isListed[cycle.CycleId] = cycle.CycleId != ""
+		return isDuplicate
+	})
+	return listed, err
+}
+
+// newUnloggedOutcomeSource lists the cycles that match request, that shard has IN_DOUBT, and whose outcome a ledger has.
+// The shard cannot log them until an awaited ledger returns.
+func (g *Gateway) newUnloggedOutcomeSource(shard *shardGroup, request *pb.ListCyclesRequest) pageSource[*pb.Cycle] {
+	return pageSource[*pb.Cycle]{group: shard.number, read: func(
+		ctx context.Context, token []byte,
+	) ([]*pb.Cycle, []byte, *pb.Error) {
+		query := &pb.InFlightCyclesQuery{
+			Participant: request.Participant, Status: pb.CycleStatus_CYCLE_STATUS_IN_DOUBT,
+			Limit: uint32(pb.GetPageSize(request.GetLimit())), PageToken: token,
+		}
+		result, err := shard.executeQuery(ctx, &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_InFlight{InFlight: query}})
+		cycles := g.completeCycleList(ctx, shard, result.Cycles)
+		return slices.DeleteFunc(cycles, func(cycle *pb.Cycle) bool {
+			return request.Status != pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED && cycle.Status != request.Status ||
+				request.Selection == selectUnconfirmed && len(cycle.UnconfirmedLedgers) == 0
+		}), result.NextPageToken, err
+	}}
 }
 
 // resolveSelection narrows the request's selection to the one that its status implies.
@@ -99,11 +141,17 @@ func (g *Gateway) newCycleSource(
 			}
 		}
 		result, err := shard.executeQuery(ctx, query)
-		cycles := g.newResolver(g.ledgers).CompleteList(ctx, int(shard.number), result.Cycles)
+		cycles := g.completeCycleList(ctx, shard, result.Cycles)
 		return slices.DeleteFunc(cycles, func(cycle *pb.Cycle) bool {
 			return selection == selectInFlight && cycle.Status.IsFinal()
 		}), result.NextPageToken, err
 	}}
+}
+
+// completeCycleList ignores the deadline of ctx, which one unreachable ledger would exhaust with allow_partial.
+// Each call of CompleteList to a group has its own timeout.
+func (g *Gateway) completeCycleList(ctx context.Context, shard *shardGroup, cycles []*pb.Cycle) []*pb.Cycle {
+	return g.newResolver(g.ledgers).CompleteList(context.WithoutCancel(ctx), int(shard.number), cycles)
 }
 
 // readUnconfirmedCycles reads a page of unconfirmed cycles, and then their outcomes, which it filters by status.

@@ -29,6 +29,9 @@ func (r *Resolver) CompleteList(ctx context.Context, shard int, cycles []*pb.Cyc
 		}
 	}
 	r.adoptRecordedRefunds(ctx, r.newRoundWithout(derivations...), inFlight...)
+	for index, derived := range derivations {
+		setUnconfirmedLedgers(inFlight[index], derived.views)
+	}
 	// A list of finished cycles that follows should have these.
 	withdrawn := r.waitUntilLogged(ctx, shard, ended, derivations...)
 	return slices.DeleteFunc(cycles, func(cycle *pb.Cycle) bool { return slices.Contains(withdrawn, cycle) })
