@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/lab/sim"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
@@ -257,4 +258,24 @@ func TestRepetitionAfterAShardsLossKeepsAnUnsettledOutcome(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The audit fails outcome_bound for a cycle that has neither of the two times within its bound.
+func TestKnownIssueTimelyOutcomeStaysTimelyAfterAShardsLossAndARepetition(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	submission, rollBack := preparePair(cluster, "cycle", 1, 2), cluster.Shard.SaveState()
+	newGateway(t, cluster).requireAnswer(submission, answerSettled)
+	rollBack()
+	cluster.RunFor(2 * pairBound)
+	cluster.Shard.Restart()
+	cluster.RunFor(3 * time.Second)
+	g := newGateway(t, cluster)
+	g.requireAnswer(submission, answerSettled)
+	cycle := g.lookUpCycle("cycle")
+	boundMS := cycle.FirstTimeoutMs + cycle.StaggerMs + swap.ReleaseBoundMS
+	var err error
+	if cycle.FinishedAtMs > boundMS && cycle.AnsweredAtMs == 0 {
+		err = fmt.Errorf("answered_at_ms=0 and finished_at_ms=%d, expected a time by bound_ms=%d", cycle.FinishedAtMs, boundMS)
+	}
+	knownissue.ExpectFailure(t, "answered_at_ms=0", err)
 }

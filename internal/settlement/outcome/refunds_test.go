@@ -83,3 +83,15 @@ func TestKnownIssueRefundOfAnIsolatedGatewayIsReadWithoutItsLedgers(t *testing.T
 	status := restartShardWithoutLedger2(t, cluster).lookUpCycle("cycle").GetStatus()
 	knownissue.ExpectFailure(t, "has answer=CYCLE_STATUS_IN_DOUBT", compareAnswers(refunded.String(), status.String()))
 }
+
+func TestKnownIssueRecordedRefundIsReadAfterTheExpiryOfHistory(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	refundWithoutShard(cluster, postCycleOnLedger2(cluster))
+	requireStatus(t, newIsolatedGateway(t, cluster).lookUpCycle("cycle"), refunded)
+	g := restartShardWithoutLedger2(t, cluster)
+	for _, ledger := range []uint32{1, 3, 4} {
+		cluster.GetLedger(ledger).ExpireHistory()
+	}
+	status := g.lookUpCycle("cycle").GetStatus()
+	knownissue.ExpectFailure(t, "has answer=CYCLE_STATUS_IN_DOUBT", compareAnswers(refunded.String(), status.String()))
+}
