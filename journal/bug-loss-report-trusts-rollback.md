@@ -29,12 +29,21 @@ Both rules missed some losses and named others that had not occurred. [Loss epoc
 
 ## A removed member was added again
 
-**Symptom.** After such a loss, or without shard 1, `reapply` added a member again that had been added, had had an account and had been removed
+**Symptom.** After such a loss, `reapply` added a member again that had been added, had had an account and had been removed
 since the backup. The registry's list omits a removed name, like one that it has lost.
 
 **Fix.** Such a name is no member if a ledger has recorded its removal, and none has a [note](bug-member-unknown-without-shard.md) of it with that
-sequence or a higher one. A gateway uses the same rule without the registry.
+sequence or a higher one. The registry must answer and lack the name, because [sequences can be reused](bug-reused-removal-sequences.md).
 
 **Cost.** One query of each ledger for every 2,000 removed names.
 
 **Test.** `TestReapplyKeepsARemovalAfterARegistrysLoss`.
+
+## Still open
+
+An independent test of that fix found changes that the report misses if shard 1 is unreachable or has lost them: the removal of a member that the
+backup has, and the second addition of a removed name. If shard 1 is unreachable, every name with an account since the backup also stays a member.
+`TestKnownIssueReapplyKeepsARemovalWithoutTheRegistry` shows the first case.
+
+**Failed attempt.** Subtracting the ledgers' removals from the backup's members, also without the registry, fixed that test. It failed
+`TestReapplyKeepsAnAdditionThatFollowsARegistrysLoss/unreachable`, in which it removed a confirmed member.

@@ -44,6 +44,18 @@ rejects, and a later run that applies them stores them.
 
 **Test.** `TestRemovalThatReapplyRejectedCanBeRepeated`.
 
+## A rejected change was applied twice
+
+**Found by** an independent test of that fix. A client repeated a rejected removal, and the member was added again. The next `reapply` removed it again,
+because it counted only its own changes as applied.
+
+**Fix.** `reapply` stores a marker for each unused call key whose change it rejects. A later run skips the change if the registry has both the marker and
+the key. The key alone is insufficient: a call that was repeated before the first run can be the earlier of two removals of one name.
+
+**Cost.** One registry command for each rejected call.
+
+**Test.** `TestReapplySkipsARejectedRemovalThatItsClientRepeated`.
+
 ## Still open
 
 A gateway of state-machine version 5 stored no second key. Nor does `AddMembers`: its one key covers all of its names, so omitting it for a rejected one

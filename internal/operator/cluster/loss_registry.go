@@ -82,8 +82,14 @@ func (a *Access) measureRegistryLoss(ctx context.Context, backup *Backup, direct
 	surviving, err := a.listMembers(ctx)
 	if err == nil {
 		err = surviving.checkDescent(stored)
+	} else {
+		// An accepted loss reuses sequences, so only the registry can show that no addition has followed a removal.
+		clear(entries.removalSequences)
 	}
 	previous := surviving.listNames()
+	for _, name := range previous {
+		delete(entries.removalSequences, name)
+	}
 	if err != nil {
 		previous = slices.Clone(kept)
 	} else {

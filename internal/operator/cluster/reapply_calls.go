@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +16,9 @@ import (
 // ledgers' revocations, which only a gateway writes, so a restored cluster gets them as call keys too.
 
 const maxConcurrentCallRecords = 64
+
+// rejectedCallKind is the kind, for buildAppliedKey, of a call key that was unused when a run rejected its change.
+const rejectedCallKind = "rejected_call"
 
 // readCallKeys returns no key of a registry whose release predates them.
 func readCallKeys(executeQuery func(query []byte) ([]byte, error)) (callKeys []string, _ error) {
@@ -58,6 +62,22 @@ func omitRejectedCalls(callKeys []string, rejectionsByKind map[string]map[string
 		}
 	}
 	return subtractNames(callKeys, omitted)
+}
+
+// addRepeatedChanges adds to appliedByKind each change that an earlier run has rejected and its client has repeated
+// since. lostKeys are the report's call keys, and storedKeys the registry's.
+func (a *Access) addRepeatedChanges(appliedByKind map[string][]string, lostKeys, storedKeys []string) {
+	isStored := make(map[string]bool, len(storedKeys))
+	for _, key := range storedKeys {
+		isStored[key] = true
+	}
+	for _, key := range lostKeys {
+		subject, isSubject := registry.ParseCallSubject(key)
+		isRepeated := isSubject && isStored[subject.CallKey] && isStored[a.buildAppliedKey(rejectedCallKind, subject.CallKey)]
+		if isRepeated && !slices.Contains(appliedByKind[subject.Kind], subject.Name) {
+			appliedByKind[subject.Kind] = append(appliedByKind[subject.Kind], subject.Name)
+		}
+	}
 }
 
 func visitRevocations(ctx context.Context, group *replica.Client, visit func(*pb.RevokedToken)) error {

@@ -76,6 +76,7 @@ func (a *Access) reapplyRegistry(
 	if err != nil {
 		return err
 	}
+	a.addRepeatedChanges(appliedByKind, loss.CallKeys, members.callKeys)
 	present := members.listNames()
 	clientConfig, err := a.NewClientConfig()
 	if err != nil {
@@ -152,7 +153,11 @@ func (a *Access) reapplyRegistry(
 	if isDryRun {
 		return nil
 	}
-	return a.finishCalls(ctx, subtractNames(omitRejectedCalls(loss.CallKeys, rejectionsByKind), members.callKeys))
+	callKeys := omitRejectedCalls(loss.CallKeys, rejectionsByKind)
+	for _, key := range subtractNames(loss.CallKeys, slices.Concat(callKeys, members.callKeys)) {
+		callKeys = append(callKeys, a.buildAppliedKey(rejectedCallKind, key))
+	}
+	return a.finishCalls(ctx, subtractNames(callKeys, members.callKeys))
 }
 
 // predictRemovalErrors returns the first error, by name, of the simulated ledgers.

@@ -74,7 +74,8 @@ func (g *Gateway) renewNotesPeriodically(ctx context.Context) {
 func (d *memberDirectory) renewNotes(ctx context.Context) {
 	notePage := func(page *pb.RegistryResult) *pb.Error {
 		for names := range slices.Chunk(page.Members, renewedNameCount) {
-			d.noteMembers(ctx, page.RemovalSequence, names)
+			// With sequence 0, a note keeps its own. After a rollback, the registry can reuse the page's for a removal.
+			d.noteMembers(ctx, 0, names)
 			if !wait.SleepUnlessDone(ctx, noteRenewalDelay) {
 				return d.host.convertError(ctx.Err())
 			}
