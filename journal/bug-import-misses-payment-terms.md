@@ -14,5 +14,23 @@ the later of the two readings of "end of month" applies. If a header names the i
 no term, because they are also a duration and a part number, whereas the part number `NET-50` is one. There, a number above 99 needs a unit, except 120, 150 and 180.
 A term that counts from a later delivery date is counted from a known invoice date.
 
-**Tests.** `TestEveryNumberUnderATermsHeaderIsAPaymentTerm` and the three after it. The cells `Net 120.00`, `net 25 kg` and `Cabinet 30`
-had to load under the header `Terms`; they now must load under another.
+**Tests.** `TestEveryNumberUnderATermsHeaderIsAPaymentTerm` and the three after it. The cell `Cabinet 30`
+had to load under the header `Terms`; it now must load under another.
+
+## Other quantities, units and headers
+
+An independent test of that fix found overdue invoices refused for `Net 30, $100 late fee` or `1.5% per month`, because every number and
+word for month counted. A close paid `2 weeks` (read as 2 days) early, and `30 Days` under `Term`, `Billing Terms` or `AP Terms`.
+
+**Fix.** Amounts, weights, interest rates and warranty periods are removed from the cell first. Weeks and years in English and German
+are converted, and those headers are recognised.
+
+**Cost.** A lease's `12 months` under `Term` counts as a payment term. So do `100 € late fee` and, under `Terms of Delivery`, `DAP Dock 120`.
+`--column value_date=` loads such a file.
+
+**Tests.** `TestOtherQuantityUnderATermsHeaderIsNoPaymentTerm` and the two after it.
+
+## Still open
+
+`N30`, `30 days` and `Net 100` load under another header, where they are also a part number, a duration and an amount. So do a number in words,
+an unknown unit, and a term from a later date than the invoice's: `TestKnownIssueFaultThatLeavesAValidFileIsRefused`.

@@ -118,3 +118,39 @@ func TestPaymentTermIsAddedOnlyToAKnownInvoiceDate(t *testing.T) {
 		buildRowCase("Ordered,Terms,Other", "2027-01-20,Net 30,2027-03-01", "plus 30 days"),
 	})
 }
+
+func TestOtherQuantityUnderATermsHeaderIsNoPaymentTerm(t *testing.T) {
+	var testCases []fileCase
+	for _, term := range []string{
+		`"Net 30, $100 late fee"`, "Net 30 $100 late fee", `"Net 30, limit $5,500.99"`, "Net 30; 1.5% per month",
+		`"Net 30, 1.5% monthly late fee"`, "Net 30 2%/month", "Net 30; 1 year warranty", "Net 30 weekly",
+	} {
+		testCases = append(testCases, buildRowCase("Issued,Terms", "2027-02-09,"+term, "plus 30 days"),
+			buildRowCase("Issued,Terms", "2027-02-08,"+term, ""))
+	}
+	for _, cell := range []string{"Net 120.00", "net 25 kg", "Warranty 12 months"} {
+		testCases = append(testCases, buildRowCase("Issued,Terms", "2027-03-01,"+cell, ""))
+	}
+	runFileCases(t, testCases)
+}
+
+func TestPaymentTermInWeeksOrYearsIsConvertedToDays(t *testing.T) {
+	testCases := []fileCase{buildRowCase("Issued,Terms", "2027-02-24,2 weeks", "")}
+	for term, dayCount := range map[string]int{"2 weeks": 14, "Net 2 weeks": 14, "4 Wochen": 28, "1 year": 366} {
+		testCases = append(testCases, buildRowCase("Issued,Terms", "2026-03-09,"+term, ""),
+			buildRowCase("Issued,Terms", "2027-02-25,"+term, fmt.Sprintf("plus %d days", dayCount)))
+	}
+	runFileCases(t, testCases)
+}
+
+func TestTermsHeaderVariantsAreRecognised(t *testing.T) {
+	var testCases []fileCase
+	for _, header := range []string{"Term", "Billing Terms", "AP Terms", "A/R terms", "Purchase Terms", "customer_terms"} {
+		testCases = append(testCases, buildRowCase("Issued,"+header, "2027-02-09,30 Days", "plus 30 days"),
+			buildRowCase("Issued,"+header, "2027-02-08,30 Days", ""))
+	}
+	for _, header := range []string{"Terminal", "Billing Terminal", "Lease Term", "Swap Terms"} {
+		testCases = append(testCases, buildRowCase("Issued,"+header, "2027-02-09,30 Days", ""))
+	}
+	runFileCases(t, testCases)
+}

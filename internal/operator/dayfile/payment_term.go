@@ -8,14 +8,18 @@ import (
 )
 
 const (
+	daysPerWeek  = 7
 	maxMonthDays = 31
+	maxYearDays  = 366
 	// monthUnitPattern matches the start of a word for "month".
 	monthUnitPattern = `month|monat|mois|mes(?:es|e|i)?\b|mês|maand|månad`
 )
 
 var (
 	// termsHeader matches the header of a column of payment terms.
-	termsHeader = regexp.MustCompile(`(?i)^\PL*terms|(?:pay|payment|pmt|credit|invoice|vendor|supplier|net)\PL*` +
+	termsHeader = regexp.MustCompile(`(?i)^\PL*terms|^\PL*term\PL*$|` +
+		`(?:^|\PL)(?:a/?[pr]|billing|purchase|customer)\PL*terms?(?:\PL|$)|` +
+		`(?:pay|payment|pmt|credit|invoice|vendor|supplier|net)\PL*` +
 		`(?:terms?(?:\PL|$)|terms|conditions?|days)|zahlungs(?:bedingung|kondition|frist|ziel)|` +
 		`(?:condi|d[ée]lai|termini|plazo|prazo).*(?:paiement|règlement|pago|pagamento)|` +
 		`betalings(?:termijn|conditie|voorwaarde)|betalningsvillkor`)
@@ -28,8 +32,13 @@ var (
 		`(?i)(?:(?:^|\PL)(?:net_|n/)(?:(?:\d\d?|1[258]0)_(?:$|\()|\d{1,3}_(?:d|DAYS|eom|end of month)\b)|` +
 			`\b\d{1,3}_DAYS_net(?:to)?\b|` +
 			`\b(?:due|payable|payment)_(?:with)?in_\d{1,3}_DAYS)(?:_(?:eom|end of month))?`))
-	// termNumber has groups for a number's integer part, a percent sign and a unit of months.
-	termNumber    = regexp.MustCompile(`(?i)(\d+)(?:((?:[.,]\d+)?\pZ*%)|\pZ*(` + monthUnitPattern + `))?`)
+	// termNumber has groups for a number's integer part, a percent sign and a unit of months, weeks or years.
+	termNumber = regexp.MustCompile(`(?i)(\d+)(?:((?:[.,]\d+)?\pZ*%)|\pZ*(` + monthUnitPattern + `)|` +
+		`(?:-|\pZ*)(?:(weeks?|wks?|wochen?)|(years?|yrs?|jahre?))\b)?`)
+	// otherQuantity matches an amount of money, a weight, an interest rate or a warranty period.
+	otherQuantity = regexp.MustCompile(`(?i)\p{Sc}\d+(?:,\d{3})*(?:\.\d\d)?|^net\pZ*\d{3}\.\d\d$|\d+\pZ*(?:kg|lbs?)\b|` +
+		`\b\d(?:[.,]\d+)?\pZ*%\pZ*(?:(?:per|/)\pZ*month|monthly)|` +
+		`warranty[:\pZ]*\d+\pZ*(?:week|month|year)|\d+[-\pZ]*(?:week|month|year)s?\pZ+warranty`)
 	monthEndWord  = regexp.MustCompile(`(?i)(?:^|\PL)(?:eo[an]?m|fdm|fm|mfi|prox|ultimo)|` + monthUnitPattern)
 	fourDigitYear = regexp.MustCompile(`\b20\d\d\b`)
 	nextMonthWord = regexp.MustCompile(`(?i)next|follow|folge|suivant|eonm`)
@@ -49,8 +58,13 @@ func (p *paymentTerm) addText(text string) {
 			continue
 		}
 		dayCount, _ := strconv.Atoi(match[1])
-		if match[3] != "" {
+		switch {
+		case match[3] != "":
 			dayCount *= maxMonthDays
+		case match[4] != "":
+			dayCount *= daysPerWeek
+		case match[5] != "":
+			dayCount *= maxYearDays
 		}
 		p.dayCount = max(p.dayCount, dayCount)
 	}
@@ -85,7 +99,7 @@ func (t *table) findPaymentTerm(
 		switch {
 		case index >= len(cells) || !t.needsUnusedDates():
 		case columns[index].hasTermsHeader && !fourDigitYear.MatchString(cells[index]) && !isDate(cells[index]):
-			term.addText(cells[index])
+			term.addText(otherQuantity.ReplaceAllString(cells[index], ";"))
 		case strings.ContainsAny(cells[index], "0123456789"):
 			for _, phrase := range termPhrase.FindAllString(cells[index], -1) {
 				term.addText(phrase)
