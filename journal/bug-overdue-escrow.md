@@ -46,7 +46,8 @@ ledger looks at each escrow past its first timeout with each relay.
 timeout, and expected a timely outcome and a late, flagged refund. That refund now commits 28 s before the final timeout, so nothing is late
 or flagged. `TestOutageAtTheFinalTimeoutKeepsTheOutcomeAndFlagsALateRefund` replaces it in the simulation. It runs the same outage twice, once
 after a partition that keeps the escrow held. Both runs require `REFUNDED` 28 s after the final timeout. The second requires a late refund with
-`awaited_ledgers` and its commit time as `released_at_ms`, and fails without the call of `flagIfOverdue`.
+`awaited_ledgers` and its commit time as `released_at_ms`, and fails without the call of `flagIfOverdue`. The first checks `released_at_ms` too.
+`TestLedgerThatAwaitsNoOtherFlagsItselfBeforeALateRefund` covers the ledger that names itself, and fails without that fallback in `flagIfOverdue`.
 
 ## What no protocol can fix
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,11 +21,7 @@ func TestOutageAtTheFinalTimeoutKeepsTheOutcomeAndFlagsALateRefund(t *testing.T)
 }
 
 func (p *pairRun) checkOutageAtFinalTimeout(isEscrowHeld bool) {
-	isFlagged, recordLeg := false, p.onLegEvent
-	p.onLegEvent = func(ledger uint32, event *pb.LegEvent) {
-		isFlagged = isFlagged || ledger == 2 && len(event.GetStatus().GetAwaitedLedgers()) > 0
-		recordLeg(ledger, event)
-	}
+	refund := p.observeRefund(2)
 	reported, terms := p.lockWithoutShard(0)
 	members := p.ledgers[1].members
 	finalTimeout := p.getFirstTimeout(terms, 2) + time.Duration(terms.GetStaggerMs())*time.Millisecond
@@ -54,7 +51,8 @@ func (p *pairRun) checkOutageAtFinalTimeout(isEscrowHeld bool) {
 	p.runUntilDone(time.Minute, p.findOpenWork)
 
 	report, status := p.finishAudit(), p.legs[2].GetStatus()
-	isLate := len(report.Overdue) > 0
+	p.checkRefundTime(status, refund)
+	isLate, isFlagged := len(report.Overdue) > 0, len(refund.awaitedLedgers) > 0
 	if isLate != isEscrowHeld || isFlagged != isEscrowHeld || len(report.LateOutcomes) > 0 {
 		p.failRun("script", "is_late=%t, is_flagged=%t, late_outcome_count=%d; expected %[4]t, %[4]t and 0",
 			isLate, isFlagged, len(report.LateOutcomes), isEscrowHeld)
@@ -62,5 +60,60 @@ func (p *pairRun) checkOutageAtFinalTimeout(isEscrowHeld bool) {
 	if isLate && status.GetReleasedAtMs() != report.Overdue[0].ObservedAtMS {
 		p.failRun("script", "released_at_ms=%d, expected the commit time %d",
 			status.GetReleasedAtMs(), report.Overdue[0].ObservedAtMS)
+	}
+}
+
+// Ledger 2 has the slower clock, and stops after ledger 1's watermark has passed the first timeout, 1 s before its own.
+func TestLedgerThatAwaitsNoOtherFlagsItselfBeforeALateRefund(t *testing.T) {
+	t.Parallel()
+	runPair(t, buildOutageOverrides(2), func(p *pairRun) {
+		refund := p.observeRefund(2)
+		_, terms := p.lockWithoutShard(0)
+		killTime := p.getFirstTimeout(terms, 2) - time.Second
+		restartTime := killTime + time.Duration(terms.GetStaggerMs())*time.Millisecond + 50*time.Second
+		p.runFor(killTime - p.getWallTime())
+		p.auditor.ObserveOutage(audit.Outage{Ledger: 2, StartMS: killTime.Milliseconds(), EndMS: restartTime.Milliseconds()})
+		restartMembers := p.killMembers(p.ledgers[1].members, false)
+		p.runFor(restartTime - p.getWallTime())
+		restartMembers()
+		p.runUntilDone(recoveryTimeout, p.findUnreadyMember)
+		p.runUntilDone(time.Minute, p.findOpenWork)
+
+		if !slices.Equal(refund.awaitedLedgers, []uint32{2}) {
+			p.failRun("script", "awaited_ledgers=%v on ledger 2, expected [2]", refund.awaitedLedgers)
+		}
+		p.checkRefundTime(p.legs[2].GetStatus(), refund)
+		if len(p.finishAudit().Overdue) == 0 {
+			p.failRun("script", "overdue_count=0, expected a late refund")
+		}
+	})
+}
+
+// refundObservation holds a leg's last non-empty awaited_ledgers, and the time of the log entry that refunded it.
+type refundObservation struct {
+	awaitedLedgers []uint32
+	commitTimeMS   int64
+}
+
+func (p *pairRun) observeRefund(observedLedger uint32) *refundObservation {
+	refund, recordLeg := &refundObservation{}, p.onLegEvent
+	p.onLegEvent = func(ledger uint32, event *pb.LegEvent) {
+		recordLeg(ledger, event)
+		if ledger != observedLedger {
+			return
+		}
+		if awaitedLedgers := event.GetStatus().GetAwaitedLedgers(); len(awaitedLedgers) > 0 {
+			refund.awaitedLedgers = awaitedLedgers
+		}
+		if event.GetStatus().GetState() == pb.LegState_LEG_STATE_REFUNDED {
+			refund.commitTimeMS = p.ledgers[ledger-1].reference.timeMS
+		}
+	}
+	return refund
+}
+
+func (p *pairRun) checkRefundTime(status *pb.LegStatus, refund *refundObservation) {
+	if refund.commitTimeMS == 0 || status.GetReleasedAtMs() != refund.commitTimeMS {
+		p.failRun("script", "status={%v}, expected a refund with released_at_ms=%d", status, refund.commitTimeMS)
 	}
 }
