@@ -112,7 +112,15 @@ func (p *pairRun) observeRefund(observedLedger uint32) *refundObservation {
 	return refund
 }
 
+// checkRefundTime compares the commit time with released_at_ms in a look-up and in status, which is from an event.
 func (p *pairRun) checkRefundTime(status *pb.LegStatus, refund *refundObservation) {
+	storedStatuses := p.lookUpPair().GetLegStatuses()
+	if !slices.ContainsFunc(storedStatuses, func(stored *pb.LegStatus) bool {
+		return stored.GetLegIndex() == status.GetLegIndex() && stored.GetReleasedAtMs() == refund.commitTimeMS
+	}) {
+		p.failRun("script", "leg_statuses=%v, expected released_at_ms=%d at leg_index=%d",
+			storedStatuses, refund.commitTimeMS, status.GetLegIndex())
+	}
 	if refund.commitTimeMS == 0 || status.GetReleasedAtMs() != refund.commitTimeMS {
 		p.failRun("script", "status={%v}, expected a refund with released_at_ms=%d", status, refund.commitTimeMS)
 	}
