@@ -33,4 +33,5 @@ are converted, and those headers are recognised.
 ## Still open
 
 `N30`, `30 days` and `Net 100` load under another header, where they are also a part number, a duration and an amount. So do a number in words,
-an unknown unit, and a term from a later date than the invoice's: `TestKnownIssueFaultThatLeavesAValidFileIsRefused`.
+an unknown unit, `0030`, `2-month` and a term from a later date than the invoice's: `TestKnownIssueFaultThatLeavesAValidFileIsRefused`.
+`TestKnownIssueUnrelatedNumberUnderATermsHeaderIsIgnored` has the unrelated numbers that still cause a refusal.

@@ -18,6 +18,8 @@ func TestKnownIssueFaultThatLeavesAValidFileIsRefused(t *testing.T) {
 		"Net 100 under another header":            buildRowCase("Issued,Notes", "2027-03-01,Net 100", "").content,
 		"payment term without digits":             buildRowCase("Issued,Terms", "2027-03-01,Net thirty", "").content,
 		"payment term with an unknown unit":       buildRowCase("Issued,Terms", "2027-03-01,2 semaines", "").content,
+		"payment term of hyphenated months":       buildRowCase("Issued,Terms", "2027-01-20,2-month", "").content,
+		"payment term of four digits":             buildRowCase("Issued,Terms", "2027-03-01,0030", "").content,
 		"payment term from a later date": buildRowCase("Issued,Terms,Baseline Date",
 			"2027-01-05,Net 30,2027-03-01", "").content,
 	} {
@@ -28,6 +30,19 @@ func TestKnownIssueFaultThatLeavesAValidFileIsRefused(t *testing.T) {
 				err = fmt.Errorf("content=%q loads, expected a refusal", content)
 			}
 			knownissue.ExpectFailure(t, "expected a refusal", err)
+		})
+	}
+}
+
+func TestKnownIssueUnrelatedNumberUnderATermsHeaderIsIgnored(t *testing.T) {
+	for header, cell := range map[string]string{
+		"Terms": `"Net 30, limit 5,500"`, "Payment Terms": "Net 30; 100 € late fee",
+		"Terms of Delivery": "DAP Dock 120", "Term": "Lease of 12 months",
+	} {
+		t.Run(cell, func(t *testing.T) {
+			reader := mixedFormat.NewReader(ReadOptions{Now: testNow, HasAttributes: true})
+			_, err := reader.LoadObligations(writeFile(t, buildRowCase("Issued,"+header, "2027-01-20,"+cell, "").content))
+			knownissue.ExpectFailure(t, "has the future date", err)
 		})
 	}
 }
