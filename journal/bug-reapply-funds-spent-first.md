@@ -19,6 +19,8 @@ that applies those writes releases them. By `legs.csv`, two kinds of debt stay f
 - One that the undone cycles and the applied payments paid in full. Cycles cannot spend more on it than they did.
 - One that precedes the rejected write, and of which an undone cycle paid a part. That cycle may have funded the write.
 
+A later debt that was paid in part is held only [until a run makes no progress](bug-reapply-funds-hold-deadlock.md).
+
 ## Options
 
 Sixteen seeds of 300 random writes by 8 members on 3 ledgers. Each loss report was reapplied with each build, and the

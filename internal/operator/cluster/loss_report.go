@@ -2,8 +2,11 @@ package cluster
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,6 +34,8 @@ type lossReport struct {
 	Loss
 	// WriteCounts has the number of lines in each ledger's file, so that a truncated file is noticed.
 	WriteCounts map[uint32]int `json:"write_counts"`
+	// LegsSHA256 is the hexadecimal digest of legs.csv. Earlier releases wrote none.
+	LegsSHA256 string `json:"legs_sha256,omitempty"`
 	// Settings lists the previous cluster's stored settings as "KEY=VALUE", and LocalSettings the others.
 	Settings      []string     `json:"settings"`
 	LocalSettings []string     `json:"local_settings"`
@@ -86,7 +91,22 @@ func (a *Access) writeLedgerLoss(ctx context.Context, backup *Backup, directory 
 		err = a.writeUnreadLegs(ctx, backup, format, filepath.Join(directory, UnreadLegsDirectory), isListed, report)
 	}
 	report.WriteCounts, report.InheritedControls = writeFiles.writeCounts, report.inheritedControls
-	return errors.Join(err, legsFile.Close(), writeFiles.closeFile())
+	if err := errors.Join(err, legsFile.Close(), writeFiles.closeFile()); err != nil {
+		return err
+	}
+	report.LegsSHA256, err = computeLegsDigest(directory)
+	return err
+}
+
+func computeLegsDigest(directory string) (string, error) {
+	file, err := os.Open(filepath.Join(directory, dayfile.LegsFile))
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	digest := sha256.New()
+	_, err = io.Copy(digest, file)
+	return hex.EncodeToString(digest.Sum(nil)), err
 }
 
 // writeUnreadLegs lists in directory the legs that the shards have settled on unread ledgers, except those in isListed.

@@ -124,8 +124,8 @@ func (a *Access) ReapplyWrites(ctx context.Context, directory string, isDryRun b
 				IsAdded: int(id) > a.Config.Settings.GetInitialLedgerCount(),
 			},
 			group: group, directory: directory, writeCount: report.WriteCounts[id],
-			decimalPlaces: a.Config.Settings.GetLedger(id).Decimals,
-			isAdded:       int(id) > origin.countLedgers(), isAnyPaused: pausedCount > 0,
+			decimalPlaces: a.Config.Settings.GetLedger(id).Decimals, legsSHA256: report.LegsSHA256,
+			isAdded: int(id) > origin.countLedgers(), isAnyPaused: pausedCount > 0,
 			removedNames: report.Registry.RemovedMembers, clusterLedgerCount: a.Config.Settings.LedgerCount,
 		})
 	}

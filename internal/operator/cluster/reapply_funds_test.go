@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
@@ -182,4 +183,116 @@ func TestKnownIssueDebitAppliesAfterTheFinderChoosesOtherCycles(t *testing.T) {
 		err = fmt.Errorf("rejected = %+v, expected none", rejected)
 	}
 	knownissue.ExpectFailure(t, "free funds", err)
+}
+
+// requireReapplyCounts runs ReapplyWrites, and checks the lengths of Rejected and HeldDebts.
+func requireReapplyCounts(
+	t *testing.T, restored *clustertest.Cluster, directory string, rejectedCount, heldCount int,
+) *cluster.ReapplyResult {
+	t.Helper()
+	result := reapplyWrites(t, restored, directory, false)
+	if len(result.Rejected) != rejectedCount || len(result.HeldDebts) != heldCount {
+		t.Fatalf("result = %+v, expected %d rejected writes and %d held debts", result, rejectedCount, heldCount)
+	}
+	return result
+}
+
+func TestRunWithoutProgressReleasesDebtsOfUndoneCycles(t *testing.T) {
+	original := clustertest.Start(t, twoLedgerProfile...)
+	s := startCycleSubject(t, original, "member")
+	backup, _ := createBackup(t, original)
+	s.settleCycle("cycle")
+	requireNoError(t, s.withdrawReceipt())
+	s.postCreditorDebt("partial")
+	s.postCreditorDebt("unpaid")
+	s.settleCreditorDebt("partial", 5)
+	restored, directory := restoreWithLossReport(t, original, backup, twoLedgerProfile)
+	s.api = restored.NewOperatorClient()
+	requireReapplyCounts(t, restored, directory, 1, 2)
+	resumeBothLedgers(t, restored)
+	for _, expectedCount := range []int{1, 0} {
+		counts := requireReapplyCounts(t, restored, directory, 1, 1).CountsByKind["release of a hold"]
+		if counts.Applied != expectedCount {
+			t.Errorf("releases = %+v, expected applied=%d", counts, expectedCount)
+		}
+		s.requireHeldCreditorDebts("unpaid")
+	}
+	s.settleCycle("cycle")
+	s.settleCreditorDebt("partial", 5)
+	requireReapplyCounts(t, restored, directory, 0, 0)
+}
+
+func TestSecondRestoreHoldsTheDebtsThatTheFirstHeld(t *testing.T) {
+	running := clustertest.Start(t, twoLedgerProfile...)
+	s := startCycleSubject(t, running, "member")
+	backup, _ := createBackup(t, running)
+	s.settleCycle("cycle")
+	s.postCreditorDebt("paid")
+	requireNoError(t, dropResult(s.api.PayObligation(s.ctx,
+		&pb.PayObligationRequest{Ledger: 1, Debtor: s.creditor, Id: "paid", Amount: 200, RequestId: "debit"})))
+	s.postCreditorDebt("partial")
+	for range 2 {
+		s.settleCreditorDebt("partial", 5)
+		var directory string
+		running, directory = restoreWithLossReport(t, running, backup, twoLedgerProfile)
+		s.api = running.NewOperatorClient()
+		requireReapplyCounts(t, running, directory, 1, 2)
+		resumeBothLedgers(t, running)
+		s.settleCycle("cycle")
+		requireReapplyCounts(t, running, directory, 0, 0)
+		paid, err := s.api.GetObligation(s.ctx, &pb.GetObligationRequest{Ledger: 1, Debtor: s.creditor, Id: "paid"})
+		if err != nil || paid.HeldByDebtor {
+			t.Errorf("GetObligation = %v, %v; expected held_by_debtor=false", paid, err)
+		}
+	}
+}
+
+func TestReapplyRefusesAChangedLegsFile(t *testing.T) {
+	original := clustertest.Start(t, twoLedgerProfile...)
+	s := startCycleSubject(t, original, "member")
+	backup, _ := createBackup(t, original)
+	s.settleCycle("cycle")
+	s.postCreditorDebt("000123")
+	s.settleCreditorDebt("000123", 5)
+	requireNoError(t, s.withdrawReceipt())
+	restored, directory := restoreWithLossReport(t, original, backup, twoLedgerProfile)
+	path := filepath.Join(directory, "legs.csv")
+	content, err := os.ReadFile(path)
+	requireNoError(t, err)
+	header, _, _ := strings.Cut(string(content), "\n")
+	for _, changed := range []string{header, strings.Replace(string(content), ",000123,", ",123,", 1)} {
+		requireNoError(t, os.WriteFile(path, []byte(changed), 0o600))
+		if _, err := restored.ReapplyWrites(s.ctx, directory, false); !strings.Contains(fmt.Sprint(err), "legs_sha256") {
+			t.Errorf("error = %v for content=%q, expected one for legs_sha256", err, changed)
+		}
+	}
+	requireNoError(t, os.WriteFile(path, content, 0o600))
+	requireReapplyCounts(t, restored, directory, 1, 0)
+}
+
+func TestKnownIssueSecondReportHoldsNoDebtForAnAppliedDebit(t *testing.T) {
+	original := clustertest.Start(t, twoLedgerProfile...)
+	s := startCycleSubject(t, original, "member")
+	backup, _ := createBackup(t, original)
+	s.settleCycle("cycle")
+	requireNoError(t, s.withdrawReceipt())
+	s.postCreditorDebt("later")
+	restored, firstDirectory := restoreWithLossReport(t, original, backup, twoLedgerProfile)
+	reapplyWrites(t, restored, firstDirectory, false)
+	restored, secondDirectory := restoreWithLossReport(t, restored, backup, twoLedgerProfile)
+	s.api = restored.NewOperatorClient()
+	reapplyWrites(t, restored, firstDirectory, false)
+	resumeBothLedgers(t, restored)
+	s.settleCycle("cycle")
+	requireReapplyCounts(t, restored, firstDirectory, 0, 0)
+	reapplyWrites(t, restored, secondDirectory, false)
+	debt, err := s.api.GetObligation(s.ctx, &pb.GetObligationRequest{Ledger: 1, Debtor: s.creditor, Id: "later"})
+	requireNoError(t, err)
+	// The manual's remedy is a last run of the first report.
+	reapplyWrites(t, restored, firstDirectory, false)
+	s.requireHeldCreditorDebts()
+	if debt.HeldByDebtor {
+		err = fmt.Errorf("id=%q has held_by_debtor=true after the second report, expected false", debt.Id)
+	}
+	knownissue.ExpectFailure(t, "held_by_debtor=true", err)
 }

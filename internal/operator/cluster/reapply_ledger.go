@@ -37,12 +37,16 @@ type ledgerReapplication struct {
 	writeCount int
 	// decimalPlaces is that of the ledger's amounts in legs.csv.
 	decimalPlaces int
+	// legsSHA256 is lossReport.LegsSHA256.
+	legsSHA256 string
 	// resumeCommand is nil unless the ledger's payments are still suspended.
 	resumeCommand *pb.LedgerCommand
 	// isNew is indexed by line number less one, and is true for each write that the copy has applied.
 	isNew []bool
 	// holdChanges has the results of planHolds and planFundsHolds.
 	holdChanges []*pb.LedgerCommand
+	// paymentReleases is the result of buildPaymentReleases.
+	paymentReleases map[int]*pb.LedgerCommand
 	// firstWrites and lastWrites are the commands of planExtraWrites. The simulation keeps those that are new.
 	firstWrites, lastWrites []*pb.LedgerCommand
 	// corrections are the commands of planInheritance. They precede firstWrites.
@@ -169,7 +173,7 @@ func (r *ledgerReapplication) classifyWrites(ctx context.Context, state ledgerCo
 		isNew := result.Error == nil && !result.Duplicate
 		r.isNew = append(r.isNew, isNew)
 		r.result.addWrite(r.getPath(), lineNumber, command, result)
-		debits.addWrite(command, result)
+		debits.addWrite(lineNumber, command, result)
 		if requestID := getRestrictionID(command); requestID != "" {
 			restrictions[key] = restriction{requestID, lineNumber, rejectedLines[key]}
 		}
@@ -183,6 +187,7 @@ func (r *ledgerReapplication) classifyWrites(ctx context.Context, state ledgerCo
 	}
 	fundsHolds, err := r.planFundsHolds(ctx, state, debits, restrictions)
 	r.holdChanges = append(r.holdChanges, fundsHolds...)
+	r.paymentReleases = debits.buildPaymentReleases()
 	return err
 }
 
@@ -274,11 +279,14 @@ func (r *ledgerReapplication) submitWrites(ctx context.Context) error {
 	}
 	var batch []*pb.LedgerCommand
 	err := r.readWrites(func(lineNumber int, command *pb.LedgerCommand) error {
+		if release := r.paymentReleases[lineNumber]; release != nil {
+			batch = append(batch, release)
+		}
 		if lineNumber <= len(r.isNew) && r.isNew[lineNumber-1] {
 			batch = append(batch, command)
 		}
 		// A cut-off is the end of a log entry, so the next day's writes need another.
-		isFull := len(batch) == reapplyBatchSize || command.GetDay() != nil
+		isFull := len(batch) >= reapplyBatchSize || command.GetDay() != nil
 		if len(batch) == 0 || !isFull && lineNumber < r.writeCount {
 			return nil
 		}
