@@ -30,3 +30,9 @@ had stopped the member first.
 adopt the bound of a later term, and reports that real loss until `accept-loss`.
 
 **Tests.** `TestMemberCatchesUpAfterTheQuarantineOfAReturnedDiskWithAMarker`, `TestDigestsThatPrecedeTheSurveyReportASupersededHistory`.
+
+## Still open
+
+A second independent test restarted the member once before its quarantine. Its voting record of earlier runs then has the disk's bound, and
+the group stops at a peer's restart until `accept-loss`. No fix has been tried.
+`TestKnownIssueReturnedDiskThatRestartsBeforeItsQuarantineCatchesUp`.

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 func (g *testGroup) restartAllMembers() {
@@ -72,6 +74,25 @@ func (g *testGroup) addKeysOnEveryMember(keys ...string) {
 }
 
 func TestMemberCatchesUpAfterTheQuarantineOfAReturnedDiskWithAMarker(t *testing.T) {
+	startGroupWithQuarantinedDisk(t, false).addKeysOnEveryMember("later")
+}
+
+func TestKnownIssueReturnedDiskThatRestartsBeforeItsQuarantineCatchesUp(t *testing.T) {
+	holder := startGroupWithQuarantinedDisk(t, true).members[2]
+	var status *pb.MemberStatus
+	waitUntil(t, "the end of the survey", func() bool {
+		status = holder.node.GetStatus()
+		return !status.Fenced || status.DataLoss != ""
+	})
+	var err error
+	if status.Fenced {
+		err = fmt.Errorf("member 3 has data_loss=%q, expected it to catch up", status.DataLoss)
+	}
+	knownissue.ExpectFailure(t, "no log reaches", err)
+}
+
+// startGroupWithQuarantinedDisk returns once member 3 has started again after the quarantine of a returned disk.
+func startGroupWithQuarantinedDisk(t *testing.T, restartsBeforeQuarantine bool) *testGroup {
 	g := startGroup(t, nil)
 	g.addKeysOnEveryMember("common")
 	earlierCopies := g.copyDirectories()
@@ -88,7 +109,17 @@ func TestMemberCatchesUpAfterTheQuarantineOfAReturnedDiskWithAMarker(t *testing.
 	stopped.replaceMarker(&pb.WitnessReport{CommittedTimeMs: 1, CommittedTerm: 1000, SavedCommit: &pb.SavedCommit{Term: 1000}})
 	recordPath := filepath.Join(t.TempDir(), RecordPrefix+"3")
 	g.configure = func(config *Config) { config.RecordPath = recordPath }
+	holder.dropsPeerMessages.Store(restartsBeforeQuarantine)
 	g.startFromCopy(holder, returnedCopy)
+	if restartsBeforeQuarantine {
+		waitUntil(t, "the disk's bound in the voting record", func() bool {
+			record, _ := readRecordFile(recordPath)
+			return record.Committed.Term == 1000
+		})
+		g.killMember(holder)
+		holder.dropsPeerMessages.Store(false)
+		g.startMember(holder)
+	}
 	waitUntil(t, "the stop of member 3", func() bool { return holder.node.ctx.Err() != nil })
 	holder.server.Stop()
 	err := holder.node.Stop()
@@ -96,7 +127,7 @@ func TestMemberCatchesUpAfterTheQuarantineOfAReturnedDiskWithAMarker(t *testing.
 		t.Fatalf("member 3 has error=%v, expected ErrSupersededHistory", err)
 	}
 	g.startMember(holder)
-	g.addKeysOnEveryMember("later")
+	return g
 }
 
 func TestSavedCommitIsKeptAcrossARestartWithoutWitnesses(t *testing.T) {

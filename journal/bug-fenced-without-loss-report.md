@@ -1,0 +1,10 @@
+# A member of a rolled-back group reported no loss
+
+**Found by** `TestRollbackIsNoticedAfterARestartOfEveryWitness`, once, on a busy machine.
+
+**Symptom.** Member 1 stayed "fenced until it has caught up" for 90 s, so it served nothing. The other members' states were not recorded.
+
+**Suspected cause.** A gateway is a witness that no survey awaits. If it starts between two members' queries, the first completes its survey
+without the evidence, and never evaluates it again. The others would report the loss and elect nobody.
+
+**Still open.** The failure did not repeat in 60 runs, nor in 157 on overloaded cores. No fix has been tried, and the test is unchanged.
