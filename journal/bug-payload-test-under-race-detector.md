@@ -33,3 +33,8 @@ Alone, that test had three to five elections in each of 12 runs with `-race`.
 
 **Fix.** As above: the test is unchanged and runs without the detector. `TestLargeRecordIsDeliveredWithAStableLeader` makes the same assertions
 with it, and is not parallel.
+
+## A gateway test
+
+`TestNamesWithLongKeysAreChecked` exceeded its 90 s deadline once with `-race` on a busy machine, and took 65 s when run alone. It normalizes
+10,000 long names. The test is unchanged, and CI runs it only without the detector.

@@ -22,7 +22,8 @@ debit. Never holding a partly paid debt lets cycles spend the funds in the commo
 
 One more run. After the release, cycles can pay more of the debt than they did, which is the
 [known issue](bug-reapply-funds-spent-first.md#still-open). A run releases early if it precedes the cycles, or if they
-still await a write on another ledger.
+still await a write on another ledger. An independent test showed the latter: a withdrawal stayed rejected, as it did before there were holds.
+Releasing only if no ledger has a new write has not been tried.
 
 ## Test
 
