@@ -1,0 +1,20 @@
+# Fault tests missed their time bounds on an overloaded machine
+
+**Found by** independent record checks of 0e5c5043 and d095af6c. They shared 32 cores with other tests, at load averages of 100 to 170 over five minutes.
+
+**Symptom.** No check found a lost write, a double payment or a split cycle. These failed:
+
+| Schedule | Failure | Second run |
+|---|---|---|
+| Repeated outages of the shard | 3,755 late outcomes | Passed |
+| Groups of five with a stale majority | A group was not ready in time; then 6 late outcomes | Passed |
+| Groups of five with an exclusion | A call timed out; then a group was not ready in time | Passed |
+| Three other schedules | A call timed out, or a group was not ready in time | Passed |
+| Overlapping outages | The audit found two outcomes 0.7 and 7.3 s late | Passed |
+| Operator's commands during restarts | A backup gave up after waiting 30 s for the cycles in flight | Passed |
+| SDK and CLI under faults | A refusal that the shard had yet to log read `IN_DOUBT` once, awaiting all three of its ledgers | None |
+
+**Suspected cause.** Lack of CPU time: the logs show leaders that lost their quorum within a second of their election. The second runs of the schedules with
+violations had a load average of about 60. They do not rule out another cause.
+
+**Still open.** No fix has been tried, and no test shows these.
