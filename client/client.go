@@ -51,7 +51,7 @@ type Config struct {
 	RetryTimeout time.Duration
 	// CompressStreams asks for compressed streams of ledgers and shards, at under half their size.
 	// It is off because it costs both ends CPU time. Turn it on if the network limits a
-	// stream; see journal/stream-scaling.md.
+	// stream; see journal/measurements/stream-scaling.md.
 	CompressStreams bool
 }
 

@@ -16,7 +16,7 @@ import (
 const (
 	defaultMaxInFlight = 200_000
 	// Each message becomes one request to each ledger, whose cost hardly depends
-	// on its size; see journal/gateway-data-path.md.
+	// on its size; see journal/decisions/gateway-data-path.md.
 	defaultBatchInterval = 10 * time.Millisecond
 	// A message is closed at either limit. Small messages keep latency even.
 	pipelineBatchItems = 2000
@@ -43,7 +43,7 @@ type PipelineOptions struct {
 	// ReportOverload makes OVERLOADED the result of an item's first attempt,
 	// instead of a reason to resend it. The item has then had no effect. It is off
 	// because most callers want every item applied; turn it on to shed load, which
-	// then takes milliseconds instead of the RetryTimeout (journal/overload.md).
+	// then takes milliseconds instead of the RetryTimeout (journal/decisions/overload.md).
 	ReportOverload bool
 }
 

@@ -18,7 +18,7 @@ const (
 
 // overloadQueue holds the items of one ledger from a refusal with OVERLOADED until it is
 // empty. It releases the oldest first, within a window that halves on a refusal and grows with each other
-// result. A backoff for each item would let new items take the capacity; see journal/stream-scaling.md.
+// result. A backoff for each item would let new items take the capacity; see journal/measurements/stream-scaling.md.
 type overloadQueue[Result any] struct {
 	// refused entries have been sent before. held ones have not, and their deadlines ascend.
 	refused, held []*pipelineEntry[Result]

@@ -144,7 +144,7 @@ func (retryingProxy) PostObligation(context.Context, *pb.PostObligationRequest) 
 	return nil, contract.EncodeError(pb.NewError(codeUnauthenticated, "the token has expired"))
 }
 
-// See journal/bug-sdk-hidden-resend.md.
+// See journal/bugs/api/sdk-hidden-resend.md.
 func TestKnownIssueErrorOfAProxysResendIsUncertain(t *testing.T) {
 	_, config := startServer(t, retryingProxy{})
 	_, err := newClient(t, config).PostObligation(t.Context(), &pb.PostObligationRequest{Id: "debt"})

@@ -1,6 +1,6 @@
 // Command netting measures the finder alone, in virtual time: its CPU time, its delays, and the value that
 // it clears against the upper bound and against netting the shortest cycle after each posting.
-// docs/netting.md lists the command line of each published figure.
+// docs/concepts/netting.md lists the command line of each published figure.
 package main
 
 import (

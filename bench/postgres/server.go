@@ -33,7 +33,7 @@ var tunedSettings = []string{
 	// The data fits in memory, and no checkpoint falls into a short run.
 	"shared_buffers=2GB", "wal_buffers=64MB", "max_wal_size=16GB", "checkpoint_timeout=30min",
 	"wal_level=minimal", "max_wal_senders=0",
-	// Each statement is planned once. journal/postgres-comparison.md has the alternatives.
+	// Each statement is planned once. journal/measurements/postgres-comparison.md has the alternatives.
 	"plan_cache_mode=force_generic_plan", "enable_bitmapscan=off", "enable_mergejoin=off", "enable_memoize=off",
 	"jit=off", "work_mem=64MB",
 	// Every settled leg leaves a dead escrow row.

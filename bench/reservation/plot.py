@@ -1,6 +1,6 @@
 """Draws docs/images/reservation.svg from results.csv. Needs matplotlib.
 
-journal/reservation-order.md has the commands that produce the results.
+journal/decisions/reservation-order.md has the commands that produce the results.
 """
 
 import csv

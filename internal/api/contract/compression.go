@@ -8,7 +8,7 @@ import (
 )
 
 // StreamCompression names Snappy's framing format. It leaves 43% of a busy ledger's events,
-// for a quarter of the time in which Zstandard leaves 37%; see journal/stream-scaling.md.
+// for a quarter of the time in which Zstandard leaves 37%; see journal/measurements/stream-scaling.md.
 const StreamCompression = "snappy"
 
 // snappyBlockBytes is the largest block of the format.

@@ -9,7 +9,7 @@ type CacheLinePad [2 * cacheLineBytes]byte
 
 // Prefetcher loads memory into the processor's cache ahead of its use. In a
 // table of a gigabyte, a load that depends on the previous one takes some 25
-// times as long as one of many independent loads; see journal/finder-throughput.md.
+// times as long as one of many independent loads; see journal/measurements/finder-throughput.md.
 // Addresses are queued because a prefetch instruction waits for its address translation,
 // and only a tight loop lets many translations overlap. The zero value is ready.
 type Prefetcher struct {

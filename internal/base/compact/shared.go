@@ -13,7 +13,7 @@ const (
 
 // SharedArray is a growable array whose state can be captured in constant time. Its elements never move. While a
 // View is open, the array appends the value of an element to an undo log before it first modifies it, so a View costs
-// it one copy for each modified element, whatever its size (journal/snapshot-stalls.md). One goroutine at a time uses
+// it one copy for each modified element, whatever its size (journal/measurements/snapshot-stalls.md). One goroutine at a time uses
 // the array, and any other may read a View. The zero value is empty.
 //
 // Elements are copied shallowly, so what they point to must not change.

@@ -32,7 +32,7 @@ var heapRange struct {
 
 // RequestHugePages asks for transparent huge pages, which many distributions
 // give only on request. They save address translations and page faults: about
-// 6% of a cluster's CPU time (journal/cluster-throughput.md). Each failure here
+// 6% of a cluster's CPU time (journal/measurements/cluster-throughput.md). Each failure here
 // costs only that.
 //
 // It grows the heap by one untouched allocation, advises its range and frees it.

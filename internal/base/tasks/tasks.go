@@ -1,7 +1,7 @@
 // Package tasks runs short functions that depend on one another, on a few worker goroutines and on the goroutine that
 // awaits them. It suits tasks of about 100 microseconds, for which a sleep costs more than the task: a node's timer
 // slack delays a woken goroutine by up to a millisecond. So it takes no lock, and an idle goroutine polls briefly
-// before it sleeps or exits. See journal/ledger-partitions.md.
+// before it sleeps or exits. See journal/decisions/ledger-partitions.md.
 package tasks
 
 import (

@@ -1,5 +1,5 @@
 // Package threads reduces the cost of thread wake-ups, which exceeds that of the
-// useful work in a lightly loaded node. See journal/process-tuning.md.
+// useful work in a lightly loaded node. See journal/decisions/process-tuning.md.
 package threads
 
 import (
@@ -18,7 +18,7 @@ const (
 	// On a contended machine a saturated thread gets only a part of a core, so the usage understates the need, and
 	// fewer threads would lower it further. A sample that is starvedLateness late shows contention. A process that
 	// uses less than minStarvedCores is left alone, because many such processes may be the contention.
-	// See journal/competing-load.md.
+	// See journal/measurements/competing-load.md.
 	starvedThreadsPerBusyCore = 12
 	starvedLateness           = 10 * time.Millisecond
 	minStarvedCores           = 0.2

@@ -7,7 +7,7 @@ import (
 
 // SharedPeriod is the interval at which every node wakes. Periodic timers expire at multiples of their period on the
 // wall clock, and so mostly together, because a wake-up costs an idle process more than its work does.
-// See journal/long-runs.md.
+// See journal/measurements/long-runs.md.
 const SharedPeriod = 200 * time.Millisecond
 
 // GetNextMultiple returns the first multiple of period on the wall clock after now, with a monotonic reading.

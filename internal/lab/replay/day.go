@@ -40,7 +40,7 @@ type Day struct {
 
 	// DeferAudit runs the audit after the traffic instead of during it, which frees most of the runner's
 	// CPU and half of the gateway's. It is off because the cluster then serves no ledger's events while it
-	// is measured. Turn it on if the runner competes for cores; see journal/deferred-audit.md.
+	// is measured. Turn it on if the runner competes for cores; see journal/decisions/deferred-audit.md.
 	DeferAudit bool
 	// HasAuditWindows is audit.Config.HasWindows.
 	HasAuditWindows bool

@@ -14,7 +14,7 @@ import (
 
 const (
 	footprintCount = 10
-	// A data file names its format within its first maxHeaderBytes; see docs/storage.md.
+	// A data file names its format within its first maxHeaderBytes; see docs/internals/storage.md.
 	maxHeaderBytes  = 32
 	stateFormatName = "cervane-state"
 	// minFootprintInterval keeps the walk over the nodes' files out of short runs.

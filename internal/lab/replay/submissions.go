@@ -67,7 +67,7 @@ func (r *run) submitAtRate(ctx context.Context, submitters []*submitter) error {
 }
 
 // submitAtConcurrency gives each submitter its own closed loop, because one goroutine sends too few cycles for
-// several shards. See journal/shard-scaling.md.
+// several shards. See journal/measurements/shard-scaling.md.
 func (r *run) submitAtConcurrency(ctx context.Context, submitters []*submitter) error {
 	if err := wait.SleepFor(ctx, r.day.SubmitFrom-time.Since(r.startTime)); err != nil {
 		return err

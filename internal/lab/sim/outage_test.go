@@ -16,7 +16,7 @@ import (
 
 var isSweepEnabled = flag.Bool("sweep", false, "run TestSweepOutages, which takes several CPU minutes")
 
-// documentedOutage is the longest outage of one ledger that docs/guarantees.md promises to tolerate.
+// documentedOutage is the longest outage of one ledger that docs/concepts/guarantees.md promises to tolerate.
 const documentedOutage = 54 * time.Second
 
 // outageCase is an outage of one ledger during a cycle of two self-locking payers whose shard is dead.

@@ -10,7 +10,7 @@ import (
 
 // hubSearch finds the cycles through one participant with many debts. Separate searches would expand the same arcs for
 // each debt. This one first labels who can reach the hub, and then searches depth first, and never retries a dead end.
-// A dry run therefore reads each arc at most once for each hop count. See journal/funding-advice.md.
+// A dry run therefore reads each arc at most once for each hop count. See journal/decisions/funding-advice.md.
 type hubSearch struct {
 	book *Book
 	hub  int32

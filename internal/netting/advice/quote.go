@@ -12,7 +12,7 @@ import (
 // The finder stops when the deposit is spent, or when each cycle through its account has an exhausted debt or
 // account. If only the participant's own cycles can have exhausted that, they have cleared at least the width of the
 // cycle. That is so in two cases: if no other cycle shares its debts or accounts, and before the first receipts fund
-// other cycles. See journal/bug-quote-not-cleared.md.
+// other cycles. See journal/bugs/netting/quote-not-cleared.md.
 const (
 	// VisibleBitCount is the number of binary digits of another account's funds that advice may depend on.
 	VisibleBitCount = 3

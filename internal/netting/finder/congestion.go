@@ -15,7 +15,7 @@ type settledSample struct {
 
 // updateInFlightLimit allows MinInFlight cycles, and as many more as settled within the last
 // DrainTime. What is in flight therefore finishes in about that time. After an outage the backlog
-// would otherwise start at once, miss its deadlines and start again. See journal/overload.md.
+// would otherwise start at once, miss its deadlines and start again. See journal/decisions/overload.md.
 func (f *Finder) updateInFlightLimit() {
 	if f.config.DrainTime == 0 {
 		return

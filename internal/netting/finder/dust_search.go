@@ -14,7 +14,7 @@ import (
 // The other searches read no amounts, so they take an account that the dust rule restricts for unfunded. Its
 // funds still serve every cycle that is not dust for it: one with a debt of at most graph.DustRatio times those funds.
 // They also serve dust cycles, but each debt only once for each bit length of the funds. Cash therefore takes every
-// cycle that it has not been through, and stops when it only circulates. See journal/bug-dust-waits.md.
+// cycle that it has not been through, and stops when it only circulates. See journal/bugs/netting/dust-waits.md.
 // After any change, a pass therefore looks for such cycles from each restricted account.
 const (
 	dustPassIntervalMS = 1_000

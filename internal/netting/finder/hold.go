@@ -2,7 +2,7 @@ package finder
 
 // A debt that waits for its search makes the graph denser, and so every other search dearer. An overloaded finder
 // therefore leaves new postings in the netting window, where they cost nothing. Only the quiet queue counts,
-// so that one participant's import holds nobody back. See journal/search-backlog.md.
+// so that one participant's import holds nobody back. See journal/decisions/search-backlog.md.
 const (
 	// maxQuietBacklogCount searches take about a fifth of a second.
 	maxQuietBacklogCount = 20_000

@@ -9,7 +9,7 @@ import (
 // An agent locks a limited number of legs in each second. A backlog that started at once would miss the
 // lock timeout, back the participant off and grow. So each participant without a mandate has a lock window: a
 // limit on the planned cycles that await its lock. A miss costs up to minutes, so the window follows the
-// delay of the locks and shrinks before one occurs. See journal/lock-window.md.
+// delay of the locks and shrinks before one occurs. See journal/decisions/lock-window.md.
 const (
 	// A window starts with firstLockRate cycles for each second of Config.LockTimeout.
 	firstLockRate = 16

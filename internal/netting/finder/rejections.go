@@ -9,7 +9,7 @@ import (
 
 // An agent cannot tell the finder that it declines a cycle; it just does not lock. Repeating that cycle would raise
 // the participant's back-off to its maximum, and leave it out of the cycles that it approves. So a debt that it keeps
-// missing is withheld from all cycles. Every miss still counts for the back-off. See journal/bug-rejected-cycle.md.
+// missing is withheld from all cycles. Every miss still counts for the back-off. See journal/bugs/outcomes/rejected-cycle.md.
 const (
 	// A debt is rejected after rejectionMissCount successive misses, between which the agent has locked something.
 	rejectionMissCount = 3

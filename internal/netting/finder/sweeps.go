@@ -12,7 +12,7 @@ const (
 	// sweepIntervalMS is the least time from one sweep's snapshot to the next.
 	sweepIntervalMS = 200
 	// A sweep's work grows with the graph. Once it exceeds both sweepScansPerMS, which is half a core, and
-	// sweepScansPerChange, the next waits until it does not, or for maxSweepIntervalMS. See journal/sweep-cost.md.
+	// sweepScansPerChange, the next waits until it does not, or for maxSweepIntervalMS. See journal/measurements/sweep-cost.md.
 	sweepScansPerMS, sweepScansPerChange = 135_000, 24_000
 	maxSweepIntervalMS                   = 600
 	// sweepScanLimit replaces firstScanLimit while sweeps run.

@@ -9,7 +9,7 @@ import (
 // A standby's netting window is longer by its lag, so that it still holds the postings that a lost finder has not
 // netted. After a takeover the lag shrinks gradually. Those postings then start oldest first and a little faster than
 // they arrived; all at once, the claims of the first would queue behind the locks of the last.
-// See journal/finder-takeover.md.
+// See journal/decisions/finder-takeover.md.
 const (
 	maxLagMS = int64(LeaseDuration / time.Millisecond)
 	// The lag shrinks by 1 ms in every lagRecoveryMS.

@@ -2,7 +2,7 @@ package graph
 
 import "math"
 
-// MinLargeEdgeCount is the size from which a plan trades value for time; see journal/netting-value.md.
+// MinLargeEdgeCount is the size from which a plan trades value for time; see journal/measurements/netting-value.md.
 const MinLargeEdgeCount = 100_000
 
 const (

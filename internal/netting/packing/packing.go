@@ -8,7 +8,7 @@
 // The solver generates columns. It adjusts the amounts of the known cycles by
 // the augmented Lagrangian method, and searches for cycles whose prices sum to
 // less than their hop count. It ignores cash, performs no I/O, and its result
-// does not depend on the number of workers. See journal/hop-limit.md.
+// does not depend on the number of workers. See journal/decisions/hop-limit.md.
 package packing
 
 import (

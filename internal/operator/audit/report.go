@@ -12,7 +12,7 @@ import (
 // Promise names one of the five promises.
 type Promise string
 
-// The promises, in the order of docs/guarantees.md.
+// The promises, in the order of docs/concepts/guarantees.md.
 const (
 	PromiseConservation Promise = "conservation"
 	PromiseAtomicity    Promise = "atomicity"
@@ -64,7 +64,7 @@ type Verdict struct {
 	Violations []Violation `json:"violations,omitempty"`
 }
 
-// Violation is one failure of a check. docs/audit.md describes the checks.
+// Violation is one failure of a check. docs/guides/audit.md describes the checks.
 type Violation struct {
 	Check   string `json:"check"`
 	Message string `json:"message"`

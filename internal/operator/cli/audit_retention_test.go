@@ -28,7 +28,7 @@ func startShortRetention(t *testing.T, ledgerCount int) (*clustertest.Cluster, *
 	return cluster, operator
 }
 
-// See journal/bug-audit-refuses-open-day.md.
+// See journal/bugs/audit/audit-refuses-open-day.md.
 func TestAuditReadsHistoryThatOnlyAnOpenDayRetains(t *testing.T) {
 	t.Parallel()
 	_, operator := startShortRetention(t, 1)

@@ -44,7 +44,7 @@ type backupJob struct {
 // Snapshots taken at different moments could hold one leg of a cycle as claimed
 // and miss another. So new cycles are paused until no leg is open and every
 // group has captured its snapshot, for at most maxPause; the transfer follows.
-// The pause is a lease, so it also ends if this process does. See journal/backup.md.
+// The pause is a lease, so it also ends if this process does. See journal/decisions/backup.md.
 func (a *Access) CreateBackup(ctx context.Context, directory string, maxPause time.Duration) (*Manifest, error) {
 	if maxPause < time.Millisecond || maxPause > maxPauseLimit {
 		return nil, fmt.Errorf("max pause %s: expected 1ms to %s", maxPause, maxPauseLimit)

@@ -26,7 +26,7 @@ import (
 // A debit is a withdrawal, a transfer or a payment. One that an undone cycle funded is rejected until the finder has
 // settled that cycle again, and the finder would spend the receipt on the payer's other debts before the next run. So
 // the debts that the undone cycles left open are held in the payer's name, until a run applies its debits.
-// No confirmed write is withheld for this. See journal/bug-reapply-funds-spent-first.md.
+// No confirmed write is withheld for this. See journal/bugs/recovery/reapply-funds-spent-first.md.
 
 // debitsIDPrefix starts the awaited_request_id of those holds.
 const debitsIDPrefix = "reapply-debits-"

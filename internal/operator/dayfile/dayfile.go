@@ -1,5 +1,5 @@
 // Package dayfile reads and writes the files that describe one day of traffic
-// and its results. docs/replay.md specifies them.
+// and its results. docs/guides/replay.md specifies them.
 package dayfile
 
 import (

@@ -82,7 +82,7 @@ func TestDueDateWithAnAffixIsRefused(t *testing.T) {
 	}
 }
 
-// See journal/bug-import-misses-short-dates.md.
+// See journal/bugs/imports/import-misses-short-dates.md.
 func TestKnownIssueDueDateInTheFormOfOtherDataIsRefused(t *testing.T) {
 	for _, cell := range []string{"9/15", "270915", "15 Eylül 27 Çar", "Eylül 15, 2027", "15 de payares del 2027"} {
 		t.Run(cell, func(t *testing.T) {
@@ -104,7 +104,7 @@ func TestNetPaymentTermsAreNoDate(t *testing.T) {
 	})
 }
 
-// See journal/bug-import-takes-words-for-months.md.
+// See journal/bugs/imports/import-takes-words-for-months.md.
 func TestKnownIssueOrdinaryWordBetweenNumbersIsNoMonth(t *testing.T) {
 	for _, cell := range []string{
 		"Flat 12 rent 2027", "Week 2 wages 2027", "Rent 12 months 2027", "10 boxes 28", "Unit 4 gas 2027",

@@ -7,7 +7,7 @@ import (
 	"github.com/cervane/cervane/test/knownissue"
 )
 
-// Each content is also a valid file with another meaning. See journal/bug-import-misreads-files.md.
+// Each content is also a valid file with another meaning. See journal/bugs/imports/import-misreads-files.md.
 func TestKnownIssueFaultThatLeavesAValidFileIsRefused(t *testing.T) {
 	for name, content := range map[string]string{
 		"amount=12500 truncated in the last cell": commaHeader + "\nI-1,a,b,1,100\nI-2,a,b,1,12",

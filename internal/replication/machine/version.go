@@ -4,7 +4,7 @@ import "io"
 
 // A version names the commands that the state machines understand and the rules
 // by which they apply them. Every change of either needs a new one, and takes
-// effect only in entries of that version. See journal/state-machine-versions.md.
+// effect only in entries of that version. See journal/decisions/state-machine-versions.md.
 const (
 	// OldestVersion is the first version that the state machines implement. A Migration covers the earlier one.
 	OldestVersion = 2

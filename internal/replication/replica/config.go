@@ -2,7 +2,7 @@
 // such a group. Ledgers and coordinator shards both use it.
 //
 // Package core makes every decision and performs no I/O. This package supplies
-// its goroutines, timers, disk and gRPC streams. See docs/replication.md.
+// its goroutines, timers, disk and gRPC streams. See docs/internals/replication.md.
 package replica
 
 import (

@@ -11,7 +11,7 @@ import (
 //
 // A successor's survey skips an excluded peer, whose configuration may therefore still name the predecessor. Every
 // batch of messages lists the successors, so that peer learns of them from the first message that could bring it back
-// into a quorum. See journal/bug-replaced-member-votes.md.
+// into a quorum. See journal/bugs/replication/replaced-member-votes.md.
 type Successors interface {
 	// ListSuccessors returns one element for each member that has been replaced. The caller does not modify them.
 	ListSuccessors() []*pb.MemberSuccessor

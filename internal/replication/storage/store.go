@@ -1,5 +1,5 @@
 // Package storage keeps everything that a replica has on disk: its Raft log, its
-// history and its latest snapshot. docs/storage.md describes the files.
+// history and its latest snapshot. docs/internals/storage.md describes the files.
 //
 // Invariant: after a crash or a power loss at any moment, Open returns the last
 // committed snapshot or a later one, the history at exactly that index, and
@@ -66,7 +66,7 @@ type Options struct {
 	FastHistory bool
 	// Synchronous makes the store start no goroutines, so that a crash
 	// test repeats exactly. It is off in production because each flush and
-	// merge then stalls Apply (journal/history-layout.md).
+	// merge then stalls Apply (journal/decisions/history-layout.md).
 	Synchronous bool
 	// Schedule, unless nil, replaces the store's goroutines for a simulation. It must call work later, on the
 	// one goroutine that uses the store. The store runs the work earlier if it has to wait for it.

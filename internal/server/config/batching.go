@@ -13,7 +13,7 @@ const (
 //
 // Unless batch_window is set, a ledger adds a quarter of the time by which its
 // commit delay is below the slowest ledger's, for which the slowest cycles wait in
-// every phase. See journal/batch-windows.md.
+// every phase. See journal/decisions/batch-windows.md.
 func (s Settings) GetBatchWindow(group NodeID) time.Duration {
 	if s.BatchWindow > 0 {
 		return s.BatchWindow

@@ -191,14 +191,14 @@ func TestParseNodeIDAcceptsOnlyCanonicalNames(t *testing.T) {
 }
 
 func TestDocumentationListsEveryKey(t *testing.T) {
-	manual, err := os.ReadFile("../../../docs/configuration.md")
+	manual, err := os.ReadFile("../../../docs/reference/configuration.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, field := range listFields(&Settings{}) {
 		row := fmt.Sprintf("| `%s` | `%s` |", field.key, field.tag.Get("default"))
 		if !strings.Contains(string(manual), row) {
-			t.Errorf("docs/configuration.md has no row that starts with %s", row)
+			t.Errorf("docs/reference/configuration.md has no row that starts with %s", row)
 		}
 	}
 }

@@ -58,13 +58,13 @@ type Settings struct {
 	HistoryRetention time.Duration `key:"history_retention" default:"168h" min:"1s"`
 	IDRetention      time.Duration `key:"id_retention" default:"9600h" min:"1s"`
 	// FastHistory saves about an eighth of a busy cluster's CPU. It is off because batches then take three times the
-	// disk. Turn it on where CPU is scarce and disk is not. See journal/columnar-history.md and journal/leg-cost.md.
+	// disk. Turn it on where CPU is scarce and disk is not. See journal/decisions/columnar-history.md and journal/measurements/leg-cost.md.
 	FastHistory bool `key:"fast_history" default:"false" local:"true" sparse:"true"`
 
 	// Gateway. 0 disables a limit.
 	ParticipantRateLimit int `key:"participant_rate_limit" default:"20000" min:"0" local:"true"`
 	// OperatorPostsAddMembers saves adding the members of a test or a trial first. It is off because
-	// a mistyped name then becomes a member. See journal/member-registry.md.
+	// a mistyped name then becomes a member. See journal/decisions/member-registry.md.
 	OperatorPostsAddMembers bool `key:"operator_posts_add_members" default:"false" local:"true" sparse:"true"`
 	ParticipantIDLimit      int  `key:"participant_id_limit" default:"200000" min:"0" local:"true" sparse:"true"`
 

@@ -22,7 +22,7 @@ func (f *fixture) pauseFirstGateway(t *testing.T, api *client.Client) (resume fu
 	return resume
 }
 
-// See journal/bug-late-member-revocation.md.
+// See journal/bugs/tokens/late-member-revocation.md.
 func TestRevocationThatIsDelayedBeforeItsGatewayEndsNoLaterToken(t *testing.T) {
 	t.Parallel()
 	f, ctx := startFixture(t, twoGateways...), newTestContext(t)

@@ -46,7 +46,7 @@ func TestLongReadLastsWhileItsAnswerIsTransferred(t *testing.T) {
 	})
 }
 
-// The ledger's read is simulated at the measured rate of journal/bug-size-limits.md, a million events in 5 s.
+// The ledger's read is simulated at the measured rate of journal/bugs/api/size-limits.md, a million events in 5 s.
 func TestKnownIssueStatementReadOutlastsAnEntryOf13MillionEvents(t *testing.T) {
 	const eventCount, eventDuration = 13_000_000, 5 * time.Microsecond
 	var err error

@@ -11,7 +11,7 @@ import (
 //
 // It stores 64-bit hashes with a secret seed, which takes a third of the memory
 // accesses of comparing names. With the maximum of members, another name is a
-// hit with probability 3e-13. See journal/member-registry.md.
+// hit with probability 3e-13. See journal/decisions/member-registry.md.
 type memberCache struct {
 	mutex  sync.RWMutex
 	hashes compact.Map[struct{}]

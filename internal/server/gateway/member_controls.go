@@ -25,7 +25,7 @@ const (
 )
 
 // openAddedLedgers gives each added ledger the members' controls, unless it has them. Until then the ledger refuses
-// writes. Any number of gateways may do this concurrently. See journal/inherited-controls.md.
+// writes. Any number of gateways may do this concurrently. See journal/decisions/inherited-controls.md.
 func (g *Gateway) openAddedLedgers(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()

@@ -9,7 +9,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// See journal/bug-revocation-without-registry.md.
+// See journal/bugs/tokens/revocation-without-registry.md.
 func TestMemberRevocationWithoutTheRegistryCoversUsedTokenOfFastClock(t *testing.T) {
 	t.Parallel()
 	f, ctx := startFixture(t, append(singleProcessGroups, "ledger_count=1")...), newTestContext(t)

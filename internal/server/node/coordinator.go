@@ -13,7 +13,7 @@ import (
 )
 
 // The driver's steps are at least one batch window apart, so that the answers of several ledgers share the calls
-// that they cause. Each cycle in flight lengthens the window; see journal/shard-takeover.md.
+// that they cause. Each cycle in flight lengthens the window; see journal/decisions/shard-takeover.md.
 const (
 	minDriverBatchWindow, maxDriverBatchWindow = 2 * time.Millisecond, 10 * time.Millisecond
 	driverBatchWindowPerCycle                  = 500 * time.Nanosecond

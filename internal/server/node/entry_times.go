@@ -40,7 +40,7 @@ func (e *entryTimes) roundDownMS(timeMS int64) int64 {
 }
 
 // alignLaggingQuery raises min_age_ms of a RevealsQuery in payload, so that its range ends at the time of an entry.
-// A watermark between two entries would be evidence of a lost commit. See journal/bug-lagging-watermark-fence.md.
+// A watermark between two entries would be evidence of a lost commit. See journal/bugs/replication/lagging-watermark-fence.md.
 func (e *entryTimes) alignLaggingQuery(payload []byte, getLedgerTimeMS func() int64) []byte {
 	var query pb.LedgerQuery
 	if query.UnmarshalVT(payload) != nil || query.GetReveals().GetMinAgeMs() <= 0 {

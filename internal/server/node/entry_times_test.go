@@ -66,7 +66,7 @@ func TestWatermarkOfATruncatedRelayIsNoEvidence(t *testing.T) {
 	}
 }
 
-// A source before version 5 does not call alignLaggingQuery. See journal/bug-lagging-watermark-fence.md.
+// A source before version 5 does not call alignLaggingQuery. See journal/bugs/replication/lagging-watermark-fence.md.
 func TestKnownIssueLaggingWatermarkOfAnEarlierReleaseIsNoEvidence(t *testing.T) {
 	const gapStartMS, memberStartMS, gapEndMS, lagMS = 10_000, 14_000, 15_000, 3000
 	witness := &witnessServer{watermarks: constantWatermark(gapEndMS - lagMS)}

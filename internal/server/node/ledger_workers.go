@@ -6,7 +6,7 @@ import (
 )
 
 // Workers shorten a ledger's apply loop but add to its total CPU time, so
-// they run only while that loop could become the limit. See journal/ledger-partitions.md.
+// they run only while that loop could become the limit. See journal/decisions/ledger-partitions.md.
 const (
 	applyLoadInterval = 250 * time.Millisecond
 	// These are shares of an interval. Workers about halve the share, so they seldom alternate.

@@ -39,7 +39,7 @@ type Options struct {
 	// Faults is required with EnableFaults, and is ignored without it.
 	Faults Faults
 	// EnablePprof serves profiles on the metrics address, which has no
-	// authentication. Turn it on to measure; see journal/process-tuning.md.
+	// authentication. Turn it on to measure; see journal/decisions/process-tuning.md.
 	EnablePprof bool
 	// Supervised makes the process exit when its standard input is closed.
 	Supervised bool

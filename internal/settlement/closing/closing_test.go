@@ -221,7 +221,7 @@ func TestHistoryExpiresAfterASingleClose(t *testing.T) {
 	}
 }
 
-// The audit compares a day's statements with these events. See journal/bug-audit-refuses-open-day.md.
+// The audit compares a day's statements with these events. See journal/bugs/audit/audit-refuses-open-day.md.
 func TestEventsOfTheLastClosedDayAreRetained(t *testing.T) {
 	f := newFixture(t)
 	f.closeDay(monday)

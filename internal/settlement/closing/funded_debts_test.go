@@ -123,7 +123,7 @@ func TestCloseEndsUnderContinuousTraffic(t *testing.T) {
 	}
 }
 
-// See journal/bug-pay-due-pass-limit.md.
+// See journal/bugs/close/pay-due-pass-limit.md.
 func TestKnownIssueClosePaysLargeCircularDebtsWithSmallFunds(t *testing.T) {
 	const firmCount = 9
 	f := newFixture(t)
@@ -233,7 +233,7 @@ func TestVersion5PaysOnlyListedDebts(t *testing.T) {
 	f.requireOpenDebts(1, "debt=100")
 }
 
-// See journal/bug-pay-due-pass-limit.md.
+// See journal/bugs/close/pay-due-pass-limit.md.
 func TestKnownIssueCutOffPaysEveryFundedDebt(t *testing.T) {
 	t.Run("over 10,000 payments", func(t *testing.T) {
 		f := newFixture(t)

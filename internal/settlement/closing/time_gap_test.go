@@ -31,7 +31,7 @@ func TestScheduleClosesAndPaysAfterAnOutageOfDays(t *testing.T) {
 	}
 }
 
-// The previous test has the same inputs and expects the opposite. See journal/bug-clock-jump.md.
+// The previous test has the same inputs and expects the opposite. See journal/bugs/replication/clock-jump.md.
 func TestKnownIssueStartWithEveryClockAheadClosesNoDate(t *testing.T) {
 	var err error
 	if date := restartAfterTimeGap(t, 5).closer.GetClosedDate(); date != 0 {

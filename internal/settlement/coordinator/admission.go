@@ -18,7 +18,7 @@ const (
 	// It covers the polling interval, two commits and one leader election.
 	toleratedLagMS = 3_000
 	// toleratedGuardedLagMS replaces it for a cycle with the refund guard. Less lag neither costs money nor makes an
-	// escrow overdue, and a ledger that is itself too slow reaches the congestion limit. See journal/overload.md.
+	// escrow overdue, and a ledger that is itself too slow reaches the congestion limit. See journal/decisions/overload.md.
 	toleratedGuardedLagMS = swap.ReleaseBoundMS
 	// guardedLagVersion is the first version with toleratedGuardedLagMS.
 	guardedLagVersion = 3
@@ -119,7 +119,7 @@ func (m *Machine) getWatcherLagMS(ledger uint8, sources []uint8) (lagMS int64) {
 }
 
 // measureTiming sizes the stagger as 2 x lag + slowest commit delay + the
-// greatest distance between two clocks; see journal/timeout-staggering.md.
+// greatest distance between two clocks; see journal/decisions/timeout-staggering.md.
 func (m *Machine) measureTiming(ledgers []uint8) timing {
 	var lagMS, commitDelayMS int64
 	minOffsetMS, maxOffsetMS := int64(math.MaxInt64), int64(math.MinInt64)

@@ -34,7 +34,7 @@ type Config struct {
 	IDRetention time.Duration
 	// Reservation is OPTIMISTIC by default. ORDERED halves the throughput and
 	// doubles the latency without contention. Select it if most submitted cycles
-	// contend: it then needs half the commands. See journal/reservation-order.md.
+	// contend: it then needs half the commands. See journal/decisions/reservation-order.md.
 	Reservation pb.ReservationStrategy
 }
 

@@ -16,7 +16,7 @@ import (
 // status) to the records of the event stream that may have such an outcome. Every
 // cycle writes to it and few queries read it, so it trades a scan for writes: entries
 // collect in buckets by key, and a full bucket becomes one history value. A look-up reads
-// at most 8 bytes for every 2,048 retained entries. See journal/coordinator-data-path.md.
+// at most 8 bytes for every 2,048 retained entries. See journal/decisions/coordinator-data-path.md.
 const (
 	indexKeyPrefix   = 'i'
 	indexBucketCount = 2048

@@ -7,7 +7,7 @@ import (
 )
 
 // A cycle is untouched for a commit delay between its steps, so each step misses the cache. These
-// functions load the memory of prefetchCount cycles at once. See journal/coordinator-data-path.md.
+// functions load the memory of prefetchCount cycles at once. See journal/decisions/coordinator-data-path.md.
 const prefetchCount = 32
 
 func prefetchSubmission(prefetcher *compact.Prefetcher, record *Record) {

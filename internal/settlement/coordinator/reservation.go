@@ -9,7 +9,7 @@ const reasonContention = pb.RefusalReason_REFUSAL_REASON_CONTENTION
 
 // maxOptimisticAttempts is the number of attempts before an ordered one, which
 // never gives a leg back and so cannot livelock. Fewer lose throughput under
-// moderate contention, and more under heavy; see journal/reservation-order.md.
+// moderate contention, and more under heavy; see journal/decisions/reservation-order.md.
 const maxOptimisticAttempts = 3
 
 // isOptimistic reports whether the current attempt locks each leg as it reserves

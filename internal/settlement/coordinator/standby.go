@@ -10,7 +10,7 @@ import (
 const maxStandbyCycles = 1 << 16
 
 // standbyMemory is zeroed memory for a future Driver. Page faults were most of the time that it takes to build one.
-// See journal/shard-takeover.md.
+// See journal/decisions/shard-takeover.md.
 type standbyMemory struct {
 	slots   compact.Table[cycle]
 	changes [2][]Record

@@ -10,7 +10,7 @@ import (
 )
 
 // The answers to the preceding leader's commands are lost, and a repeated command waits a whole commit delay again. So
-// a new leader also reads what those commands did, as they take effect. See journal/shard-takeover.md.
+// a new leader also reads what those commands did, as they take effect. See journal/decisions/shard-takeover.md.
 const (
 	// progressIntervalMS separates those reads. A ledger is left out once a repeated command is answered as soon.
 	progressIntervalMS = 70

@@ -19,7 +19,7 @@ const (
 	maxUnansweredCommands = 65_536
 	// A ledger may have baseUnansweredReserves, and reservesPerMS more for each millisecond of its commit delay.
 	// The rest of a backlog waits in the Driver. On the ledger, it would delay the claims of older cycles, and
-	// make the ledger refuse postings. See journal/shard-takeover.md.
+	// make the ledger refuse postings. See journal/decisions/shard-takeover.md.
 	baseUnansweredReserves = 16_384
 	reservesPerMS          = 200
 )

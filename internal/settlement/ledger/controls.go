@@ -33,7 +33,7 @@ func (s *controlSet) setControl(control controlSet, isIncluded bool) {
 }
 
 // inheritance is the state by which an added ledger gets the controls that were set for all ledgers.
-// See journal/inherited-controls.md.
+// See journal/decisions/inherited-controls.md.
 type inheritance struct {
 	// announcedLedgerCount is the highest number of a ledger that may have read this ledger's controls.
 	announcedLedgerCount  uint32

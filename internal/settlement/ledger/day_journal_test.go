@@ -6,7 +6,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// See journal/bug-first-day-read-expires.md.
+// See journal/bugs/close/first-day-read-expires.md.
 func TestJournalWithoutAStartFollowsTheHorizon(t *testing.T) {
 	for readCount := range 3 {
 		f := newDepositHistory(t, 30)

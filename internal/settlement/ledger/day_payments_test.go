@@ -69,7 +69,7 @@ func TestSearchForUnlistedDebtsStopsAtItsReadLimit(t *testing.T) {
 	}
 }
 
-// See journal/bug-pay-due-released-debt.md.
+// See journal/bugs/close/pay-due-released-debt.md.
 func TestKnownIssueClosePaysAnUnlistedOlderDebtAfterItsReadLimit(t *testing.T) {
 	setMaxDueReads(t, 1)
 	f := newFundedFixture(t)

@@ -10,7 +10,7 @@ import (
 // random addresses, so a command alone would spend most of its time in a chain of cache misses. Each step of the
 // pipeline follows one link of every chain and issues prefetch instructions, which complete while a group of earlier
 // commands executes. A step takes the first element with a matching hash without comparing keys, and may read a
-// record that has been freed meanwhile; either costs only a useless load. See journal/ledger-pipeline.md.
+// record that has been freed meanwhile; either costs only a useless load. See journal/decisions/ledger-pipeline.md.
 
 const (
 	// groupSize commands execute between two steps, which takes longer than a cache miss.

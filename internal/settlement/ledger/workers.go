@@ -15,7 +15,7 @@ import (
 //  4. Each partition executes its operations of a block (debt_operation.go).
 //  5. The block's records are written to the journal (record_queue.go).
 //
-// The tasks of one stage and partition run in order. See journal/ledger-partitions.md.
+// The tasks of one stage and partition run in order. See journal/decisions/ledger-partitions.md.
 
 // workerState is the part of a Ledger that serves an entry with workers.
 type workerState struct {

@@ -20,7 +20,7 @@ func (g *gateway) runBeforeMarkers(action func()) {
 	}
 }
 
-// The shard reaches only ledger 2, and the gateway both. See journal/bug-one-id-two-verdicts.md.
+// The shard reaches only ledger 2, and the gateway both. See journal/bugs/outcomes/one-id-two-verdicts.md.
 func TestKnownIssueConcurrentRefusalsHaveOneReason(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	submission := prepareLatePair(cluster)

@@ -8,7 +8,7 @@ import (
 	"github.com/cervane/cervane/test/knownissue"
 )
 
-// See journal/bug-found-cycle-without-outcome.md for the proof that no reader can pass this test.
+// See journal/bugs/outcomes/found-cycle-without-outcome.md for the proof that no reader can pass this test.
 func TestKnownIssueFoundCycleHasAnOutcomeWithoutItsShardAndFinder(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	holdReservations(cluster)

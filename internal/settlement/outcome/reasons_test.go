@@ -61,7 +61,7 @@ func compareAnswers(first, second string) error {
 	return nil
 }
 
-// See journal/bug-one-id-two-verdicts.md for the proof that this and the next test cannot pass.
+// See journal/bugs/outcomes/one-id-two-verdicts.md for the proof that this and the next test cannot pass.
 func TestKnownIssueReuseIsDetectedWithoutAnyGroupOfTheFirstUse(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	newGateway(t, cluster).requireAnswer(preparePair(cluster, "cycle", 1, 2), answerSettled)

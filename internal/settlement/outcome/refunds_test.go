@@ -75,7 +75,7 @@ func TestFinderCannotRecordARefund(t *testing.T) {
 	}
 }
 
-// See journal/bug-in-doubt-after-refunded.md for the proof that this test cannot pass.
+// See journal/bugs/outcomes/in-doubt-after-refunded.md for the proof that this test cannot pass.
 func TestKnownIssueRefundOfAnIsolatedGatewayIsReadWithoutItsLedgers(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	refundWithoutShard(cluster, postCycleOnLedger2(cluster))

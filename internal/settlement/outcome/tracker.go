@@ -16,7 +16,7 @@ import (
 const (
 	// waiterLimitPercent of a shard's max_in_flight_cycles may wait for an answer (S10).
 	// The shard logs each refusal, at nearly the cost of a cycle, so under
-	// overload the gateway must refuse first. See journal/overload.md.
+	// overload the gateway must refuse first. See journal/decisions/overload.md.
 	waiterLimitPercent = 75
 	// maxWaiterBytes bounds their submissions, of up to 72 KiB each, and with that the shard's records too.
 	maxWaiterBytes = 128 << 20

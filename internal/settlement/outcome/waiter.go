@@ -120,7 +120,7 @@ type renderedResult struct {
 	cycle  pb.Cycle
 }
 
-// renderResult returns a result whose cycle is encoded, as unknown fields: see journal/gateway-data-path.md.
+// renderResult returns a result whose cycle is encoded, as unknown fields: see journal/decisions/gateway-data-path.md.
 func (r *resultRenderer) renderResult(outcome *wire.Outcome) *pb.SubmitResult {
 	if len(r.block) == 0 {
 		r.block, r.encoded = make([]renderedResult, maxBlockItems), make([]byte, 0, maxBlockItems*typicalCycleBytes)

@@ -6,7 +6,7 @@ import "github.com/cespare/xxhash/v2"
 //
 // An ID's first shard depends only on the initial shards. Shard N, when it is added, takes over one in N of the IDs
 // that are still unused. A submission visits its shards in order, and stops at the first that knows its ID or has no
-// successor for it. So no ID is admitted by two shards. See journal/growth.md.
+// successor for it. So no ID is admitted by two shards. See journal/decisions/growth.md.
 type Shards struct {
 	// Count includes AddedCount.
 	Count, AddedCount int

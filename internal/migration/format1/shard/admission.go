@@ -61,7 +61,7 @@ func (m *Machine) getWatcherLagMS(ledger uint32, sources []uint32) int64 {
 }
 
 // measureTiming sizes the stagger as 2 x lag + slowest commit delay + the
-// greatest distance between two clocks; see journal/timeout-staggering.md.
+// greatest distance between two clocks; see journal/decisions/timeout-staggering.md.
 func (m *Machine) measureTiming(ledgers []uint32) timing {
 	var lagMS, commitDelayMS int64
 	minOffsetMS, maxOffsetMS := int64(math.MaxInt64), int64(math.MinInt64)

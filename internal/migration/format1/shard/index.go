@@ -9,7 +9,7 @@ import (
 // cycle writes to it and few queries read it, so it trades a scan for writes:
 // entries collect in buckets by hashlock, and a full bucket becomes one history
 // value. A look-up reads 16 bytes for every 1,024 retained cycles. See
-// journal/coordinator-throughput.md.
+// journal/measurements/coordinator-throughput.md.
 const (
 	indexKeyPrefix   = 'h'
 	indexBucketCount = 1024

@@ -113,7 +113,7 @@ func TestOpenDayIsAuditedUntilItsCloseExpiresIt(t *testing.T) {
 	waitForCompleteSince(t, api, network, startMS+shortLeadMS)
 }
 
-// See journal/bug-audit-refuses-open-day.md.
+// See journal/bugs/audit/audit-refuses-open-day.md.
 func TestAuditCoversAnOpenDayBeforeItsFirstOutcome(t *testing.T) {
 	t.Parallel()
 	api, network, _ := startOpenDay(t)

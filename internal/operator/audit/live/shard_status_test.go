@@ -23,7 +23,7 @@ func (s *pausedShardService) GetClusterStatus(context.Context, *pb.GetClusterSta
 	return &pb.ClusterStatus{Shards: []*pb.ShardInfo{shard}}, nil
 }
 
-// See journal/bug-audit-omits-open-day.md.
+// See journal/bugs/audit/audit-omits-open-day.md.
 func TestHorizonReadWaitsForTheShardStatus(t *testing.T) {
 	service := &pausedShardService{omittedCount: 1}
 	follower := &Follower{api: &client.Client{ClearingServiceClient: service}, network: &pb.Network{RetentionMs: 500}}

@@ -14,7 +14,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// See journal/bug-audit-after-time-gap.md.
+// See journal/bugs/audit/audit-after-time-gap.md.
 func TestAuditMayOmitHistoryThatNoDayRetains(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, "finder_count=0", "replica_count=1")

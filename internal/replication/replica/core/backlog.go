@@ -31,7 +31,7 @@ const (
 	throttleDuration = fencedQuestionInterval * 3 / 2
 )
 
-// backlog measures the entries that wait for a member's Applier. See journal/failover-under-load.md.
+// backlog measures the entries that wait for a member's Applier. See journal/measurements/failover-under-load.md.
 type backlog struct {
 	// queuedBytes have been released and not applied.
 	queuedBytes int

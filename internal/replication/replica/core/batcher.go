@@ -53,7 +53,7 @@ type batch struct {
 // Replication overlaps the commit delay: a batch is proposed while it waits,
 // together with the other sealed batches, and its entry is applied when it falls
 // due. So a command waits for its delay and its batch window, but not for Raft,
-// and a long delay needs few Raft rounds. See journal/replication.md.
+// and a long delay needs few Raft rounds. See journal/decisions/replication.md.
 type batcher struct {
 	// A batch moves through these queues, each of which is in log order.
 	unproposed, proposed, released []*batch

@@ -13,7 +13,7 @@ import (
 
 var (
 	// ErrDivergedLogs refuses an acceptance whose election could discard a log, or append one history to another.
-	// See journal/bug-accepted-loss-joins-logs.md.
+	// See journal/bugs/replication/accepted-loss-joins-logs.md.
 	ErrDivergedLogs = errors.New("its members may hold different histories")
 	// ErrStaleComparison reports that the logs must be compared again.
 	ErrStaleComparison = errors.New("a member has restarted, written its log or not answered a peer since the comparison of the logs")

@@ -36,7 +36,7 @@ func newMemberSet(ids []uint64) (set memberSet) {
 //
 // A member moves between included and excluded only through a committed entry in which it is suspended: blocked, but
 // not excluded. So while the most complete log of the others excludes it, it has won no election, and has completed no
-// quorum that they do not know of. See journal/exclusion.md and spec/fence.pml.
+// quorum that they do not know of. See journal/decisions/exclusion.md and spec/fence.pml.
 type Exclusion struct {
 	// blocked members are sent no entry, snapshot or vote request.
 	blocked memberSet

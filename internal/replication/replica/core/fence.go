@@ -29,7 +29,7 @@ const (
 // A VotingRecord gives the same two bounds without the silent peers' answers.
 //
 // The fence lifts when the member applies an entry of requiredTerm or later.
-// journal/restart-fence.md has the argument.
+// journal/decisions/restart-fence.md has the argument.
 type fence struct {
 	isLifted    bool
 	incarnation uint64

@@ -10,7 +10,7 @@ import (
 	"github.com/cervane/cervane/test/knownissue"
 )
 
-// journal/bug-two-members-stop.md shows that the first case cannot pass, and that the others would cost another promise.
+// journal/bugs/replication/two-members-stop.md shows that the first case cannot pass, and that the others would cost another promise.
 func TestKnownIssueTwoRunningMembersCommitAfterARebootOrAnExclusion(t *testing.T) {
 	// Each function leaves members 1 and 2 running, and member 3 down.
 	for name, injectFaults := range map[string]func(g *testGroup){

@@ -16,7 +16,7 @@ import (
 
 // Raft takes two entries with the same term and index to be equal, but a rolled-back group uses both again. So a leader
 // sends fingerprints of the entries that precede an append, in its otherwise unused Context, until the follower has
-// acknowledged one. See journal/bug-returned-disk-joins-logs.md.
+// acknowledged one. See journal/bugs/replication/returned-disk-joins-logs.md.
 const (
 	// fingerprintBytes is the size of an entry's index, its term and the hash of its data.
 	fingerprintBytes = 24

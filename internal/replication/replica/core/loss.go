@@ -56,7 +56,7 @@ func SelectLaterCommit(left, right *pb.SavedCommit) *pb.SavedCommit {
 
 // lossEvidence is what a fenced member knows about entries that no log may hold any more. The group's time stands for
 // a log position, because other ledgers store it, and because it does not advance while the group refuses to serve.
-// See journal/bug-two-disks-lost.md.
+// See journal/bugs/replication/two-disks-lost.md.
 type lossEvidence struct {
 	// loggedTimeMS is the latest time of an entry that has been in the member's log since its start.
 	loggedTimeMS int64
@@ -234,7 +234,7 @@ func (c *Core) describeDataLoss() string {
 		return fmt.Sprintf("no log reaches time_ms=%d and term=%d, but the group has committed them",
 			committed.TimeMS, committed.Term)
 	case latestWithCommit != latest:
-		// Within one history, the latest log in Raft's order has every commit. See journal/bug-returned-disk-is-elected.md.
+		// Within one history, the latest log in Raft's order has every commit. See journal/bugs/replication/returned-disk-is-elected.md.
 		return fmt.Sprintf("member %d has the latest log, which does not reach the committed time_ms=%d and term=%d",
 			latestID, committed.TimeMS, committed.Term)
 	default:
@@ -244,7 +244,7 @@ func (c *Core) describeDataLoss() string {
 
 // detectReplacedCommit stops a member whose last committed entry is not in its leader's log, as on a disk from before an
 // accepted loss. Raft answers an append or a snapshot below its commit index with that index, without a comparison.
-// See journal/bug-acknowledgement-during-replay.md.
+// See journal/bugs/replication/acknowledgement-during-replay.md.
 func (c *Core) detectReplacedCommit(message *raftpb.Message) bool {
 	committed := c.getCommittedPosition()
 	offered, isOffered := findNearestPosition(message, committed.index)

@@ -4,7 +4,7 @@ import "time"
 
 // A term records the group's last accepted loss as its loss epoch: term = epoch * termsPerLossEpoch + election count.
 // An acceptance starts the epoch that equals its time in seconds since 1970, or the next one if that is not higher.
-// See journal/bug-loss-guessed-from-terms.md.
+// See journal/bugs/replication/loss-guessed-from-terms.md.
 const (
 	// termsPerLossEpoch keeps a term below 2^53, so that it is exact in a metric and in JSON.
 	termsPerLossEpoch = 1_000_000

@@ -66,7 +66,7 @@ func TestLossThatFormat4AcceptedIsRecognised(t *testing.T) {
 	}
 }
 
-// See journal/bug-loss-guessed-from-terms.md.
+// See journal/bugs/replication/loss-guessed-from-terms.md.
 func TestKnownIssueElectionsAfterALossThatFormat4AcceptedAreNoFurtherLoss(t *testing.T) {
 	const electionCount = 3
 	backupTerm := getFormat4TermAfterLoss(backupTime - 2*time.Second)

@@ -141,7 +141,7 @@ func (c *Core) sendRaft(message *raftpb.Message) {
 
 // isRedundant selects the messages whose information the next append carries
 // anyway. To Raft they are lost. Without them a round is two messages for each
-// follower instead of four; see journal/replication.md.
+// follower instead of four; see journal/decisions/replication.md.
 func (c *Core) isRedundant(receiver *peer, message *raftpb.Message) bool {
 	now := c.now.Monotonic
 	switch message.GetType() {

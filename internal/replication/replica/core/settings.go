@@ -20,7 +20,7 @@ const (
 )
 
 // settingsState holds the settings that a member knows and that are not applied.
-// See journal/stored-settings.md.
+// See journal/decisions/stored-settings.md.
 type settingsState struct {
 	// initial is built from this member's configuration.
 	initial *pb.GroupSettings

@@ -9,7 +9,7 @@ const (
 	gapDecayDivisor = 100
 )
 
-// gapTracker measures how regularly a follower hears a leader. See journal/silent-leader.md.
+// gapTracker measures how regularly a follower hears a leader. See journal/decisions/silent-leader.md.
 type gapTracker struct {
 	heardAt time.Duration
 	peakGap time.Duration

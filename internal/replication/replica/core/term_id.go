@@ -15,7 +15,7 @@ import (
 )
 
 // A rolled-back group uses its terms again. A term ID distinguishes those uses, and outlasts the compaction of the log.
-// See journal/bug-returned-disk-after-compaction.md.
+// See journal/bugs/replication/returned-disk-after-compaction.md.
 const (
 	// termIDVersion is the first state-machine version whose entries define a TermStart.
 	termIDVersion = 6

@@ -307,7 +307,7 @@ func TestDiscardedTermStartsProveNothing(t *testing.T) {
 	}
 }
 
-// See journal/bug-returned-disk-after-compaction.md.
+// See journal/bugs/replication/returned-disk-after-compaction.md.
 func TestKnownIssueRollbackIsDetectedWithoutTermIDs(t *testing.T) {
 	for extraEntryCount, expected := range []string{"serve different histories", "a snapshot has replaced"} {
 		t.Run(fmt.Sprint("compaction/", extraEntryCount), func(t *testing.T) {
@@ -354,7 +354,7 @@ func TestWatermarkShowsALossWithinALossEpoch(t *testing.T) {
 	g.expectDataLoss("no log reaches", g.members...)
 }
 
-// See journal/bug-watermark-outlasts-acceptance.md.
+// See journal/bugs/replication/watermark-outlasts-acceptance.md.
 func TestKnownIssueAcceptanceSupersedesAWatermarkWithSlowClocks(t *testing.T) {
 	g := startRecordingGroup(t)
 	watermark := g.acceptLossWithSlowClocks()

@@ -16,7 +16,7 @@ const (
 
 // VotingRecord bounds what a member has done in its group. The driver keeps it in memory that outlasts the process,
 // where no rollback of a disk affects it, and replaces it before it carries out the next Output. It stands in for the
-// answers of silent peers in a survey. See journal/bug-two-members-stop.md. It has a fixed size, for encoding/binary.
+// answers of silent peers in a survey. See journal/bugs/replication/two-members-stop.md. It has a fixed size, for encoding/binary.
 type VotingRecord struct {
 	// ID is drawn when a member starts without a record.
 	ID uint64

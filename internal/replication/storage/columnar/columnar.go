@@ -9,7 +9,7 @@
 //
 // One function describes the columns of each record for both directions, so that they cannot disagree. The
 // layouts are stored formats, independent of package journal: a batch that they do not match only compresses less.
-// See journal/columnar-history.md.
+// See journal/decisions/columnar-history.md.
 package columnar
 
 import (

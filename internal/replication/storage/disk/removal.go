@@ -9,7 +9,7 @@ import (
 )
 
 // Freeing a gigabyte at once takes the caller 300 ms, and delays the syncs of every log on the device by 60 ms. A
-// larger file than shrinkStepBytes is therefore freed in steps, at up to 1.6 GB/s (journal/snapshot-stalls.md).
+// larger file than shrinkStepBytes is therefore freed in steps, at up to 1.6 GB/s (journal/measurements/snapshot-stalls.md).
 const (
 	shrinkStepBytes = 16 << 20
 	shrinkPause     = 10 * time.Millisecond

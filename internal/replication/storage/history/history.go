@@ -4,7 +4,7 @@
 // It has no write-ahead log. A restart restores the checkpoint in the last
 // snapshot, and the replay of the Raft log writes the rest again. Keys form a
 // tiered log-structured merge tree whose filters stay in memory, because nearly
-// every Get is a duplicate check that misses (journal/history-layout.md).
+// every Get is a duplicate check that misses (journal/decisions/history-layout.md).
 //
 // Reads depend only on the applied entries and their horizons, never on what has
 // been flushed, merged or deleted.

@@ -14,7 +14,7 @@ const idMemtableFactor = 64
 const maxPendingIDs = 64
 
 // idStore holds the used IDs, which outlive the keys and the records. It is a
-// second log-structured merge tree, with fixed-width entries (journal/used-ids.md).
+// second log-structured merge tree, with fixed-width entries (journal/decisions/used-ids.md).
 type idStore struct {
 	// These four fields belong to the applying goroutine. History.mutex guards the others.
 	lastFlush  *worker

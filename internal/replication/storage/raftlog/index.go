@@ -21,7 +21,7 @@ const (
 )
 
 // location is what stays in memory of one entry. An idle member holds hours of them, so it is small and has no
-// pointer, which would double its share of the collector's target. See journal/long-runs.md.
+// pointer, which would double its share of the collector's target. See journal/measurements/long-runs.md.
 type location struct {
 	// endBytes is the running total of the entries' charges.
 	endBytes int64

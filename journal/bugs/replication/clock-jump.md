@@ -1,0 +1,70 @@
+# A short jump of two clocks destroyed history
+
+**Found** in the project's own records. An independent test of the storage showed the loss.
+
+**Symptom.** Two of a ledger's three clocks were 401 days ahead for 4 s. Its history and used IDs expired, a repeated deposit
+applied twice, and its time then stood still. A jump on ledger 1 also closed a future date.
+
+**Cause.** The leader stamped entries with the median of the wall clocks, and a group's time cannot go back.
+
+**Fix.** The median is taken over steady clocks, which follow a step of over 30 s by only a tenth of the time that passes.
+A starting member sets its steady clock from a running peer, and is not counted before. If the whole group starts, it takes the
+earlier of its own median and that of the other nodes' steady clocks.
+
+From version 4, an interval of an hour or more between two entries does not count towards the retention of history and used IDs.
+So even a jump that is adopted expires nothing, and from version 5 [no revocation](../tokens/wrong-start-ends-revocations.md) either. The extension ends when all that precedes the gap has expired, because a lasting
+one would fill the disks after the restore of an old backup.
+
+A steady clock that is a minute behind the log is known to
+be wrong and follows its wall clock, so a machine that boots without the date is not stuck with it.
+
+**Not kept.** Following every step at half speed would change the effect of the small skews that fault tests inject, and gains
+an hour in two. Never following a large step would leave a cluster wrong for good after a true correction. Letting one earlier clock
+overrule the median after a gap of a day was built and [removed](start-time-regressions.md).
+
+## What cannot be prevented
+
+If every machine reboots and the cluster starts with a majority of wrong clocks, the disks and clocks are those of a true outage of that length with a
+minority of stale clocks, after
+which timeouts must fire and the time must be the present. So that jump is adopted: timeouts fire, debts fall due, and a date can
+close. The group's time then stays ahead, and only a restore takes it back.
+
+That proof needs the reboots. If only the processes restart, the jump is adopted too, but by choice.
+With the machines' monotonic clocks, a cluster could tell such a restart during a jump
+from an outage. It could not tell it from a restart by which the operator adopts a true correction of clocks that were behind: the
+same clocks step by the same amount in both. Refusing both would leave a corrected cluster wrong for ten times the correction, or until
+every machine reboots, unless the operator could confirm a correction. That was not built. `TestKnownIssueStartWithEveryClockAheadKeepsTheTime` shows the limit.
+
+### After a reboot, the close cannot be withheld either
+
+Take any interval G. In execution A the cluster is down for G and starts with right clocks. In execution B it restarts at once, with
+every clock G ahead. The machines reboot in both, and no client calls. Disks, clocks and messages are then equal, so the closer does the same in both.
+In A the manual promises that a schedule closes the latest due date, with its `--pay-due`, and that a date closes by itself after 8 days.
+So B closes that date and pays those debts too. G can be as short as the time to the next cut-off.
+
+**Attempt.** A prototype suspended scheduled and automatic closes after a gap in ledger 1's time, until an operator's `day close`. It ran on
+the closer's fixture with a daily schedule:
+
+| Suspended from a gap of | Gaps of 14 h and 64 h | Gaps of 5, 9 and 401 days |
+|---|---|---|
+| 1 h | No close, so a night's or a weekend's outage stops the schedule | No close |
+| 96 h | Closes, so clocks that far ahead still close a future date | No close |
+
+Both fail `TestHistoryExpiresAfterASingleClose` and `TestUnreadableScheduleIsAnErrorAndBoundsTheOpenDay`. After a true outage above the limit,
+no due debt is paid and history grows without a bound until an operator acts. Every limit trades one broken promise for another, so it was not kept.
+After the reboots, only a time source outside the cluster separates the two executions.
+
+`TestScheduleClosesAndPaysAfterAnOutageOfDays` is A, and `TestKnownIssueStartWithEveryClockAheadClosesNoDate` is B. They run the same function, so at most one can pass.
+That function models no monotonic clock, so it shows nothing about a restart without a reboot.
+A second prototype closed the date but paid nothing if the last cut-off was 96 h old. A then left a funded due debt unpaid, after outages of 5 and 30 days.
+
+## Cost
+
+A true step of over 30 s takes ten times its size to follow, unless every node is stopped and started. That includes the time for
+which every machine was suspended, as the monotonic clock omits it. Wrong clocks still gain 30 s, or a tenth of their duration.
+Snapshots of version 4 have 32 more bytes.
+
+**Tests.** `TestLargeStepOfAMajorityOfClocksIsNotFollowed`, `TestLastingStepOfEveryClockIsFollowedInTheEnd`,
+`TestStartWithEveryClockWrongExpiresNothingEarly` and
+`TestGroupThatStartsWithoutTheDateTakesItAtOnce`. Two tests moved a
+ledger's time with one large step: one now takes steps of 25 s, and the other restarts the ledger alone.

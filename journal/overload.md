@@ -1,78 +1,0 @@
-# Under overload the gateway refuses first
-
-## Problem
-
-`cervane bench overload` offers three times the measured capacity. At 9bd3c5c, on an idle 32-core machine and three seeds,
-only 63%, 61% and 50% of capacity still settled, and the p99 of a refusal was 16-21 s. Memory stayed bounded.
-
-The ledgers fell from 12 cores to 6-8 while the coordinator rose, so the shard was the limit. Two causes:
-
-1. The design guessed that a refusal is cheap. But a shard logs each one and writes it to history, so that a refused ID
-   stays refused, on the goroutine that also limits capacity. The gateway's own limit, 250,000 unanswered submissions, was
-   above the shard's 100,000, so all the excess reached the log: 750,000 to 1,080,000 refusals a run.
-2. The SDK resends `OVERLOADED` with a back-off. An open-loop sender thus never saw a refusal, and its retries added to
-   the offered load.
-
-## Options
-
-| Option | Verdict |
-|---|---|
-| Do not log a shard's refusals | A retry could then settle an ID that a client had been told was REFUSED. |
-| Answer with the retryable error `OVERLOADED` before the log | Chosen. It is not an outcome, so it needs no record. The gateway's limit is now 3/4 of the shard's. |
-| Divide that limit among the gateways | One client on one of many gateways would be refused on an idle cluster. The shard's limit stays as the backstop instead. |
-
-`PipelineOptions.ReportOverload` returns the error to the caller at once, and the open-loop runner uses it. The two
-changes were not timed apart: without the second, a client cannot observe the first.
-[cluster-throughput.md](cluster-throughput.md) has the figures after both.
-
-## A backlog after an outage
-
-With `first_timeout=6s` the black-box check missed the outcome bound. After each outage the finder started its whole backlog,
-up to 187,500 cycles. They missed their deadlines, and a cycle that fails costs a ledger more than one that settles. Half a
-second after each refusal the finder started them again. In one run it submitted 1.5 million cycles, of which 124,000 settled
-while 400,000 were open. A fixed limit cannot suit both 110,000 cycles/s and a slow machine with a short timeout.
-
-| Option | Verdict |
-|---|---|
-| Refuse more at the shard | Alone it is no cure: a refusal is logged too, and the finder repeats it. Kept as a backstop for clients, while a reachable ledger answers late. |
-| Grow a window with each timely cycle, and halve it on a late one | Not built. The signal comes a quarter of the timeout late, by when the window has doubled, and payers that lock for themselves are late without congestion. |
-| Allow what settled in the last quarter of `first_timeout`, plus a minimum | Chosen for the finder. By Little's law, what is in flight then drains in that time, and an outage empties the window by itself. |
-
-The minimum is what 3,000 cycles/s finish in the rest of the time until the decision's deadline: 52,500 by default, so a finder
-that takes over at the key rate needs no ramp. The driver also keeps only 2,048 polls unanswered on a ledger, and sends no
-Reserve for a cycle that it is aborting. The changes were measured only together, in one run each: `bench tiered` at 30,000
-postings/s on 4 ledgers and 8 cores, `first_timeout=6s`, and the shard stopped for 5 s and then for 7.5 s.
-
-| | Refused cycles | Back to normal latency |
-|---|---|---|
-| Before | 360,000 when the run was stopped | Not within 12 s |
-| After | 11,803 | After 6 s |
-
-Still open: one chaos run on 8 cores (`--seed 9122`, scarce funds, every process killed twice) delivered 18,000 outcomes 12 s or
-more late. The guess was that the driver, which derived each late abort's outcome again every 200 ms, was saturated. It now
-derives only after new answers, but the earlier code also ended 32,000 cycles within 3 s of a 10 s outage. In those profiles the
-largest cost was the audit's own `GetCycle` polls, half of ledger 1's CPU, and the failed run's audit was 26 s behind.
-
-That run's commit, rate and liquidity were not recorded. Two runs of the seed on 5638340, the last commit with the earlier derivation,
-had no late outcome. Each took 40 s of traffic on 8 pinned cores of a machine with a load average of 30 to 70, with both kills of every process:
-
-| Flags | Settled | Refused or refunded | Audit behind by |
-|---|---|---|---|
-| `--rate 1200 --liquidity 0.1` | 181,284 | 8,145 | 12.7 s |
-| `--rate 4000 --liquidity 0.02` | 1,178,459 | 92,589 | 15.4 s |
-
-Three runs of the seed on release 0.3.0 had none either. So the cause is unknown, the guess is unconfirmed, and no test shows the bug.
-
-## Watcher lag at the required load
-
-With 20 s of watcher lag and failing leaders, one run at 2,000 chains/s refused 87,617 cycles as overload. The limit for a lagging
-ledger was 100,000 x (3 s / lag)^2, about 2,040 pending cycles, and a busy ledger normally has more than half of that. So a stall of
-a second reached it, and the finder repeated each refused cycle after 500 ms. `bench lag-recovery` did not reproduce that with kills
-alone on 8 lightly loaded cores (two runs), but refused 42 cycles once leaders were paused too.
-
-A shard claims every leg itself, so the refusals protected nothing. With the guard, the limit now starts at 30 s, the lag from
-which an escrow can become overdue: no refusal in the same run, and a worst second of 1,857 ms instead of 2,001 ms, which follows a
-paused shard leader. A floor under the limit was the other option, but it would have to grow with the cluster's rate.
-
-At c5c21ae, on 8 idle cores, one run of 45 s refused nothing for overload and had a p99 of 1,424 ms. Its worst second was 1,220 ms
-after a kill and 1,898 ms after a pause, which waits 0.7 s for an election.
