@@ -12,7 +12,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// The archives of formats 2, 3, 4 and 5 were written by the commits 1bb8e3e, 8a524f9, d41d5fb and 66b2649.
+// The archives of formats 2 to 6 were written by the commits 1bb8e3e, 8a524f9, d41d5fb, 66b2649 and 93efd43.
 func TestReleaseKilledUnderLoadOpensWhole(t *testing.T) {
 	for _, path := range listArchives(t, "testdata/releases/*-crash-*.zip") {
 		t.Run(filepath.Base(path), func(t *testing.T) {
