@@ -17,12 +17,8 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const (
-	// reapplyBatchSize keeps a batch of the largest writes far below replica.MaxPayloadBytes.
-	reapplyBatchSize = 2000
-	// reapplicationVersion is the first that reads pb.Reapplication. A restored group reaches it soon after its start.
-	reapplicationVersion = 4
-)
+// reapplyBatchSize keeps a batch of the largest writes far below replica.MaxPayloadBytes.
+const reapplyBatchSize = 2000
 
 var reapplyActor = wire.NewActor(pb.ActorRole_ACTOR_ROLE_OPERATOR, auth.AdminID.String(), "")
 
@@ -114,12 +110,12 @@ func (r *ledgerReapplication) simulateWrites(ctx context.Context) error {
 
 // checkReapplicationVersion refuses a ledger that would ignore pb.Reapplication.
 func checkReapplicationVersion(groupName string, version uint8) error {
-	if version >= reapplicationVersion {
+	if version >= machine.VersionReapplication {
 		return nil
 	}
 	return fmt.Errorf("%s has version=%d, expected at least %d: not all of its members have run this release; "+
 		`install this binary on every machine, start any node that is down, run "cervane cluster restart", `+
-		"and repeat this command", groupName, version, reapplicationVersion)
+		"and repeat this command", groupName, version, machine.VersionReapplication)
 }
 
 // classifyRun applies every command of the run to state, in order, and then checks the removals of members.

@@ -4,12 +4,12 @@ import "io"
 
 // A version names the commands that the state machines understand and the rules
 // by which they apply them. Every change of either needs a new one, and takes
-// effect only in entries of that version. See journal/decisions/state-machine-versions.md.
+// effect only in entries of that version. rules.go names each rule. See journal/decisions/state-machine-versions.md.
 const (
 	// OldestVersion is the first version that the state machines implement. A Migration covers the earlier one.
 	OldestVersion = 2
 	// NewestVersion is the last version that they implement.
-	NewestVersion = 6
+	NewestVersion = 7
 )
 
 // Rewriter is implemented by the History that Migration.Convert receives.

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -20,8 +21,6 @@ const (
 	// toleratedGuardedLagMS replaces it for a cycle with the refund guard. Less lag neither costs money nor makes an
 	// escrow overdue, and a ledger that is itself too slow reaches the congestion limit. See journal/decisions/overload.md.
 	toleratedGuardedLagMS = swap.ReleaseBoundMS
-	// guardedLagVersion is the first version with toleratedGuardedLagMS.
-	guardedLagVersion = 3
 	// maxSlowdown bounds the factor by which lag divides a ledger's admission
 	// limit: a watcher that is stalled for good must not stop all settlement.
 	maxSlowdown = 100
@@ -146,7 +145,7 @@ func (m *Machine) clampStaggerMS(requiredMS int64) int64 {
 func (m *Machine) checkAdmission(record *Record, timing timing) pb.RefusalReason {
 	terms, ledgers := &record.terms, record.terms.GetLedgers()
 	isExpired := terms.LeaseUntilMS <= terms.FirstTimeoutMS-m.policy.FirstTimeoutMs
-	if isExpired && isFinderID(terms.SubmissionID) && m.entry.Version >= swap.FoundDeadlineVersion &&
+	if isExpired && isFinderID(terms.SubmissionID) && m.entry.Version >= machine.VersionFoundDeadlines &&
 		timing.clockSpreadMS <= m.getMaxClockSpreadMS() {
 		// Its finder may have written markers with this reason.
 		return swap.ReasonAbandoned
@@ -177,7 +176,7 @@ func (m *Machine) checkAdmission(record *Record, timing timing) pb.RefusalReason
 func (m *Machine) exceedsCongestionLimit() bool {
 	limit := int(m.admission.GetCongestionLimit())
 	cycleCount := m.load.pendingCount + m.load.cancellingCount
-	if m.entry.Version >= unconfirmedVersion {
+	if m.entry.Version >= machine.VersionUnconfirmedCycles {
 		cycleCount -= m.load.unconfirmedCount
 	}
 	return limit > 0 && cycleCount >= limit
@@ -214,7 +213,7 @@ func (m *Machine) findClockOutlier(ledgers []uint8) int8 {
 // pending cycles falls with the square of the lag: 7 times the tolerated lag leaves 2%.
 func (m *Machine) exceedsLagLimit(terms *wire.Terms) bool {
 	ledgers, toleratedMS := terms.GetLedgers(), int64(toleratedLagMS)
-	if terms.RefundGuard && m.entry.Version >= guardedLagVersion {
+	if terms.RefundGuard && m.entry.Version >= machine.VersionGuardedLag {
 		toleratedMS = toleratedGuardedLagMS
 	}
 	for _, ledger := range ledgers {

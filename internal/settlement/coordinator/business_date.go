@@ -7,22 +7,15 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// businessDateVersion is the first version with business dates. Until its group has left that version,
-// a member writes snapshots that the members of that version can restore.
-const businessDateVersion = 3
-
 // raiseBusinessDate sets the business date of later cycles. It never moves back.
 func (m *Machine) raiseBusinessDate(date uint32, caller machine.Role) {
-	if caller == machine.RoleGateway && m.entry.Version >= businessDateVersion {
+	if caller == machine.RoleGateway && m.entry.Version >= machine.VersionBusinessDays {
 		m.businessDate = max(m.businessDate, date)
 	}
 }
 
-// openDayVersion is the first version in which the outcomes of an open day do not expire.
-const openDayVersion = 4
-
 func (m *Machine) raiseOpenDayStart(timeMS int64, caller machine.Role) {
-	if caller == machine.RoleGateway && m.entry.Version >= openDayVersion {
+	if caller == machine.RoleGateway && m.entry.Version >= machine.VersionOpenDayRetention {
 		m.openDayStartMS = max(m.openDayStartMS, timeMS)
 	}
 }

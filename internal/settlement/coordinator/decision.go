@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -131,7 +132,7 @@ func (m *Machine) finishCycle(record *Record, status pb.CycleStatus, reason pb.R
 		return
 	}
 	if record.phase == phaseAborted && !record.isUnadmitted ||
-		status == pb.CycleStatus_CYCLE_STATUS_REFUNDED && m.entry.Version >= unconfirmedRefundVersion {
+		status == pb.CycleStatus_CYCLE_STATUS_REFUNDED && m.entry.Version >= machine.VersionUnconfirmedRefunds {
 		m.endPhase(record, phaseCancelling)
 	} else {
 		m.endPhase(record, phaseRetired)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -22,7 +23,7 @@ func (r *Record) hasDeferredMarkers() bool { return r.isUnadmitted && r.phase ==
 
 // canDeferMarkers reports whether another record may stay for its markers.
 func (m *Machine) canDeferMarkers() bool {
-	return m.entry.Version >= deferralVersion && m.load.deferredMarkerBytes < maxDeferredMarkerBytes
+	return m.entry.Version >= machine.VersionDeferredMarkers && m.load.deferredMarkerBytes < maxDeferredMarkerBytes
 }
 
 // advanceDeferredMarkers sends a marker to each available ledger that has answered neither

@@ -144,9 +144,6 @@ func authorizeRequest(request *pb.CoordinatorRequest, caller machine.Role) *pb.E
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "role=%d may not set %s", caller, deniedField)
 }
 
-// missCheckpointVersion is the first version that stores a pb.MissCheckpoint.
-const missCheckpointVersion = 6
-
 // applyFinderLease returns the answer to request.
 func (m *Machine) applyFinderLease(request *pb.FinderLeaseRequest) *pb.FinderLease {
 	epoch := m.finderLease.GetEpoch()
@@ -164,7 +161,7 @@ func (m *Machine) applyFinderLease(request *pb.FinderLeaseRequest) *pb.FinderLea
 		// The holder must merge the stored checkpoint before it replaces it.
 		return m.finderLease
 	}
-	if request.Checkpoint != nil && m.entry.Version >= missCheckpointVersion {
+	if request.Checkpoint != nil && m.entry.Version >= machine.VersionMissCheckpoints {
 		m.finderLease.Checkpoint, m.finderLease.CheckpointAtMs = request.Checkpoint, m.timeMS
 	}
 	return m.describeFinderLease()

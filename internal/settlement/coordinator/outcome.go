@@ -31,11 +31,12 @@ func (c *outcomeCounts) listCounts() (counts []*pb.OutcomeCount) {
 // decision may be nil.
 func (m *Machine) reportOutcome(record *Record, status pb.CycleStatus, reason pb.RefusalReason, decision *pb.OutcomeDecision) {
 	record.describeCycle(&m.outcome, status, reason, m.timeMS)
-	if hashlock := decision.GetReportedHashlock(); len(hashlock) > 0 && m.entry.Version >= withdrawalVersion {
+	if hashlock := decision.GetReportedHashlock(); len(hashlock) > 0 && m.entry.Version >= machine.VersionCycleWithdrawals {
 		selectReportedAttempt(&m.outcome, hashlock)
 	}
 	earlier := decision.GetEarlierOutcome()
-	hasEarlierTerms := len(earlier) > 0 && m.entry.Version >= withdrawalVersion && copyEarlierTerms(&m.outcome, earlier)
+	hasEarlierTerms := len(earlier) > 0 && m.entry.Version >= machine.VersionCycleWithdrawals &&
+		copyEarlierTerms(&m.outcome, earlier)
 	m.outcomeCounts[status][uint8(reason)]++
 	offset := wire.GetNextOutcomeOffset(m.events)
 	if len(record.revealedAllocations) == 0 && !hasEarlierTerms {

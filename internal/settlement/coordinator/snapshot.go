@@ -39,7 +39,7 @@ func (m *Machine) Snapshot() func(writer io.Writer) error {
 		AdmissionHeldUntilMs:   m.admissionHeldUntilMS,
 	}
 	if m.businessDate != 0 {
-		header.FormatVersion = businessDateVersion
+		header.FormatVersion = machine.VersionBusinessDays
 	}
 	return func(writer io.Writer) error {
 		defer records.Release()

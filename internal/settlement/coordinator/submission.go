@@ -130,7 +130,7 @@ func (m *Machine) startCycle(submission *wire.Submission, refusal *pb.DerivedRef
 	if reason == reasonNone {
 		reason = m.checkAdmission(&record, timing)
 	}
-	isReported := refusal != nil && (!refusal.Unmarked || m.entry.Version < deferralVersion)
+	isReported := refusal != nil && (!refusal.Unmarked || m.entry.Version < machine.VersionDeferredMarkers)
 	switch {
 	case isReported || isFinderID(submission.ID):
 	case m.isAdmissionHeld():
@@ -140,7 +140,7 @@ func (m *Machine) startCycle(submission *wire.Submission, refusal *pb.DerivedRef
 	case m.load.unadmittedCount < m.getUnadmittedLimit(reason):
 		record.phase, record.reason, record.isUnadmitted = phaseAborted, reason, true
 		record.hasDistantClocks = timing.clockSpreadMS > m.getMaxClockSpreadMS()
-	case m.entry.Version >= deferralVersion:
+	case m.entry.Version >= machine.VersionDeferredMarkers:
 		m.submittedCount--
 		return &pb.SubmissionResult{Error: errOverloaded}
 	}

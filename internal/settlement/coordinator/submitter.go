@@ -24,7 +24,7 @@ func buildSubmitterKey(timeMS int64) []byte {
 
 // recordSubmitter follows applyBatch. It does nothing unless the request has begun the cycle with firstSequence.
 func (m *Machine) recordSubmitter(actor *pb.Actor, firstSequence uint64) {
-	if actor == nil || m.entry.Version < 3 || m.submittedCount < firstSequence {
+	if actor == nil || m.entry.Version < machine.VersionActors || m.submittedCount < firstSequence {
 		return
 	}
 	record := &pb.SubmitterRecord{Actor: actor, IdDigests: make([]byte, 0, idDigestBytes*len(m.idKeys))}

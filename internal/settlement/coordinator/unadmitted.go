@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -10,11 +11,6 @@ import (
 // A gateway without the shard then finds that reason on the ledgers, and the shard finds a gateway's.
 
 const (
-	// unadmittedVersion is the first version with such cycles.
-	unadmittedVersion = 4
-	// deferralVersion is the first version in which a submission beyond the limit of such cycles leaves its ID unused.
-	// Earlier ones refuse it without markers, and also one whose ledgers' clocks are far apart.
-	deferralVersion = 5
 	// maxUnadmittedCycles bounds the work that refusals add to an overload (S10).
 	maxUnadmittedCycles = 1_000
 	// unreachableWaitMS lets a shard that was itself cut off hear of a gateway's refusal, from a ledger or a gateway.
@@ -27,14 +23,14 @@ var errOverloaded = pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 
 // canWriteMarkers reports whether a client's cycle that is refused at admission can become an unadmitted one.
 func (m *Machine) canWriteMarkers(timing timing) bool {
-	return m.entry.Version >= deferralVersion ||
-		m.entry.Version >= unadmittedVersion && timing.clockSpreadMS <= m.getMaxClockSpreadMS()
+	return m.entry.Version >= machine.VersionDeferredMarkers ||
+		m.entry.Version >= machine.VersionUnadmittedCycles && timing.clockSpreadMS <= m.getMaxClockSpreadMS()
 }
 
 // getUnadmittedLimit returns the number of unadmitted cycles below which another may start with reason.
 // Each costs less than the admitted cycle that it would be without that reason, unless that is an overload.
 func (m *Machine) getUnadmittedLimit(reason pb.RefusalReason) int {
-	if m.entry.Version < deferralVersion || reason == pb.RefusalReason_REFUSAL_REASON_OVERLOAD {
+	if m.entry.Version < machine.VersionDeferredMarkers || reason == pb.RefusalReason_REFUSAL_REASON_OVERLOAD {
 		return maxUnadmittedCycles
 	}
 	return max(maxUnadmittedCycles, int(m.policy.MaxInFlight))
@@ -44,7 +40,7 @@ func (m *Machine) getUnadmittedLimit(reason pb.RefusalReason) int {
 // which may reach no marker.
 func (m *Machine) adoptRefusal(submission *wire.Submission, refusal *pb.DerivedRefusal) {
 	record := m.records.findBySubmissionID(submission.ID)
-	if record == nil || !record.isUnadmitted || refusal.Unmarked && m.entry.Version >= deferralVersion {
+	if record == nil || !record.isUnadmitted || refusal.Unmarked && m.entry.Version >= machine.VersionDeferredMarkers {
 		return
 	}
 	record = m.records.findBySequence(record.sequence) // Only this result may be modified.

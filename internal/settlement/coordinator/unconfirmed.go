@@ -9,12 +9,6 @@ import (
 // An aborted cycle is unconfirmed from its outcome until each of its ledgers is
 // available again or has confirmed the cancellation. It may hold an escrow there.
 
-// unconfirmedVersion is the first version in which such cycles do not count against the congestion limit.
-const unconfirmedVersion = 3
-
-// unconfirmedRefundVersion is the first version in which a cycle that is refunded after REVEAL can be unconfirmed too.
-const unconfirmedRefundVersion = 4
-
 // advanceRefunded cancels the legs of such a cycle that may be open, and then retires it. Only a guarded cycle has any.
 // Its refund proves that each ledger has passed the first timeout without a claim, so no marker results (S2).
 func (d *Driver) advanceRefunded(c *cycle) {

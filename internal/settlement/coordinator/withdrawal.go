@@ -11,16 +11,12 @@ import (
 // another submission with that ID. The ledgers' markers keep that cycle from settling. The shard then withdraws it: the
 // cycle has no outcome, and the ID is reserved for the content that the markers name.
 
-const (
-	// withdrawalVersion is the first version with withdrawals.
-	withdrawalVersion = 5
-	// verdictReserved is that of a used ID without an outcome. Its digest is a marker's.
-	verdictReserved = 0
-)
+// verdictReserved is that of a used ID without an outcome. Its digest is a marker's.
+const verdictReserved = 0
 
 // mayBeWithdrawn reports whether record, of a client's cycle without an outcome, may yet lose its ID.
 func (m *Machine) mayBeWithdrawn(record *Record) bool {
-	return m.entry.Version >= withdrawalVersion && record.phase != phaseRevealed
+	return m.entry.Version >= machine.VersionCycleWithdrawals && record.phase != phaseRevealed
 }
 
 // withdrawCycle ends an aborted cycle, and reserves its ID for the submission with markerDigest.

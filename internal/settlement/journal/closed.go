@@ -43,7 +43,7 @@ func (w *Writer) CaptureClosedView(filter ClosedFilter, sinceCursor uint64, vers
 			view.candidates = append(view.candidates, new(w.activity.captureBucket(uint64(account))))
 		}
 	}
-	if filter.CounterpartyID != "" && version >= 3 {
+	if filter.CounterpartyID != "" && version >= machine.VersionSearchIndexes {
 		view.counterpartyIDs = new(w.closedIDs.captureBucket(hashClosedID(filter.CounterpartyID)))
 		view.upgrade = w.activity.captureBucket(termUpgrade)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -23,9 +24,10 @@ const (
 
 // SetVersion follows BeginEntry with the versions of the preceding entry and of this one.
 func (w *Writer) SetVersion(previous, current uint8) {
-	w.hasSearchIndexes, w.defersChunks = current >= 3, current >= 3
-	w.indexesFirstLegs = current >= 4
-	if w.hasSearchIndexes && previous < 3 && w.lastCursor > 0 {
+	w.hasSearchIndexes = current >= machine.VersionSearchIndexes
+	w.defersChunks = current >= machine.VersionUnorderedIDDigest
+	w.indexesFirstLegs = current >= machine.VersionKeyedLookups
+	if w.hasSearchIndexes && previous < machine.VersionSearchIndexes && w.lastCursor > 0 {
 		w.addTerm(&w.activity, termUpgrade)
 	}
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -129,6 +130,6 @@ func (l *Ledger) configureAccount(command *pb.ConfigureAccountCommand, isInherit
 		l.clearMissedLocks(target)
 	}
 	l.scheduleRecheck(number)
-	l.emitAccount(number, isResumed && l.version >= 3)
+	l.emitAccount(number, isResumed && l.version >= machine.VersionSuspensionEvents)
 	return &pb.LedgerResult{Account: l.describeAccount(number)}
 }

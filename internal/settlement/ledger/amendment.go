@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -79,7 +80,7 @@ func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.Ledge
 // isDisputed reports whether the creditor's hold forbids a change in the debtor's favor.
 // operator is empty if the debtor asks for it.
 func (l *Ledger) isDisputed(target *obligation, operator string) bool {
-	return l.version >= 3 && target.hasFlag(flagHeldByCreditor) && operator == ""
+	return l.version >= machine.VersionDisputes && target.hasFlag(flagHeldByCreditor) && operator == ""
 }
 
 func rejectDisputed(debtor, id string) *pb.LedgerResult {

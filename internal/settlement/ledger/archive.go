@@ -32,9 +32,9 @@ func (l *Ledger) startHashlockLookup(hashlock wire.Hash) func(*journal.View) (st
 	}
 }
 
-// findClosedObligation is readClosedObligation during Apply. From keyedLookupVersion on, it returns nil.
+// findClosedObligation is readClosedObligation during Apply. From machine.VersionKeyedLookups on, it returns nil.
 func (l *Ledger) findClosedObligation(debtor, id string) *pb.Obligation {
-	if l.version >= keyedLookupVersion {
+	if l.version >= machine.VersionKeyedLookups {
 		return nil
 	}
 	closed, _, err := readClosedObligation(l.drainJournal().GetLookup(), l.accounts.findNumber(debtor), debtor, id)
@@ -43,9 +43,9 @@ func (l *Ledger) findClosedObligation(debtor, id string) *pb.Obligation {
 }
 
 // isClaimedInJournal reports whether a submission that findSubmission has not found ended with a claim of its legs.
-// Before keyedLookupVersion, findSubmission finds those too.
+// Before machine.VersionKeyedLookups, findSubmission finds those too.
 func (l *Ledger) isClaimedInJournal(id string) bool {
-	if l.version < keyedLookupVersion {
+	if l.version < machine.VersionKeyedLookups {
 		return false
 	}
 	cursor, err := findClaimCursor(l.drainJournal().GetLookup(), id)
@@ -55,7 +55,7 @@ func (l *Ledger) isClaimedInJournal(id string) bool {
 
 // loadSubmission is readSubmission during Apply.
 func (l *Ledger) loadSubmission(id string, depth searchDepth) *pb.SubmissionRecord {
-	if depth == searchKeys || l.version >= keyedLookupVersion {
+	if depth == searchKeys || l.version >= machine.VersionKeyedLookups {
 		if record := loadMessage[pb.SubmissionRecord](l, l.buildKey(keySubmission, id)); record != nil {
 			return record
 		}

@@ -5,11 +5,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// keyedLookupVersion is the first version in which Apply never reads the journal. A read decodes a whole
-// batch, whose size another entry has chosen, so every answer comes from used IDs and history keys.
-const keyedLookupVersion = 4
-
-// From keyedLookupVersion on, the used ID of a closed obligation has a detail: its creditor's
+// From machine.VersionKeyedLookups on, the used ID of a closed obligation has a detail: its creditor's
 // account number + 1, shifted left by one, and this bit. The detail of an earlier closing is 0.
 const detailCancelRequested = 1
 
@@ -54,7 +50,7 @@ func (l *Ledger) repeatCancellation(debtor, id string) *pb.LedgerResult {
 
 // storeCancelled keeps an obligation that its cancellation has closed, for repeatCancellation.
 func (l *Ledger) storeCancelled(cancelled *pb.Obligation) {
-	if l.version >= keyedLookupVersion && cancelled.State != pb.ObligationState_OBLIGATION_STATE_OPEN {
+	if l.version >= machine.VersionKeyedLookups && cancelled.State != pb.ObligationState_OBLIGATION_STATE_OPEN {
 		l.storeMessage(l.buildKey(keyCancelled, cancelled.Debtor, cancelled.Id), cancelled)
 	}
 }

@@ -6,12 +6,6 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// inheritedChangeVersion is the first that reads pb.Reapplication.is_inherited.
-const inheritedChangeVersion = 5
-
-// changedControlsVersion is the first that reads pb.Reapplication.keeps_changed_controls.
-const changedControlsVersion = 6
-
 // idChangedControls is a kind of used ID on an added ledger: a participant. Its digest is the controlSet that commands
 // have set since the inheritance.
 const idChangedControls = 'C'
@@ -47,7 +41,7 @@ func (l *Ledger) isAwaitingControls() bool {
 
 // checkControlsInherited returns a rejection while the ledger may not open an account. Every write needs one.
 func (l *Ledger) checkControlsInherited() *pb.LedgerResult {
-	if l.version < 3 || !l.isAwaitingControls() {
+	if l.version < machine.VersionInheritedControls || !l.isAwaitingControls() {
 		return nil
 	}
 	return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
@@ -121,7 +115,7 @@ func getPresentControls(command *pb.ConfigureAccountCommand) (controls controlSe
 
 // configureUnlessChanged is configureAccountOnce that implements pb.Reapplication.keeps_changed_controls.
 func (l *Ledger) configureUnlessChanged(command *pb.LedgerCommand) *pb.LedgerResult {
-	if l.version < changedControlsVersion || !l.inheritance.hasFinished {
+	if l.version < machine.VersionChangedControls || !l.inheritance.hasFinished {
 		return l.configureAccountOnce(command)
 	}
 	change := command.GetConfigureAccount()
@@ -142,12 +136,12 @@ func (l *Ledger) configureAccountOnce(command *pb.LedgerCommand) *pb.LedgerResul
 	change := command.GetConfigureAccount()
 	ledgerCount := change.LedgerCount
 	change.LedgerCount = 0
-	isInherited := l.version >= inheritedChangeVersion && command.GetReapplication().GetIsInherited()
+	isInherited := l.version >= machine.VersionInheritedChanges && command.GetReapplication().GetIsInherited()
 	result := l.applyOnce(change.Participant, change.RequestId, command, func() *pb.LedgerResult {
 		change.LedgerCount = ledgerCount
 		return l.configureAccount(change, isInherited)
 	})
-	if l.version >= 4 && ledgerCount != 0 && result.Error == nil && !result.Duplicate {
+	if l.version >= machine.VersionControlLedgerCount && ledgerCount != 0 && result.Error == nil && !result.Duplicate {
 		// A gateway keeps a repetition from the ledgers that are added later, which inherit the change.
 		key := machine.NewIDKey(idRequest, change.Participant, change.RequestId)
 		record, _ := l.history.GetID(key)

@@ -12,18 +12,12 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const (
-	// dayLeaseMS is how long a silent gateway keeps another from writing a day's statements.
-	dayLeaseMS = 15_000
-	// endReapplicationVersion is the first that knows pb.DayCommand.end_reapplication.
-	endReapplicationVersion = 5
-	// cutOffLedgerCountVersion is the first that stores pb.LedgerDay.cut_off_ledger_count.
-	cutOffLedgerCountVersion = 5
-)
+// dayLeaseMS is how long a silent gateway keeps another from writing a day's statements.
+const dayLeaseMS = 15_000
 
 // applyDayCommand executes one step of a close. Package closing describes the steps.
 func (l *Ledger) applyDayCommand(command *pb.LedgerCommand) *pb.LedgerResult {
-	if l.version < 3 {
+	if l.version < machine.VersionBusinessDays {
 		return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"ledger=%d closes no day until all of its members are upgraded", l.config.ID)
 	}
@@ -38,7 +32,7 @@ func (l *Ledger) applyDayCommand(command *pb.LedgerCommand) *pb.LedgerResult {
 		return l.sealDay(kind.Seal)
 	case *pb.DayCommand_SetSchedule:
 		storesAction := command.GetDay().StoresAction || l.getReapplication(command) != nil
-		if l.version >= 4 {
+		if l.version >= machine.VersionDayActions {
 			command.GetDay().StoresAction = false
 		}
 		return l.applyOnce(swap.CloseOperator, kind.SetSchedule.RequestId, command, func() *pb.LedgerResult {
@@ -50,11 +44,11 @@ func (l *Ledger) applyDayCommand(command *pb.LedgerCommand) *pb.LedgerResult {
 			return &pb.LedgerResult{}
 		})
 	case *pb.DayCommand_ConfirmActions:
-		if l.version >= 4 {
+		if l.version >= machine.VersionDayActions {
 			return l.confirmDayActions(kind.ConfirmActions)
 		}
 	case *pb.DayCommand_EndReapplication:
-		if l.version >= endReapplicationVersion {
+		if l.version >= machine.VersionEndReapplication {
 			return l.endReapplication()
 		}
 	}
@@ -95,7 +89,7 @@ func (l *Ledger) advanceDay(command *pb.LedgerDay, storesAction bool) *pb.Ledger
 	}
 	day := l.replaceDay(command.Date)
 	previousPhase := day.Phase
-	if previousPhase < pb.DayCutOff && day.PayDue && l.version >= debtQueueVersion {
+	if previousPhase < pb.DayCutOff && day.PayDue && l.version >= machine.VersionCloseDebtQueue {
 		day.PaysAtCutOff = day.PaysAtCutOff || command.PaysAtCutOff
 		// A repeated cut-off follows the repetition of its payments.
 		if day.PaysAtCutOff && command.Phase >= pb.DayCutOff && !command.IsReapplied {
@@ -111,8 +105,8 @@ func (l *Ledger) advanceDay(command *pb.LedgerDay, storesAction bool) *pb.Ledger
 	day.Phase = max(day.Phase, min(command.Phase, pb.DayFenced), pb.DayBegun)
 	if previousPhase < pb.DayCutOff && day.Phase >= pb.DayCutOff {
 		day.CutOffCursor, day.CutOffAtMs, day.PostedCount = l.cursor, l.timeMS, l.debts.lastSequence
-		day.AllRefuseLaterLegs = command.AllRefuseLaterLegs && l.version >= 4
-		if l.version >= cutOffLedgerCountVersion {
+		day.AllRefuseLaterLegs = command.AllRefuseLaterLegs && l.version >= machine.VersionLaterLegRefusal
+		if l.version >= machine.VersionCutOffLedgerCount {
 			day.CutOffLedgerCount = day.LedgerCount
 		}
 		// A restore repeats the cut-off between the same writes.
@@ -128,7 +122,7 @@ func (l *Ledger) advanceDay(command *pb.LedgerDay, storesAction bool) *pb.Ledger
 		(day.LeaseHolder == command.LeaseHolder || day.LeaseUntilMs <= l.timeMS) {
 		day.LeaseHolder, day.LeaseUntilMs = command.LeaseHolder, l.timeMS+dayLeaseMS
 	}
-	result := &pb.DayResult{Day: day, RefusesLaterLegs: l.version >= 4}
+	result := &pb.DayResult{Day: day, RefusesLaterLegs: l.version >= machine.VersionLaterLegRefusal}
 	return &pb.LedgerResult{Duplicate: day.Phase == previousPhase, Day: result}
 }
 

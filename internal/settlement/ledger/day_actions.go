@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -26,7 +27,7 @@ func (l *Ledger) addScheduleAction(schedule *pb.CloseSchedule) {
 
 // addDayAction commits action together with its command, so that no failure of a gateway or a shard separates them.
 func (l *Ledger) addDayAction(action *pb.OperatorAction, actor *pb.Actor) {
-	if l.version < 4 {
+	if l.version < machine.VersionDayActions {
 		return
 	}
 	action.TimeMs, action.Actor = l.timeMS, actor

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -64,7 +65,8 @@ func (l *Ledger) getLaterFunds(number int32, businessDate uint32) (amount int64)
 // such a leg could fund a transfer of that day.
 func (l *Ledger) acceptsBusinessDate(date uint32) bool {
 	last := l.days.GetLastDay()
-	return date >= l.days.GetMinBusinessDate() && (l.version < 4 || last.GetPhase() != pb.DayBegun || date <= last.Date)
+	return date >= l.days.GetMinBusinessDate() &&
+		(l.version < machine.VersionLaterLegRefusal || last.GetPhase() != pb.DayBegun || date <= last.Date)
 }
 
 // fenceDay refuses the further legs of date and of earlier days.

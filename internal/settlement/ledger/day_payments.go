@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// debtQueueVersion is the first in which the ledger finds due debts that a close's plan does not list.
-	debtQueueVersion = 6
 	// maxUnlistedPayments bounds the payments of such debts in one command.
 	maxUnlistedPayments = 10_000
 	// maxCutOffPasses bounds how often a cut-off spends one debtor's funds, which may circulate.
@@ -30,7 +28,7 @@ var maxDueReads = 20_000
 // payDueObligations pays each debt as far as its debtor's free funds reach.
 func (l *Ledger) payDueObligations(command *pb.PayDueCommand) *pb.LedgerResult {
 	// From version 4 on, a restored ledger is skipped like any other that only an operator resumes.
-	if l.paymentsSuspended && l.version < 4 || l.isPausedOnlyByBackup() {
+	if l.paymentsSuspended && l.version < machine.VersionOrderedClosePayments || l.isPausedOnlyByBackup() {
 		return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"ledger=%d is paused by a backup or a restore", l.config.ID)
 	}
@@ -38,10 +36,10 @@ func (l *Ledger) payDueObligations(command *pb.PayDueCommand) *pb.LedgerResult {
 	if day := l.days.FindDay(command.Date); day.GetPhase() != pb.DayBegun || !day.PayDue || l.paused {
 		return &pb.LedgerResult{Day: result}
 	}
-	if l.version >= debtQueueVersion && l.hasUnmarkedDueObligations() {
+	if l.version >= machine.VersionCloseDebtQueue && l.hasUnmarkedDueObligations() {
 		return l.newUnmarkedDueRejection()
 	}
-	if l.version >= 4 {
+	if l.version >= machine.VersionOrderedClosePayments {
 		defer l.setActor(l.actor)
 		l.setActor(wire.NewActor(pb.ActorRole_ACTOR_ROLE_OPERATOR, swap.CloseOperator, ""))
 	}
@@ -50,7 +48,7 @@ func (l *Ledger) payDueObligations(command *pb.PayDueCommand) *pb.LedgerResult {
 		if isSkipped[debt.Debtor] {
 			continue
 		}
-		if l.version >= 4 && index < len(command.PrecedingIds) &&
+		if l.version >= machine.VersionOrderedClosePayments && index < len(command.PrecedingIds) &&
 			l.findDueObligation(debt.Debtor, command.PrecedingIds[index], command.Date) != nil {
 			isSkipped[debt.Debtor], result.SkippedDebtors = true, append(result.SkippedDebtors, debt.Debtor)
 			continue
@@ -59,7 +57,7 @@ func (l *Ledger) payDueObligations(command *pb.PayDueCommand) *pb.LedgerResult {
 		if target == nil {
 			continue
 		}
-		if l.version >= debtQueueVersion && !payer.payOlderDebts(target.debtor, target.sequence) {
+		if l.version >= machine.VersionCloseDebtQueue && !payer.payOlderDebts(target.debtor, target.sequence) {
 			isSkipped[debt.Debtor], result.SkippedDebtors = true, append(result.SkippedDebtors, debt.Debtor)
 			continue
 		}
@@ -219,7 +217,8 @@ func (l *Ledger) findDueObligation(debtorName, id string, date uint32) *obligati
 func (l *Ledger) isPayableInClose(debt obligationRef, date uint32) bool {
 	source := debt.getRecord()
 	return source.getNettableAmount() != 0 && l.canPayInClose(source.debtor, source.creditor) &&
-		(l.version < 4 || swap.IsDueInClose(source.getAttributes(debt.getText()).DueAtMS, date, l.timeMS))
+		(l.version < machine.VersionOrderedClosePayments ||
+			swap.IsDueInClose(source.getAttributes(debt.getText()).DueAtMS, date, l.timeMS))
 }
 
 func (l *Ledger) canPayInClose(debtor, creditor int32) bool {
@@ -231,7 +230,7 @@ func (l *Ledger) canPayInClose(debtor, creditor int32) bool {
 func (l *Ledger) choosePaymentID(debtor string, target *obligation) string {
 	firstID := fmt.Sprintf("close-%d-%d-%d-%d", l.config.ID, l.cursor, target.sequence, target.settled)
 	id := firstID
-	for suffix := 1; l.version >= 4; suffix++ {
+	for suffix := 1; l.version >= machine.VersionOrderedClosePayments; suffix++ {
 		if _, isUsed := l.history.GetID(machine.NewIDKey(idRequest, debtor, id)); !isUsed {
 			break
 		}

@@ -128,7 +128,7 @@ func (l *Ledger) archiveClosedIDs(list *[]closedID) {
 	for index := range *list {
 		closed := &(*list)[index]
 		record := buildClosedRecord(closed.debtDigest, closed.state, l.cursor)
-		if l.version >= keyedLookupVersion {
+		if l.version >= machine.VersionKeyedLookups {
 			record.Detail = closed.detail
 		}
 		l.history.PutID(closed.key, record)

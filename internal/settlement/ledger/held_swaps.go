@@ -5,19 +5,17 @@ import (
 	"crypto/sha256"
 	"strings"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// heldReleaseVersion is the first version that applies a pb.ReleaseHeldCommand.
-const heldReleaseVersion = 5
-
 // ListHeldSwaps returns, in no fixed order, the swaps that the refund guard holds at least minAgeMS after their first
 // timeout. It returns none while the ledger's version could not release them.
 func (l *Ledger) ListHeldSwaps(minAgeMS int64) *pb.HeldSwapsQuery {
 	query := &pb.HeldSwapsQuery{MaxLeadMs: l.retention.maxLeadMS}
-	if l.version < heldReleaseVersion {
+	if l.version < machine.VersionHeldRelease {
 		return query
 	}
 	for index := range l.heldSwaps {
@@ -33,9 +31,9 @@ func (l *Ledger) ListHeldSwaps(minAgeMS int64) *pb.HeldSwapsQuery {
 
 // releaseHeldSwaps ignores a swap that has ended since the watcher listed it.
 func (l *Ledger) releaseHeldSwaps(command *pb.ReleaseHeldCommand) *pb.LedgerResult {
-	if l.version < heldReleaseVersion {
+	if l.version < machine.VersionHeldRelease {
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"version=%d releases no held swaps, expected at least %d", l.version, heldReleaseVersion)
+			"version=%d releases no held swaps, expected at least %d", l.version, machine.VersionHeldRelease)
 	}
 	for _, secret := range command.Secrets {
 		hashlock := sha256.Sum256(secret)

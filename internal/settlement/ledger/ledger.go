@@ -132,7 +132,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 	followsBackup := entry.FollowsRestore && l.cursor != 0
 	l.journal.BeginEntry(history, entry.Index, max(l.timeMS, entry.TimeMS))
 	l.journal.SetVersion(l.version, entry.Version)
-	if l.version < 4 && entry.Version >= 4 {
+	if l.version < machine.VersionNumberedRevocations && entry.Version >= machine.VersionNumberedRevocations {
 		l.numberRevocations()
 	}
 	l.history, l.cursor, l.version = history, entry.Index, entry.Version

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -171,7 +172,8 @@ func (l *Ledger) refuseLeg(state *swapState, target *leg, reason pb.RefusalReaso
 	target.reason = uint8(reason)
 	// A leg that inherits the reason from its submission's marker may have a party without an account.
 	hasAccounts := target.payer != compact.None
-	if reason == pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_SUSPENDED && hasAccounts && l.version >= 3 {
+	if reason == pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_SUSPENDED && hasAccounts &&
+		l.version >= machine.VersionSuspensionEvents {
 		target.markSuspendedParties(l.accounts.records.Get(target.payer).suspended,
 			l.accounts.records.Get(target.payee).suspended)
 	}

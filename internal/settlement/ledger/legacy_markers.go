@@ -8,15 +8,11 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// A marker from before durableRefusalVersion is only in history, which Apply cannot search.
+// A marker from before machine.VersionDurableRefusals is only in history, which Apply cannot search.
 // So a gateway lists those markers, and has the ledger store them as used IDs.
 
-const (
-	// markerUpgradeVersion is the first version with LedgerCommand.upgrade_markers.
-	markerUpgradeVersion = 5
-	// maxSearchedSubmissions bounds the records that one page of legacy markers decodes.
-	maxSearchedSubmissions = 2_000
-)
+// maxSearchedSubmissions bounds the records that one page of legacy markers decodes.
+const maxSearchedSubmissions = 2_000
 
 // markerUpgradeKey is a used ID that records pb.LegacyMarkers.is_complete. No submission has an owner.
 var markerUpgradeKey = machine.NewIDKey(idSubmission, swap.Issuer, "upgrade_markers")
@@ -28,9 +24,9 @@ func isMarkerOnly(record *pb.SubmissionRecord) bool {
 
 // listLegacyMarkers answers LedgerQuery.legacy_markers, whose page token is the first submission ID to search.
 func (l *Ledger) listLegacyMarkers(firstID string, result *pb.LedgerQueryResult) (historyStep, *pb.Error) {
-	if l.version < markerUpgradeVersion {
+	if l.version < machine.VersionMarkerUpgrade {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"version=%d upgrades no markers, expected at least %d", l.version, markerUpgradeVersion)
+			"version=%d upgrades no markers, expected at least %d", l.version, machine.VersionMarkerUpgrade)
 	}
 	return func(history machine.HistoryReader) error {
 		result.LegacyMarkers = &pb.LegacyMarkers{}
@@ -74,7 +70,7 @@ func searchMarkers(history machine.HistoryReader, firstID string) (ids []string,
 }
 
 func (l *Ledger) upgradeMarkers(command *pb.LegacyMarkers) *pb.LedgerResult {
-	if l.version < markerUpgradeVersion {
+	if l.version < machine.VersionMarkerUpgrade {
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "command has no known kind")
 	}
 	for _, id := range command.GetSubmissionIds() {

@@ -34,7 +34,7 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 	}
 	l.timeMS, l.cursor, l.paused, l.revokedTokens = status.TimeMs, status.Cursor, status.Paused, status.RevokedTokens
 	l.version = uint8(header.FormatVersion)
-	if l.version >= 4 {
+	if l.version >= machine.VersionNumberedRevocations {
 		l.revocations = newRevocationIndex(l.revokedTokens)
 	}
 	l.queueSequence, l.paymentsSuspended = header.QueueSequence, status.PaymentsSuspended

@@ -1,9 +1,9 @@
 package ledger
 
-import "github.com/cervane/cervane/internal/settlement/swap"
-
-// earlierMissesVersion is the first version that stores the times of an account's earlier misses.
-const earlierMissesVersion = 5
+import (
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
+)
 
 // recordMissedLock notes that the payer of a released leg let lock_timeout pass.
 // The ledger keeps this for the finders, which lose their state in a restart.
@@ -18,7 +18,7 @@ func (l *Ledger) recordMissedLock(state *swapState, missed *leg) {
 		history = history.AddMiss(l.timeMS)
 	}
 	if gapMS := history.LastAtMS - payer.missedAtMS; gapMS > 0 && payer.missCount > 0 &&
-		l.version >= earlierMissesVersion {
+		l.version >= machine.VersionEarlierMisses {
 		payer.earlierMisses = payer.earlierMisses.AddMiss(gapMS)
 	}
 	payer.missCount, payer.missedAtMS = uint8(history.Count), history.LastAtMS

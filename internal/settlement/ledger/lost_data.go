@@ -11,15 +11,12 @@ import (
 // A ledger whose loss of data was accepted may have lost a first claim that only some other ledgers have received. Its
 // watermark then proves nothing about a swap from before the loss, so only an inquiry refunds such a swap.
 
-// relayedLossVersion is the first version that applies the loss times of a pb.RelayCommand.
-const relayedLossVersion = 5
-
 // GetLossTimeMS returns machine.Entry.LossAcceptedBeforeMS of the latest entry.
 func (l *Ledger) GetLossTimeMS() int64 { return l.lossAcceptedBeforeMS }
 
 // recordLossTimes precedes the advance of the watermark of command's source.
 func (l *Ledger) recordLossTimes(command *pb.RelayCommand) {
-	if l.version >= relayedLossVersion {
+	if l.version >= machine.VersionRelayedLosses {
 		source, own := &l.peers[command.SourceLedger], &l.peers[l.config.ID]
 		source.lossMS, own.lossMS = max(source.lossMS, command.SourceLossMs), max(own.lossMS, command.DestinationLossMs)
 	}
@@ -32,7 +29,7 @@ func mayHaveLostSwap(firstTimeoutMS, maxLeadMS, lossMS int64) bool {
 
 // mayHaveLostClaim reports whether this ledger may have lost a claim of state. Only a response may depend on it.
 func (l *Ledger) mayHaveLostClaim(state *swapState) bool {
-	return l.version >= relayedLossVersion &&
+	return l.version >= machine.VersionRelayedLosses &&
 		mayHaveLostSwap(state.firstTimeoutMS, l.retention.maxLeadMS, l.lossAcceptedBeforeMS)
 }
 
@@ -52,12 +49,9 @@ func (l *Ledger) isFenced(state *swapState) bool {
 	return l.timeMS >= state.getTimeoutMS(0) && l.selectLostLedgers(state) != 0
 }
 
-// earlierCycleVersion is the first version that rejects a swap for hasEarlierCycle.
-const earlierCycleVersion = 5
-
 // buildUsedID returns the used ID of record, whose detail is the second of its cycle's first timeout.
 func (l *Ledger) buildUsedID(record *pb.SubmissionRecord) machine.IDRecord {
-	if l.version < earlierCycleVersion || len(record.Swaps) == 0 {
+	if l.version < machine.VersionEarlierCycleRejection || len(record.Swaps) == 0 {
 		return machine.IDRecord{}
 	}
 	return machine.IDRecord{Detail: machine.GetIDSecond(record.Swaps[0].Terms.FirstTimeoutMs)}
@@ -66,7 +60,7 @@ func (l *Ledger) buildUsedID(record *pb.SubmissionRecord) machine.IDRecord {
 // hasEarlierCycle reports whether first, the record of a client's submission, has another cycle than that of terms.
 // Only a shard that has lost its data starts a second one, whose claims or marker would contradict the first outcome.
 func (l *Ledger) hasEarlierCycle(first *swapState, terms *wire.Terms) bool {
-	if l.version < earlierCycleVersion || isFinderID(terms.SubmissionID) {
+	if l.version < machine.VersionEarlierCycleRejection || isFinderID(terms.SubmissionID) {
 		return false
 	}
 	if !first.hasAttempt() {

@@ -9,17 +9,16 @@ import (
 // the name's notes. It takes no memory, so a ledger can know the members that have no account on it.
 const idMember = 'm'
 
-// From noteRenewalVersion on, a repeated note restarts its id_retention.
-const noteRenewalVersion = 6
+// From machine.VersionNoteRenewal on, a repeated note restarts its id_retention.
 
 func (l *Ledger) noteMembers(notes *pb.MemberNotes) *pb.LedgerResult {
-	if l.version < 4 {
+	if l.version < machine.VersionMemberNotes {
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "command has no known kind")
 	}
 	for _, name := range notes.Names {
 		key := machine.NewIDKey(idMember, notes.ClusterId, name)
 		record, isNoted := l.history.GetID(key)
-		if !isNoted || record.Digest < notes.RemovalSequence || l.version >= noteRenewalVersion {
+		if !isNoted || record.Digest < notes.RemovalSequence || l.version >= machine.VersionNoteRenewal {
 			l.history.PutID(key, machine.IDRecord{Digest: max(record.Digest, notes.RemovalSequence)})
 		}
 	}

@@ -17,8 +17,7 @@ const (
 	maxOpenObligationsVersion2 = 10_000_000
 	// maxOpenDebts keeps one debtor from using up the ledger's limit.
 	maxOpenDebts = 1_000_000
-	// From debtShareVersion on, a debtor also has at most 1/debtShareDivisor of the ledger's free capacity.
-	debtShareVersion = 5
+	// From machine.VersionDebtShare on, a debtor also has at most 1/debtShareDivisor of the ledger's free capacity.
 	debtShareDivisor = 5
 )
 
@@ -43,7 +42,7 @@ func (l *Ledger) findOpenObligation(debtor int32, id string) (found obligationRe
 }
 
 // findObligation returns the state of an open or closed obligation, or UNSPECIFIED.
-// The message of a closed one is nil from keyedLookupVersion on, and before that if it has expired from history.
+// The message of a closed one is nil from machine.VersionKeyedLookups on, and before that if it has expired from history.
 func (l *Ledger) findObligation(debtor, id string) (*pb.Obligation, pb.ObligationState) {
 	if open, isOpen := l.findOpenObligation(l.accounts.findNumber(debtor), id); isOpen {
 		return l.describeObligation(open), pb.ObligationState_OBLIGATION_STATE_OPEN
@@ -140,7 +139,7 @@ func (l *Ledger) repeatOpenPost(post *wire.Post, existing obligationRef) *pb.Led
 func (l *Ledger) addObligation(write *preparedWrite, debtor int32) (rejection *pb.LedgerResult) {
 	post, creditor := &write.Post, write.parties[sideCreditor]
 	maxCount := maxOpenObligations
-	if l.version < 3 {
+	if l.version < machine.VersionLargeObligationLimit {
 		maxCount = maxOpenObligationsVersion2
 	}
 	if l.hasOpenObligations(maxCount) {
@@ -202,7 +201,7 @@ func (l *Ledger) rejectNewDebt(name string, number int32) *pb.LedgerResult {
 // getMaxOpenDebts returns a debtor's limit, which shrinks as the ledger fills, so that a few debtors cannot take what
 // is left from the others. The obligations that the current entry has closed still count.
 func (l *Ledger) getMaxOpenDebts() int {
-	if l.version < debtShareVersion {
+	if l.version < machine.VersionDebtShare {
 		return maxOpenDebts
 	}
 	freeCount := maxOpenObligations - l.debts.entryOpenCount - l.debts.getEntryPostCount()

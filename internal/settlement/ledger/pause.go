@@ -3,6 +3,7 @@ package ledger
 import (
 	"regexp"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -27,7 +28,7 @@ func (l *Ledger) changePause(command *pb.SetPausedCommand) *pb.LedgerResult {
 			"paused=%t and lease_ms=%d, expected paused=true and 0 to %d", command.Paused, leaseMS, maxPauseLeaseMS)
 	case l.paused && l.resumeAtMS == 0:
 		// Only an operator ends a pause that has no lease.
-	case l.version >= 4 && (command.ForBackup || backupIDPattern.MatchString(command.RequestId)):
+	case l.version >= machine.VersionBackupLease && (command.ForBackup || backupIDPattern.MatchString(command.RequestId)):
 		l.changeBackupLease(leaseMS)
 	case leaseMS == 0 && l.backupResumeAtMS <= l.timeMS:
 		l.setPaused(false, 0)
@@ -48,7 +49,7 @@ func (l *Ledger) changeBackupLease(leaseMS int64) {
 
 // isPausedOnlyByBackup is true for every leased pause before version 4.
 func (l *Ledger) isPausedOnlyByBackup() bool {
-	return l.resumeAtMS != 0 && (l.version < 4 || l.resumeAtMS <= l.timeMS)
+	return l.resumeAtMS != 0 && (l.version < machine.VersionBackupLease || l.resumeAtMS <= l.timeMS)
 }
 
 func (l *Ledger) expirePauseLease() {

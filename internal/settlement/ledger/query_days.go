@@ -26,7 +26,7 @@ func (l *Ledger) readDays(query *pb.DayQuery, result *pb.LedgerQueryResult) hist
 		Schedule: l.days.GetSchedule(), ScheduleSetAtMs: l.days.GetScheduleSetAtMs(),
 		UnrecordedActions: l.days.GetUnrecordedActions(), LastActionBatchId: l.days.GetLastActionBatchId(),
 	}
-	result.Day.IsPaused, result.Day.CanStoreActions = l.paused, l.version >= 4
+	result.Day.IsPaused, result.Day.CanStoreActions = l.paused, l.version >= machine.VersionDayActions
 	result.Day.IsPausedWithoutLease = l.paused && l.resumeAtMS == 0
 	maxLeadMS := l.retention.maxLeadMS
 	return func(history machine.HistoryReader) error {

@@ -10,7 +10,7 @@ import (
 
 // getReapplication returns nil before version 4.
 func (l *Ledger) getReapplication(command *pb.LedgerCommand) *pb.Reapplication {
-	if l.version < 4 {
+	if l.version < machine.VersionReapplication {
 		return nil
 	}
 	return command.Reapplication
@@ -40,7 +40,7 @@ func (l *Ledger) getClientCommand(command *pb.LedgerCommand) *pb.LedgerCommand {
 func (l *Ledger) changeHold(command *pb.LedgerCommand) *pb.LedgerResult {
 	hold := command.GetHoldObligation()
 	found, target := l.findChangeable(hold.Debtor, hold.Id)
-	if l.version < 4 || hold.Party != hold.Debtor || target == nil {
+	if l.version < machine.VersionReapplication || hold.Party != hold.Debtor || target == nil {
 		return l.holdObligation(hold)
 	}
 	key := machine.NewIDKey(idRestoreHold, hold.Debtor, hold.Id)

@@ -16,9 +16,6 @@ import (
 // Nothing bounds the reveals of one millisecond, so the watcher applies a large range in parts.
 const maxRelayedReveals = 100_000
 
-// lateLockReportVersion is the first version in which a cancellation loses no lock report.
-const lateLockReportVersion = 5
-
 // peer is what this ledger keeps about another ledger.
 type peer struct {
 	// watermarkMS is exclusive and on the peer's clock: each earlier reveal there has been applied here.
@@ -61,7 +58,7 @@ func (l *Ledger) addLockReport(state *swapState, reportingLedger uint32) {
 // keepLockReports precedes the shard's cancellation of state, which may overtake the other ledgers' reports.
 // hasAllLocks, of wire.Command, replaces them.
 func (l *Ledger) keepLockReports(state *swapState, hasAllLocks bool) {
-	if l.version < lateLockReportVersion || !l.hasReportedLocks(state) {
+	if l.version < machine.VersionLateLockReports || !l.hasReportedLocks(state) {
 		return
 	}
 	l.indexHashlock(state)
@@ -164,7 +161,7 @@ func (l *Ledger) relayReveals(command *pb.RelayCommand) *pb.LedgerResult {
 }
 
 func (l *Ledger) applyReveal(sourceLedger uint32, relayed *wire.Reveal) {
-	if relayed.IsLockReport && l.version >= lateLockReportVersion && l.swaps.findSwap(&relayed.Secret) == nil {
+	if relayed.IsLockReport && l.version >= machine.VersionLateLockReports && l.swaps.findSwap(&relayed.Secret) == nil {
 		l.addLateLockReport(&relayed.Secret, sourceLedger)
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -37,7 +38,8 @@ func (l *Ledger) reserveLeg(prepared *preparedCommand, previousLeg *leg) swapRes
 		}
 		return swapResult{leg: existing, swapVerdict: swapVerdict{isDuplicate: true}}
 	}
-	if state.attempt > 0 && l.version >= stableCycleIDVersion && l.swaps.getSubmission(state).refusal == swap.ReasonAbandoned {
+	if state.attempt > 0 && l.version >= machine.VersionStableCycleIDs &&
+		l.swaps.getSubmission(state).refusal == swap.ReasonAbandoned {
 		// Even a refused leg would change the cycle ID that swap.DeriveCycle has given a gateway.
 		return swapResult{swapVerdict: swapVerdict{refusal: swap.ReasonAbandoned}}
 	}
@@ -65,15 +67,9 @@ func (l *Ledger) reserveLeg(prepared *preparedCommand, previousLeg *leg) swapRes
 	return swapResult{leg: added}
 }
 
-// stableCycleIDVersion is the first version in which a gateway's marker keeps any leg of a later attempt unrecorded.
-const stableCycleIDVersion = 5
-
-// markerBarsQueueVersion is the first version that does not take a marker's reason CONTENTION for a cause to wait.
-const markerBarsQueueVersion = 4
-
 // isBarredFromQueue reports whether the legs of state may neither join a queue nor be granted from one.
 func (l *Ledger) isBarredFromQueue(state *swapState) bool {
-	return l.version >= markerBarsQueueVersion && l.swaps.getSubmission(state).refusal != noRefusal
+	return l.version >= machine.VersionMarkerBarsQueue && l.swaps.getSubmission(state).refusal != noRefusal
 }
 
 func (l *Ledger) isRepetition(existing *leg, command *wire.Command) bool {
@@ -102,15 +98,12 @@ func (l *Ledger) checkNewLeg(state *swapState, target *leg, isResolved bool) pb.
 	return l.checkLeg(state, target, l.findQueue(target.payer).getQueuedCash())
 }
 
-// missedReportVersion is the first version that refuses a leg for mayHaveMissedLockReport.
-const missedReportVersion = 5
-
 // mayHaveMissedLockReport reports whether the relay from another ledger of the cycle has passed the first timeout. Its
 // lock report was dropped if the swap was unknown then, so a leg that locked now would prove REFUSED and REFUNDED (S6).
 func (l *Ledger) mayHaveMissedLockReport(state *swapState) bool {
 	for _, ledger := range state.getLedgers() {
 		if uint32(ledger) != l.config.ID && l.peers[ledger].watermarkMS >= state.firstTimeoutMS {
-			return state.refundGuard && l.version >= missedReportVersion
+			return state.refundGuard && l.version >= machine.VersionMissedLockReports
 		}
 	}
 	return false
@@ -174,7 +167,7 @@ func (l *Ledger) checkDebts(target *leg, legAmount int64) (reason pb.RefusalReas
 		return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
 	}
 	for index, amount := range l.getParts(target).iterate() {
-		// Before markerBarsQueueVersion, a queued leg may name an obligation that is not open.
+		// Before machine.VersionMarkerBarsQueue, a queued leg may name an obligation that is not open.
 		if index == compact.None {
 			return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
 		}

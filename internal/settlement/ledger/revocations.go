@@ -25,10 +25,6 @@ const (
 	revocationsPerPurge = 1024
 	// revocationPageSize keeps a page below 2 MB.
 	revocationPageSize = 2000
-	// revocationDigestVersion is the first version in which the members' digests cover the revocations.
-	revocationDigestVersion = 5
-	// revocationGapVersion is the first version in which a gap between entries does not count towards an expiry.
-	revocationGapVersion = 5
 )
 
 // revocationIndex is derived from Ledger.revokedTokens, from version 4 on.
@@ -71,7 +67,7 @@ func (l *Ledger) revokeToken(token *pb.RevokedToken) *pb.LedgerResult {
 	if err := swap.ValidateID("token_id", token.TokenId); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
-	if l.version < 4 {
+	if l.version < machine.VersionNumberedRevocations {
 		return l.revokeTokenVersion3(token)
 	}
 	if expiryMS, isKnown := l.revocations.expiriesMS[token.TokenId]; isKnown && expiryMS >= token.ExpiresAtMs {
@@ -82,7 +78,7 @@ func (l *Ledger) revokeToken(token *pb.RevokedToken) *pb.LedgerResult {
 	// Gateways end a token by their own clocks, and the ledger's can be far ahead after a start with wrong clocks.
 	sentAtMS := cmp.Or(token.SentAtMs, l.timeMS)
 	token.SentAtMs = 0
-	if l.version >= revocationGapVersion {
+	if l.version >= machine.VersionTokenExpirySkipsGaps {
 		token.ExpiryDelayMs = max(l.timeMS-sentAtMS, 0)
 	}
 	isExpired := func(other *pb.RevokedToken) bool {
@@ -94,7 +90,7 @@ func (l *Ledger) revokeToken(token *pb.RevokedToken) *pb.LedgerResult {
 	}
 	l.revokedTokens = append(l.revokedTokens, token)
 	l.revocations.addToken(token)
-	if l.version >= revocationDigestVersion {
+	if l.version >= machine.VersionDigestedRevocations {
 		l.history.Put(l.buildKey(keyRevocation), binary.AppendUvarint(pb.Encode(token), uint64(len(l.revokedTokens))))
 	}
 	return accepted
@@ -108,7 +104,7 @@ func (l *Ledger) isRevocationExpired(token *pb.RevokedToken) bool {
 // ahead, after whose repair the tokens are unexpired again.
 func (l *Ledger) delayRevocationExpiries(timeMS int64) {
 	gapMS := machine.GetTimeGapMS(l.timeMS, timeMS)
-	if gapMS == 0 || l.version < revocationGapVersion {
+	if gapMS == 0 || l.version < machine.VersionTokenExpirySkipsGaps {
 		return
 	}
 	l.revokedTokens = slices.Clone(l.revokedTokens)
@@ -140,7 +136,7 @@ func (l *Ledger) selectRevocations(caller machine.Role, query *pb.LedgerStatusQu
 	switch after := query.GetAfterRevocationSequence(); {
 	case query == nil, after == math.MaxUint64, query.AfterRevocationSequence == nil && caller != machine.RoleGateway:
 		return nil
-	case query.AfterRevocationSequence == nil, l.version < 4:
+	case query.AfterRevocationSequence == nil, l.version < machine.VersionNumberedRevocations:
 		return l.revokedTokens
 	default:
 		first := sort.Search(len(l.revokedTokens), func(index int) bool {

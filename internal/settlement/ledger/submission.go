@@ -21,7 +21,7 @@ const (
 	searchMemory searchDepth = iota
 	// searchKeys finds every submission that did not end with a claim of all its legs.
 	searchKeys
-	// searchJournal finds those too, but from keyedLookupVersion on, only isClaimedInJournal tells of them.
+	// searchJournal finds those too, but from machine.VersionKeyedLookups on, only isClaimedInJournal tells of them.
 	searchJournal
 )
 

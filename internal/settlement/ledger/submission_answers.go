@@ -9,16 +9,10 @@ import (
 )
 
 const (
-	// answerTimeVersion is the first version with pb.RecordAnswersCommand.
-	answerTimeVersion = 5
-	// lateRefusalVersion is the first version in which a shard may copy a refusal.
-	lateRefusalVersion = 5
 	// keyAnswer, submission ID: the time of the first pb.RecordAnswersCommand with that ID, as 8 bytes.
 	keyAnswer = 'w'
 	// keySettlement, submission ID: the first pb.SettlementRecord with that ID, as one byte and 8 for each digest.
 	keySettlement = 'z'
-	// refundRecordVersion is the first version that stores a pb.RefundRecord. Earlier ones ignore it.
-	refundRecordVersion = 6
 	// keyRefund, cycle ID: the finished_at_ms of the first pb.RefundRecord with that ID, as 8 bytes.
 	keyRefund = 'Z'
 )
@@ -29,20 +23,20 @@ func (l *Ledger) isOutcomeCommandAllowed(caller machine.Role, command *pb.Ledger
 	abandon, answers := command.GetAbandon(), command.GetRecordAnswers()
 	switch caller {
 	case machine.RoleCoordinator:
-		return l.version >= lateRefusalVersion && abandon != nil ||
-			l.version >= submissionDigestVersion && command.GetRecordDigests() != nil
+		return l.version >= machine.VersionLateRefusals && abandon != nil ||
+			l.version >= machine.VersionSubmissionDigests && command.GetRecordDigests() != nil
 	case machine.RoleFinder:
-		if l.version >= refundRecordVersion && len(answers.GetRefunds()) > 0 {
+		if l.version >= machine.VersionRefundRecords && len(answers.GetRefunds()) > 0 {
 			return false
 		}
-		return l.version >= answerTimeVersion && answers != nil && len(answers.Settlements) == 0 ||
-			l.version >= swap.FoundDeadlineVersion && isFinderID(abandon.GetSubmissionId()) && abandon.FirstTimeoutMs == 0
+		return l.version >= machine.VersionAnswerTimes && answers != nil && len(answers.Settlements) == 0 ||
+			l.version >= machine.VersionFoundDeadlines && isFinderID(abandon.GetSubmissionId()) && abandon.FirstTimeoutMs == 0
 	}
 	return false
 }
 
 func (l *Ledger) recordAnswers(command *pb.RecordAnswersCommand) *pb.LedgerResult {
-	if l.version < answerTimeVersion {
+	if l.version < machine.VersionAnswerTimes {
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "command has no known kind")
 	}
 	value := binary.BigEndian.AppendUint64(nil, uint64(l.timeMS))
@@ -56,7 +50,7 @@ func (l *Ledger) recordAnswers(command *pb.RecordAnswersCommand) *pb.LedgerResul
 		}
 		l.storeFirstValue(keySettlement, settlement.SubmissionId, encoded)
 	}
-	if l.version >= refundRecordVersion {
+	if l.version >= machine.VersionRefundRecords {
 		for _, refund := range command.GetRefunds() {
 			l.storeFirstValue(keyRefund, refund.CycleId, binary.BigEndian.AppendUint64(nil, uint64(refund.FinishedAtMs)))
 		}

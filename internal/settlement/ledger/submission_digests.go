@@ -6,15 +6,11 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const (
-	// submissionDigestVersion is the first version with pb.RecordDigestsCommand.
-	submissionDigestVersion = 5
-	// idSubmissionDigest, submission ID: a used ID with the digest of that command.
-	idSubmissionDigest = 'd'
-)
+// idSubmissionDigest, submission ID: a used ID with the digest of that command.
+const idSubmissionDigest = 'd'
 
 func (l *Ledger) recordDigests(command *pb.RecordDigestsCommand) *pb.LedgerResult {
-	if l.version < submissionDigestVersion || len(command.GetDigests()) != len(command.GetSubmissionIds()) {
+	if l.version < machine.VersionSubmissionDigests || len(command.GetDigests()) != len(command.GetSubmissionIds()) {
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "command has no known kind")
 	}
 	for index, id := range command.GetSubmissionIds() {

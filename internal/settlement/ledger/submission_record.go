@@ -58,7 +58,7 @@ func (l *Ledger) addLegRecord(state *swapState, record *pb.LegRecord) error {
 	if len(allocations) > 0 {
 		isResolved = l.resolveAllocations(added, allocations)
 	}
-	// Before markerBarsQueueVersion, this marker has let any leg with accounts wait.
+	// Before machine.VersionMarkerBarsQueue, this marker has let any leg with accounts wait.
 	mayBeUnresolved := status.State == pb.LegQueued && added.payer != compact.None &&
 		l.swaps.getSubmission(state).refusal == pb.RefusalReason_REFUSAL_REASON_CONTENTION
 	if swap.IsOpen(status.State) && !isResolved && !mayBeUnresolved {

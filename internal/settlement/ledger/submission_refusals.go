@@ -8,9 +8,6 @@ import (
 )
 
 const (
-	// durableRefusalVersion is the first version in which the marker of a client's submission outlives history.
-	// The marker of an Abandon command is a used ID whose verdict is the reason, with the command's digest.
-	durableRefusalVersion = 4
 	// A page of unlogged refusals has these bounds. The count includes those that have expired.
 	maxRefusalsPerPage     = 5_000
 	maxRefusalBytesPerPage = 2 << 20
@@ -28,7 +25,7 @@ func restoreMarker(id string, used machine.IDRecord) *pb.SubmissionRecord {
 
 // loadMarker is restoreMarker during Apply.
 func (l *Ledger) loadMarker(id string) *pb.SubmissionRecord {
-	if l.version < durableRefusalVersion || isFinderID(id) {
+	if l.version < machine.VersionDurableRefusals || isFinderID(id) {
 		return nil
 	}
 	used, _ := l.history.GetID(getSubmissionIDKey(id))
@@ -37,7 +34,7 @@ func (l *Ledger) loadMarker(id string) *pb.SubmissionRecord {
 
 // recordRefusedID is recordSubmissionID for a client's cycle that has a marker.
 func (l *Ledger) recordRefusedID(record *pb.SubmissionRecord) {
-	if l.version >= durableRefusalVersion && len(record.Swaps) > 0 && record.Refusal != noRefusal &&
+	if l.version >= machine.VersionDurableRefusals && len(record.Swaps) > 0 && record.Refusal != noRefusal &&
 		!isFinderID(record.SubmissionId) && !l.hasJoinedSubmission(record.SubmissionId) {
 		l.history.PutID(getSubmissionIDKey(record.SubmissionId), l.buildUsedID(record))
 	}
@@ -45,7 +42,7 @@ func (l *Ledger) recordRefusedID(record *pb.SubmissionRecord) {
 
 // storeMarker follows an Abandon command that has marked an unseen submission with reason.
 func (l *Ledger) storeMarker(command *pb.AbandonCommand, reason pb.RefusalReason) {
-	if l.version < durableRefusalVersion || isFinderID(command.SubmissionId) {
+	if l.version < machine.VersionDurableRefusals || isFinderID(command.SubmissionId) {
 		return
 	}
 	l.history.PutID(getSubmissionIDKey(command.SubmissionId),

@@ -154,9 +154,6 @@ func (l *Ledger) applyLockMessage(message *pb.LockCommand, isPayer bool) swapRes
 	return l.applyLock(&command, isPayer)
 }
 
-// indexedClaimVersion is the first version in which a claim without a submission ID indexes its hashlock.
-const indexedClaimVersion = 5
-
 func (l *Ledger) applyClaimMessage(message *pb.ClaimCommand) swapResult {
 	if len(message.Secret) != swap.SecretSize {
 		return rejectSwapCommand(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
@@ -164,12 +161,12 @@ func (l *Ledger) applyClaimMessage(message *pb.ClaimCommand) swapResult {
 	}
 	hashlock := sha256.Sum256(message.Secret)
 	state := l.findSwap(&hashlock, message.SubmissionId)
-	if state == nil && message.SubmissionId != "" && l.version >= keyedLookupVersion {
+	if state == nil && message.SubmissionId != "" && l.version >= machine.VersionKeyedLookups {
 		if claimedLegs := l.tombstones.findClaimedLegs(&hashlock); claimedLegs != 0 {
 			return repeatClaimedLegs(claimedLegs)
 		}
 	}
-	if state != nil && message.SubmissionId == "" && l.version >= indexedClaimVersion {
+	if state != nil && message.SubmissionId == "" && l.version >= machine.VersionIndexedClaims {
 		// A repetition has nothing else to find the ended swap by.
 		l.indexHashlock(state)
 	}

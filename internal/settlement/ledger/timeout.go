@@ -5,14 +5,11 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
-
-// provenReleaseVersion is the first version in which the guard's proofs release an escrow at any time from the
-// first timeout on: the absence of a reveal refunds it, and a shard's follow-up claim pays it.
-const provenReleaseVersion = 4
 
 // advanceTime moves the clock to timeMS and fires the deadlines up to it, in their
 // order and before any command of the entry. Their effects carry timeMS, the time
@@ -62,7 +59,7 @@ func (l *Ledger) getRefundTimeMS(state *swapState, target *leg) int64 {
 }
 
 func (l *Ledger) hasProvenRelease(state *swapState) bool {
-	return state.refundGuard && l.version >= provenReleaseVersion
+	return state.refundGuard && l.version >= machine.VersionProvenRelease
 }
 
 // getAwaitedLedgers is the refund guard. The first claim of a cycle commits before

@@ -24,7 +24,7 @@ const (
 	// idRequest, owner, request ID: the first result of any other write.
 	idRequest = 'r'
 	// idSubmission, submission ID: a client's cycle that this ledger took part in, or with a verdict a gateway's
-	// refusal marker; see durableRefusalVersion. It has a cursor if the journal alone holds the submission.
+	// refusal marker; see machine.VersionDurableRefusals. It has a cursor if the journal alone holds the submission.
 	// Its detail is that of buildUsedID, or 0.
 	idSubmission = 's'
 	// idRestoreHold, debtor, ID: the digest of Reapplication.awaited_request_id while the debtor's hold is for that
@@ -117,7 +117,7 @@ func (l *Ledger) applyOnce(
 	if err := swap.ValidateID("request_id", requestID); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
-	if rejection := command.Rejection; rejection != nil && l.version >= 4 {
+	if rejection := command.Rejection; rejection != nil && l.version >= machine.VersionStoredRejections {
 		command.Rejection = nil
 		execute = func() *pb.LedgerResult {
 			return cmp.Or(l.checkPaymentsAllowed(), &pb.LedgerResult{Error: rejection})
@@ -138,10 +138,10 @@ func (l *Ledger) applyOnce(
 			})
 			l.storeMessage(l.buildKey(keyRequest, owner, requestID), &pb.RequestRecord{Result: result})
 		}
-		if result.Error == nil && l.version >= 3 {
+		if result.Error == nil && l.version >= machine.VersionActors {
 			l.emitRequest(command)
 		}
-		if result.Duplicate && l.version >= 4 {
+		if result.Duplicate && l.version >= machine.VersionStoredRejections {
 			result.StoresId = true
 		}
 		return result

@@ -45,7 +45,7 @@ func (l *Ledger) startWorkers(entry *machine.Entry) {
 	}
 	workerCount := l.config.GetWorkerCount(payloadBytes)
 	// The digest of an entry before version 3 depends on the order of all its history writes.
-	if workerCount == 0 || entry.Version < 3 {
+	if workerCount == 0 || entry.Version < machine.VersionUnorderedIDDigest {
 		return
 	}
 	l.pool = tasks.NewPool(workerCount)

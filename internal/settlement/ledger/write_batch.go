@@ -13,7 +13,7 @@ import (
 func (l *Ledger) applyWriteBatch(requestIndex int, request machine.Request) *pb.LedgerResponse {
 	response := &pb.LedgerResponse{}
 	// The admin repeats the writes that a restore has undone.
-	if request.Caller != machine.RoleGateway && (request.Caller != machine.RoleAdmin || l.version < 3) {
+	if request.Caller != machine.RoleGateway && (request.Caller != machine.RoleAdmin || l.version < machine.VersionAdminWrites) {
 		response.Results = append(response.Results,
 			newRejection(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "role=%d may not send writes", request.Caller))
 		return response

@@ -9,17 +9,13 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const (
-	// digestVersion is the first version in which the members' digests cover the registry.
-	digestVersion = 5
-	// digestKey is the history key of the last command's effect, which nothing reads.
-	digestKey = "\x00digest"
-)
+// digestKey is the history key of the last command's effect, which nothing reads.
+const digestKey = "\x00digest"
 
 // digestResult writes a hash of result and of the number of tokens, because a member's digest covers only its history.
 func (s *state) digestResult(result *pb.RegistryResult, entry *machine.Entry, history machine.History) {
 	// The text of an error may differ between releases.
-	if entry.Version < digestVersion || result.Error != nil {
+	if entry.Version < machine.VersionDigestedRegistry || result.Error != nil {
 		return
 	}
 	value := binary.BigEndian.AppendUint64(nil, xxhash.Sum64(pb.Encode(result)))

@@ -12,11 +12,9 @@ const (
 	requestKeyPrefix = "\x00request"
 	// requestKeyLifetimeMS lets the deposit that added a name reach its ledger, which then refuses the ID's reuse.
 	requestKeyLifetimeMS = 60_000
-	// From removalOrderVersion on, removalKeyPrefix and a name are the history key of the sequence of its last removal.
-	removalOrderVersion = 5
-	removalKeyPrefix    = "\x00removal"
-	// From finishedCallVersion on, finishedCallKeyPrefix and the argument of finish_call are a history key.
-	finishedCallVersion   = 5
+	// From machine.VersionOrderedRemovals on, removalKeyPrefix and a name are the history key of the sequence of its last removal.
+	removalKeyPrefix = "\x00removal"
+	// From machine.VersionFinishedCalls on, finishedCallKeyPrefix and the argument of finish_call are a history key.
 	finishedCallKeyPrefix = "\x00finished"
 )
 
@@ -40,8 +38,8 @@ func (s *state) registerMember(
 ) {
 	match := s.members.findMember(member, entry.Version)
 	wasRemoved := s.members.removed[s.members.names.FindString(member.Name)]
-	knowsRemoval := member.KnownRemovalSequence != nil && entry.Version >= removalOrderVersion
-	isPending := wasRemoved && entry.Version >= removalOrderVersion &&
+	knowsRemoval := member.KnownRemovalSequence != nil && entry.Version >= machine.VersionOrderedRemovals
+	isPending := wasRemoved && entry.Version >= machine.VersionOrderedRemovals &&
 		getPendingRemoval(recorder.history, member.Name, entry.TimeMS) != 0
 	if isPending {
 		// Any look-alike was a member together with the name.
@@ -49,7 +47,8 @@ func (s *state) registerMember(
 	}
 	switch {
 	case match != "":
-	case !isPending && entry.Version >= wildcardVersion && s.members.wildcardIndex.ExceedsLimit(listKeys(member)):
+	case !isPending && entry.Version >= machine.VersionWildcardLookalikes &&
+		s.members.wildcardIndex.ExceedsLimit(listKeys(member)):
 		// findMember may have missed a look-alike, so the name is refused with an empty match.
 	case !isPending && s.hasReservedKey(recorder.history, member, entry):
 		result.ContendedNames = append(result.ContendedNames, member.Name)
@@ -69,7 +68,7 @@ func (s *state) registerMember(
 			recorder.recordMemberChange(pb.ActionKind_ACTION_KIND_ADD_MEMBER, member.Name)
 		}
 		// The name keeps its index, so the gateways would not read it otherwise.
-		if match != "" && wasRemoved && entry.Version >= 4 {
+		if match != "" && wasRemoved && entry.Version >= machine.VersionReturnedLookalikes {
 			s.members.removalSequence++
 		}
 	}
@@ -92,11 +91,11 @@ func (s *state) removeMember(recorder changeRecorder, command *pb.RegistryComman
 	if s.members.removalSequence != previousSequence {
 		recorder.recordMemberChange(pb.ActionKind_ACTION_KIND_REMOVE_MEMBER, name)
 		// A gateway that sends no sequence sends no confirmation.
-		if entry.Version >= removalOrderVersion && command.KnownRemovalSequence != nil {
+		if entry.Version >= machine.VersionOrderedRemovals && command.KnownRemovalSequence != nil {
 			s.beginPendingRemoval(recorder.history, name, entry.TimeMS)
 		}
 	}
-	if match != "" && entry.Version >= removalOrderVersion {
+	if match != "" && entry.Version >= machine.VersionOrderedRemovals {
 		// A repeated removal has its own sequence, which the first one's compensation does not know.
 		s.members.removalSequence = previousSequence + 1
 		recorder.history.Put([]byte(removalKeyPrefix+name), binary.BigEndian.AppendUint64(nil, previousSequence+1))

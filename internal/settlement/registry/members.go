@@ -7,12 +7,10 @@ import (
 	"slices"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
-
-// wildcardVersion is the first version that compares look-alike keys through their wildcards.
-const wildcardVersion = 6
 
 // memberTable holds every name that has been a member. A removed one keeps its number.
 type memberTable struct {
@@ -34,7 +32,7 @@ func listKeys(member *pb.MemberName) []string {
 
 // listMatchingKeys returns the keys of member, and the stored keys that match one of them in version.
 func (t *memberTable) listMatchingKeys(member *pb.MemberName, version uint8) []string {
-	if version < wildcardVersion {
+	if version < machine.VersionWildcardLookalikes {
 		return listKeys(member)
 	}
 	return t.wildcardIndex.ExpandKeys(listKeys(member))

@@ -7,7 +7,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// From removalOrderVersion on, a removal is pending while its gateway may still undo it. The name then keeps its
+// From machine.VersionOrderedRemovals on, a removal is pending while its gateway may still undo it. The name then keeps its
 // look-alike keys: no name that shares one is added, and the name itself can return beside its imported look-alikes.
 
 const (
@@ -50,7 +50,7 @@ func confirmRemoval(history machine.History, name string, knownSequence uint64, 
 
 // hasReservedKey reports whether member shares a key with a name whose removal is pending.
 func (s *state) hasReservedKey(history machine.History, member *pb.MemberName, entry *machine.Entry) bool {
-	if entry.Version < removalOrderVersion || len(s.members.removed) == 0 {
+	if entry.Version < machine.VersionOrderedRemovals || len(s.members.removed) == 0 {
 		return false
 	}
 	for _, key := range s.members.listMatchingKeys(member, entry.Version) {

@@ -36,7 +36,7 @@ func (s *state) applyCommand(
 	if err := decodeRequest(request, command); err != nil {
 		return &pb.RegistryResult{Error: err}
 	}
-	if entry.Version >= finishedCallVersion && isCallFinished(history, command.CallKey) {
+	if entry.Version >= machine.VersionFinishedCalls && isCallFinished(history, command.CallKey) {
 		return &pb.RegistryResult{IsCallFinished: true}
 	}
 	result := &pb.RegistryResult{}
@@ -52,33 +52,33 @@ func (s *state) applyCommand(
 			s.members.importMember(member)
 		}
 	case *pb.RegistryCommand_RemoveMember:
-		if entry.Version >= removalOrderVersion && s.isRemovalOutdated(history, command) {
+		if entry.Version >= machine.VersionOrderedRemovals && s.isRemovalOutdated(history, command) {
 			return &pb.RegistryResult{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 				"participant=%q has been removed and added again during this call", kind.RemoveMember)}
 		}
 		result.Matches = []string{s.removeMember(recorder, command, entry)}
 	case *pb.RegistryCommand_ConfirmRemoval:
-		if entry.Version < removalOrderVersion {
+		if entry.Version < machine.VersionOrderedRemovals {
 			return &pb.RegistryResult{Error: newInvalidArgumentError("confirm_removal needs version 5 on every member")}
 		}
 		confirmRemoval(history, kind.ConfirmRemoval, command.GetKnownRemovalSequence(), entry.TimeMS)
 	case *pb.RegistryCommand_FinishCall:
-		if entry.Version < finishedCallVersion {
+		if entry.Version < machine.VersionFinishedCalls {
 			return &pb.RegistryResult{Error: newInvalidArgumentError("finish_call needs version 5 on every member")}
 		}
 		history.Put([]byte(finishedCallKeyPrefix+kind.FinishCall), []byte{1})
 	case *pb.RegistryCommand_RecordTokens:
-		if entry.Version >= 3 {
+		if entry.Version >= machine.VersionActors {
 			s.recordIssues(recorder, kind.RecordTokens.GetTokens())
 		}
 		timeMS := entry.TimeMS
-		if sentAtMS := kind.RecordTokens.GetSentAtMs(); sentAtMS != 0 && entry.Version >= 4 {
+		if sentAtMS := kind.RecordTokens.GetSentAtMs(); sentAtMS != 0 && entry.Version >= machine.VersionTokenSendTime {
 			timeMS = min(timeMS, sentAtMS)
 		}
 		s.tokens.prepareRecords(kind.RecordTokens.GetTokens(), entry, timeMS)
 		s.tokens.recordTokens(kind.RecordTokens.GetTokens(), timeMS)
 	case *pb.RegistryCommand_RecordActions:
-		if entry.Version < 3 {
+		if entry.Version < machine.VersionActors {
 			return &pb.RegistryResult{Error: newInvalidArgumentError("record_actions needs version 3 on every member")}
 		}
 		recordActions(history, kind.RecordActions)

@@ -15,8 +15,6 @@ const (
 	// tokenPurgeIntervalMS separates the passes that drop expired tokens.
 	tokenPurgeIntervalMS = 3_600_000
 	tokenTreeDegree      = 32
-	// timeGapVersion is the first version in which a gap between entries does not count towards a record's expiry.
-	timeGapVersion = 5
 )
 
 // tokenTable holds the tokens that a gateway has issued or seen. Its records are replaced, never modified.
@@ -30,7 +28,7 @@ type tokenTable struct {
 
 // advanceTime runs before each entry.
 func (t *tokenTable) advanceTime(entry *machine.Entry) {
-	if entry.Version >= timeGapVersion {
+	if entry.Version >= machine.VersionTokenExpirySkipsGaps {
 		t.skippedMS += machine.GetTimeGapMS(t.entryTimeMS, entry.TimeMS)
 		t.entryTimeMS = entry.TimeMS
 	}
@@ -38,7 +36,7 @@ func (t *tokenTable) advanceTime(entry *machine.Entry) {
 
 // prepareRecords prepares the records of a command for recordTokens with timeMS.
 func (t *tokenTable) prepareRecords(records []*pb.TokenRecord, entry *machine.Entry, timeMS int64) {
-	if entry.Version >= timeGapVersion {
+	if entry.Version >= machine.VersionTokenExpirySkipsGaps {
 		for _, record := range records {
 			record.SkippedBeforeMs = t.skippedMS - (entry.TimeMS - timeMS)
 			t.keepFirstObservation(record)

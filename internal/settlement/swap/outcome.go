@@ -13,8 +13,6 @@ const (
 	// RefundWaitMS is the time after the final timeout for which a proven REFUNDED
 	// waits for the remaining refunds. It covers clock skew and a relay.
 	RefundWaitMS int64 = 10_000
-	// FoundDeadlineVersion is the first version in which a finder may abandon a cycle whose deadline has passed.
-	FoundDeadlineVersion = 5
 
 	noRefusal = pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED
 )

@@ -168,7 +168,7 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 		return nil, a.applyOldEntry(entry, logEntry.GetHorizonMs())
 	}
 	horizonMS := logEntry.GetHorizonMs()
-	if version >= timeGapVersion {
+	if version >= machine.VersionRetentionSkipsGaps {
 		horizonMS -= a.position.Gaps.History.advance(previousTimeMS, entry.TimeMS, logEntry.GetTimeMs()-horizonMS)
 		a.position.Gaps.IDs.advance(previousTimeMS, entry.TimeMS, a.position.Settings.GetIdRetentionMs())
 	}

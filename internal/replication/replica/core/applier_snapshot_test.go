@@ -7,12 +7,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 func TestSnapshotHoldsEveryFieldOfPosition(t *testing.T) {
-	testSnapshotHeader(t, timeGapVersion, nil)
-	testSnapshotHeader(t, termIDVersion, []TermStart{{Term: 9, Index: 10, ID: 11, TimeMS: 12, PreviousTimeMS: 13}, {Term: 14}})
+	testSnapshotHeader(t, machine.VersionRetentionSkipsGaps, nil)
+	testSnapshotHeader(t, machine.VersionTermIDs, []TermStart{{Term: 9, Index: 10, ID: 11, TimeMS: 12, PreviousTimeMS: 13}, {Term: 14}})
 }
 
 func testSnapshotHeader(t *testing.T, version uint8, termStarts []TermStart) {
@@ -26,7 +27,7 @@ func testSnapshotHeader(t *testing.T, version uint8, termStarts []TermStart) {
 	// Checkpoint is only compared with peers, and the next interval replaces it.
 	expected.Checkpoint = Checkpoint{}
 	for field, value := range reflect.ValueOf(expected).Fields() {
-		if value.IsZero() && field.Name != "Checkpoint" && (field.Name != "TermStarts" || version >= termIDVersion) {
+		if value.IsZero() && field.Name != "Checkpoint" && (field.Name != "TermStarts" || version >= machine.VersionTermIDs) {
 			t.Errorf("field=%s is zero, expected a value in this test", field.Name)
 		}
 	}

@@ -75,7 +75,7 @@ func TestOneSlowClockDoesNotStopTimeWhileAMemberIsDown(t *testing.T) {
 		"at the restart": {-time.Hour, -time.Hour}, "large step": {0, -time.Hour}, "small step": {0, -10 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			g := startGroup(t, Config{MaxVersion: votingRecordVersion})
+			g := startGroup(t, Config{MaxVersion: machine.VersionVotingRecords})
 			g.crashMember(g.members[2])
 			g.runFor(time.Second)
 			g.wallErrors[0] = errors.atRestart
@@ -142,7 +142,7 @@ func TestStartWithEveryClockWrongExpiresNothingEarly(t *testing.T) {
 				hasHistory, state.hasID, testEpoch+g.now-writtenAt, expectsHistory, expectsID)
 		}
 	}
-	g.config.MaxVersion = timeGapVersion
+	g.config.MaxVersion = machine.VersionRetentionSkipsGaps
 	restartGroup()
 	writtenAt := testEpoch + g.now
 	g.commitCommand()

@@ -18,9 +18,6 @@ const (
 	checkpointInterval = 32
 	// maxCheckpointCount covers a minute of entries at the highest rate.
 	maxCheckpointCount = 512
-	// digestRestartVersion is the version at whose first entry the chain of digests starts anew. Two releases have
-	// digested entries of version 2 differently, so an earlier difference is reported, but stops no member.
-	digestRestartVersion = 4
 )
 
 // Checkpoint is a member's digest after the entry at Index.
@@ -42,7 +39,7 @@ type digestingHistory struct {
 
 // beginEntry chains the entry's writes to the digest of all earlier ones.
 func (h *digestingHistory) beginEntry(history machine.History, previousDigest uint64, version uint8) {
-	h.History, h.idSum, h.sumsIDs = history, 0, version >= 3
+	h.History, h.idSum, h.sumsIDs = history, 0, version >= machine.VersionUnorderedIDDigest
 	h.hash.ResetWithSeed(previousDigest)
 }
 
@@ -80,7 +77,7 @@ type digestState struct {
 	checkpoints []Checkpoint
 	// mismatchCount counts the comparisons that failed.
 	mismatchCount uint64
-	// hasRestarted is true once the member has applied an entry of digestRestartVersion.
+	// hasRestarted is true once the member has applied an entry of machine.VersionDigestRestart.
 	hasRestarted bool
 }
 
@@ -94,7 +91,7 @@ type peerDigest struct {
 }
 
 func (c *Core) recordCheckpoint(checkpoint Checkpoint) {
-	if !c.digests.hasRestarted && c.applied.Version >= digestRestartVersion {
+	if !c.digests.hasRestarted && c.applied.Version >= machine.VersionDigestRestart {
 		c.digests.hasRestarted, c.digests.checkpoints = true, nil
 		for _, other := range c.peers {
 			other.digest = peerDigest{}

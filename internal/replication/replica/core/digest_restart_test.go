@@ -3,13 +3,15 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/cervane/cervane/internal/replication/machine"
 )
 
 // The digests differ as if some members had ordered the writes of one entry differently. Their states are equal.
 func TestDigestsThatDifferBeforeVersion4AgreeAfterTheUpgrade(t *testing.T) {
 	for name, differences := range map[string][3]uint64{"one member": {1}, "every member": {1, 2, 3}} {
 		t.Run(name, func(t *testing.T) {
-			g := startGroup(t, Config{MaxVersion: digestRestartVersion - 1})
+			g := startGroup(t, Config{MaxVersion: machine.VersionDigestRestart - 1})
 			g.runFor(5 * time.Second)
 			for index, m := range g.members {
 				m.applier.position.Digest += differences[index]
@@ -27,7 +29,7 @@ func TestDigestsThatDifferBeforeVersion4AgreeAfterTheUpgrade(t *testing.T) {
 				if countMismatches() == 0 {
 					t.Fatalf("no mismatch is reported after %d upgrades, expected some", id)
 				}
-				g.restartWithVersion(id+1, digestRestartVersion)
+				g.restartWithVersion(id+1, machine.VersionDigestRestart)
 			}
 			g.runFor(15 * time.Second)
 			earlierCount := countMismatches()

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cervane/cervane/internal/replication/machine"
 )
 
 func (m *testMember) getID() uint64 { return m.core.config.MemberID }
@@ -63,7 +65,7 @@ func TestGroupSurvivesRestartsWhileAMemberIsDown(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
-			g := startGroup(t, Config{MaxVersion: votingRecordVersion})
+			g := startGroup(t, Config{MaxVersion: machine.VersionVotingRecords})
 			leader, followers := g.getRoles()
 			members := append([]*testMember{leader}, followers...)
 			down := members[testCase.downIndex]
@@ -147,7 +149,7 @@ func TestOneFencedLogDoesNotShortenASurvey(t *testing.T) {
 }
 
 func TestExclusionSurvivesASnapshot(t *testing.T) {
-	g := startGroup(t, Config{MaxVersion: votingRecordVersion})
+	g := startGroup(t, Config{MaxVersion: machine.VersionVotingRecords})
 	leader, followers := g.getRoles()
 	g.crashMember(followers[0])
 	g.runFor(time.Second)

@@ -66,12 +66,12 @@ func writeSnapshotHeader(writer io.Writer, position Position) error {
 	if err := binary.Write(writer, binary.LittleEndian, position.Digest); err != nil {
 		return err
 	}
-	if position.Version >= timeGapVersion {
+	if position.Version >= machine.VersionRetentionSkipsGaps {
 		if err := binary.Write(writer, binary.LittleEndian, position.Gaps); err != nil {
 			return err
 		}
 	}
-	if position.Version >= termIDVersion {
+	if position.Version >= machine.VersionTermIDs {
 		if err := writeTermStarts(writer, position.TermStarts); err != nil {
 			return err
 		}
@@ -92,12 +92,12 @@ func (a *Applier) restoreHeader(reader io.Reader) error {
 	if err := binary.Read(reader, binary.LittleEndian, &a.position.Digest); err != nil {
 		return fmt.Errorf("read snapshot digest: %w", err)
 	}
-	if header.Version >= timeGapVersion {
+	if header.Version >= machine.VersionRetentionSkipsGaps {
 		if err := binary.Read(reader, binary.LittleEndian, &a.position.Gaps); err != nil {
 			return fmt.Errorf("read snapshot's time gaps: %w", err)
 		}
 	}
-	if header.Version >= termIDVersion {
+	if header.Version >= machine.VersionTermIDs {
 		var err error
 		if a.position.TermStarts, err = readTermStarts(reader); err != nil {
 			return fmt.Errorf("read snapshot's term starts: %w", err)

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -49,7 +50,7 @@ func TestLateWitnessStopsOnlyAGroupThatHasLostItsCommit(t *testing.T) {
 
 func TestOpenGapIsCompletedAfterACrash(t *testing.T) {
 	for _, isLost := range []bool{true, false} {
-		g, lost := rollBackLastCommit(startRecordingGroupAtVersion(t, votingRecordVersion))
+		g, lost := rollBackLastCommit(startRecordingGroupAtVersion(t, machine.VersionVotingRecords))
 		open, expected := g.members[0].core.GetOpenRestartGap(g.getInstant()), g.members[0].core.GetRestartGap(g.getInstant())
 		g.commitCommand()
 		if !isLost {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage"
 )
 
@@ -24,7 +25,7 @@ func (g *testGroup) checkHistoriesAreNotJoined() error {
 // startGroupWithLostDisk returns a group that serves without lostPayload in the term of that command, and a disk of
 // member 3 with it. No member knows of the loss. The terms have no IDs, so only times and fingerprints show it.
 func startGroupWithLostDisk(t *testing.T, extendLostLog, extendOtherLog func(*testGroup)) (*testGroup, vfs.FS) {
-	return startGroupWithLostDiskAtVersion(t, votingRecordVersion, extendLostLog, extendOtherLog)
+	return startGroupWithLostDiskAtVersion(t, machine.VersionVotingRecords, extendLostLog, extendOtherLog)
 }
 
 func startGroupWithLostDiskAtVersion(t *testing.T, version uint8, extendLostLog, extendOtherLog func(*testGroup)) (*testGroup, vfs.FS) {
@@ -87,11 +88,11 @@ func TestDiskThatReturnsBeforeALossReportJoinsNoOtherHistory(t *testing.T) {
 }
 
 func TestElectedDiskOfAnotherHistoryWaitsForTheOperator(t *testing.T) {
-	testOperatorSelection(t, votingRecordVersion, slowClockError, "member 3 has another entry")
+	testOperatorSelection(t, machine.VersionVotingRecords, slowClockError, "member 3 has another entry")
 }
 
 func TestLatestDiskOfAnotherHistoryWaitsForTheOperator(t *testing.T) {
-	testOperatorSelection(t, votingRecordVersion, 0, latestLogEvidence)
+	testOperatorSelection(t, machine.VersionVotingRecords, 0, latestLogEvidence)
 }
 
 func testOperatorSelection(t *testing.T, version uint8, clockError time.Duration, evidence string) {
@@ -124,7 +125,7 @@ func testOperatorSelection(t *testing.T, version uint8, clockError time.Duration
 }
 
 func TestRunningMembersDeposeAnElectedDiskOfAnotherHistory(t *testing.T) {
-	g, holderDisk := startGroupWithLongerLostDisk(t, votingRecordVersion, 4*time.Second, slowClockError)
+	g, holderDisk := startGroupWithLongerLostDisk(t, machine.VersionVotingRecords, 4*time.Second, slowClockError)
 	holder := g.startMember(3, holderDisk)
 	// Members 1 and 2 exchange no Raft message until member 3 is elected.
 	wasElected := false

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -335,13 +336,10 @@ func (c *Core) getHighestKnownTerm() uint64 {
 	return max(c.getSurveyedTerm(), c.loss.committed.Term, c.loss.saved.GetTerm())
 }
 
-// lossEpochVersion is the first version whose builds start a loss epoch.
-const lossEpochVersion = 5
-
-// startLossEpochForOlderPeers records an acceptance that perhaps only peers before lossEpochVersion apply. Within an
+// startLossEpochForOlderPeers records an acceptance that perhaps only peers before machine.VersionLossEpochs apply. Within an
 // epoch, theirs raises the term like an election. This member accepts no loss by it, and ignores it while it serves.
 func (c *Core) startLossEpochForOlderPeers() {
-	isOlder := func(other *peer) bool { return other.maxVersion != 0 && other.maxVersion < lossEpochVersion }
+	isOlder := func(other *peer) bool { return other.maxVersion != 0 && other.maxVersion < machine.VersionLossEpochs }
 	knownTerm := c.getHighestKnownTerm()
 	// An epoch without an election is that of this acceptance.
 	hasEarlierEpoch := getLossEpoch(knownTerm) >= minLossEpoch && knownTerm%termsPerLossEpoch != 0

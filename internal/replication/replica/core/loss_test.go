@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -208,7 +209,7 @@ func TestWitnessThatMissedAnAcceptedLossDoesNotFenceTheGroup(t *testing.T) {
 }
 
 func TestExcludedMemberThatReturnsEmptyIsNoSecondLostDisk(t *testing.T) {
-	g := startGroup(t, Config{MaxVersion: votingRecordVersion})
+	g := startGroup(t, Config{MaxVersion: machine.VersionVotingRecords})
 	g.crashMember(g.members[2])
 	g.runFor(time.Second)
 	g.commitCommand()

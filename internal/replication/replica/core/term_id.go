@@ -10,23 +10,20 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // A rolled-back group uses its terms again. A term ID distinguishes those uses, and outlasts the compaction of the log.
 // See journal/bugs/replication/returned-disk-after-compaction.md.
-const (
-	// termIDVersion is the first state-machine version whose entries define a TermStart.
-	termIDVersion = 6
-	// maxTermStartCount bounds Position.TermStarts. It is part of the snapshot format.
-	maxTermStartCount = 1024
-)
+// maxTermStartCount bounds Position.TermStarts. It is part of the snapshot format.
+const maxTermStartCount = 1024
 
 // ErrSupersededHistory stops a member whose group serves another history than that of the member's disk.
 var ErrSupersededHistory = fmt.Errorf("the group serves another history: %w", storage.ErrCorrupt)
 
-// TermStart describes the first entry of a term that has termIDVersion or later. It has a fixed size, for encoding/binary.
+// TermStart describes the first entry of a term that has machine.VersionTermIDs or later. It has a fixed size, for encoding/binary.
 type TermStart struct {
 	Term, Index uint64
 	// ID is derived from the entry's entropy. It is 0 only if the entry cannot be decoded.
@@ -38,7 +35,7 @@ type TermStart struct {
 // decodeTermStart returns the TermStart that entry adds after starts, if any.
 func decodeTermStart(starts []TermStart, entry *raftpb.Entry) (start TermStart, isStart bool) {
 	data := entry.GetData()
-	if entry.GetTerm() <= getLastTermStart(starts).Term || decodeEntryTimeMS(data) == 0 || data[0] < termIDVersion {
+	if entry.GetTerm() <= getLastTermStart(starts).Term || decodeEntryTimeMS(data) == 0 || data[0] < machine.VersionTermIDs {
 		return TermStart{}, false
 	}
 	start = TermStart{Term: entry.GetTerm(), Index: entry.GetIndex(), TimeMS: decodeEntryTimeMS(data)}

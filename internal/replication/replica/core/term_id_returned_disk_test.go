@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cervane/cervane/internal/replication/machine"
 )
 
-// These tests repeat, at termIDVersion, the scenarios of startGroupWithLostDisk whose result the term IDs change.
+// These tests repeat, at machine.VersionTermIDs, the scenarios of startGroupWithLostDisk whose result the term IDs change.
 
 // expectOperatorSelection requires that every member keeps its log and stays fenced, and that reporters name the conflict.
 func (g *testGroup) expectOperatorSelection(reporters ...*testMember) {
@@ -46,11 +48,11 @@ func (g *testGroup) expectServedHistory(requestCount int, members ...*testMember
 }
 
 func TestDiskThatReturnsBeforeALossReportJoinsNoOtherHistoryWithTermIDs(t *testing.T) {
-	g, holderDisk := startGroupWithLostDiskAtVersion(t, termIDVersion, keepLog, appendIdleEntries)
+	g, holderDisk := startGroupWithLostDiskAtVersion(t, machine.VersionTermIDs, keepLog, appendIdleEntries)
 	g.startMember(3, holderDisk)
 	g.expectQuarantineByTermID()
 
-	g, holderDisk = startGroupWithLostDiskAtVersion(t, termIDVersion, keepLog, appendIdleEntries)
+	g, holderDisk = startGroupWithLostDiskAtVersion(t, machine.VersionTermIDs, keepLog, appendIdleEntries)
 	g.restartMembers(1, 2)
 	g.startMember(3, holderDisk)
 	g.expectOperatorSelection(g.members...)
@@ -60,7 +62,7 @@ func TestDiskThatReturnsBeforeALossReportJoinsNoOtherHistoryWithTermIDs(t *testi
 }
 
 func TestReturnedDiskWithTheSameLastPositionDoesNotCampaignWithTermIDs(t *testing.T) {
-	g, holderDisk := startGroupWithLostDiskAtVersion(t, termIDVersion, appendIdleEntries, appendIdleEntries)
+	g, holderDisk := startGroupWithLostDiskAtVersion(t, machine.VersionTermIDs, appendIdleEntries, appendIdleEntries)
 	g.returnDiskWithTheSameLastPosition(holderDisk)
 	g.expectOperatorSelection(g.members[0], g.members[2])
 	if g.members[2].core.fenceAllowsCampaign() {
@@ -74,7 +76,7 @@ func TestReturnedDiskWithTheSameLastPositionDoesNotCampaignWithTermIDs(t *testin
 }
 
 func TestRunningMembersElectNoDiskOfAnotherHistoryWithTermIDs(t *testing.T) {
-	g, holderDisk := startGroupWithLostDiskAtVersion(t, termIDVersion, extendLogAndSlowClocks, keepLog)
+	g, holderDisk := startGroupWithLostDiskAtVersion(t, machine.VersionTermIDs, extendLogAndSlowClocks, keepLog)
 	holder := g.startMember(3, holderDisk)
 	// Members 1 and 2 exchange no Raft message until member 3 stops.
 	g.observe = func(message Message) bool {
@@ -87,13 +89,13 @@ func TestRunningMembersElectNoDiskOfAnotherHistoryWithTermIDs(t *testing.T) {
 }
 
 func TestDiskOfAnotherHistoryWaitsForTheOperatorWithTermIDs(t *testing.T) {
-	testOperatorSelection(t, termIDVersion, slowClockError, otherHistoryEvidence)
-	testOperatorSelection(t, termIDVersion, 0, latestLogEvidence)
+	testOperatorSelection(t, machine.VersionTermIDs, slowClockError, otherHistoryEvidence)
+	testOperatorSelection(t, machine.VersionTermIDs, 0, latestLogEvidence)
 }
 
 // Neither the digests of a majority nor the term ID of one peer quarantine a member that reports a loss.
 func TestOnlyTheTermIDsOfAMajorityQuarantineAMemberThatReportsALoss(t *testing.T) {
-	g, holderDisk := startGroupWithLostDiskAtVersion(t, termIDVersion, appendCheckpointAndThreeTerms, keepLog)
+	g, holderDisk := startGroupWithLostDiskAtVersion(t, machine.VersionTermIDs, appendCheckpointAndThreeTerms, keepLog)
 	g.observe = func(message Message) bool {
 		if message.From == 2 && message.Report != nil {
 			message.Report.ComparedTermId = 0
@@ -111,7 +113,7 @@ func TestOnlyTheTermIDsOfAMajorityQuarantineAMemberThatReportsALoss(t *testing.T
 }
 
 func TestDigestsThatPrecedeTheSurveyReportASupersededHistory(t *testing.T) {
-	g, holderDisk := startGroupWithLostDiskAtVersion(t, termIDVersion, appendCheckpointAndThreeTerms, keepLog)
+	g, holderDisk := startGroupWithLostDiskAtVersion(t, machine.VersionTermIDs, appendCheckpointAndThreeTerms, keepLog)
 	g.observe = func(message Message) bool { return message.From != 2 || message.To != 3 }
 	holder := g.startMember(3, holderDisk)
 	if g.runFor(3 * checkpointInterval * idleInterval); !errors.Is(holder.err, ErrSupersededHistory) {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
@@ -24,7 +25,7 @@ func extendLogAndSlowClocks(g *testGroup) {
 
 func TestReturnedDiskWithALaterTimeDoesNotReplaceTheServedHistory(t *testing.T) {
 	for _, restartsServingMember := range []bool{false, true} {
-		g, holderDisk := startGroupWithLostDiskAtVersion(t, termIDVersion, extendLogAndSlowClocks, keepLog)
+		g, holderDisk := startGroupWithLostDiskAtVersion(t, machine.VersionTermIDs, extendLogAndSlowClocks, keepLog)
 		if restartsServingMember {
 			g.rebootMembers(1)
 		}
@@ -50,7 +51,7 @@ func TestReturnedDiskWithALaterTimeDoesNotReplaceTheServedHistory(t *testing.T) 
 func TestFencedMembersWithTwoHistoriesWaitForTheOperator(t *testing.T) {
 	for _, extendLostLog := range []func(*testGroup){keepLog, extendLogAndSlowClocks} {
 		for _, discardedIDs := range [][]uint64{{3}, {1, 2}} {
-			g, holderDisk := startGroupWithLostDiskAtVersion(t, termIDVersion, extendLostLog, appendIdleEntries)
+			g, holderDisk := startGroupWithLostDiskAtVersion(t, machine.VersionTermIDs, extendLostLog, appendIdleEntries)
 			g.members[2].disk = holderDisk
 			g.rebootOnDisks(g.listDisks())
 			g.expectDataLoss(otherHistoryEvidence, g.members...)
@@ -83,7 +84,7 @@ func (g *testGroup) returnDiskAfterCompaction(holderDisk vfs.FS, extraEntryCount
 
 func TestDiskThatReturnsAfterACompactionIsQuarantined(t *testing.T) {
 	for extraEntryCount := range uint64(2) {
-		g, holderDisk := startGroupWithLostDiskAtVersion(t, termIDVersion, keepLog, appendIdleEntries)
+		g, holderDisk := startGroupWithLostDiskAtVersion(t, machine.VersionTermIDs, keepLog, appendIdleEntries)
 		holder := g.returnDiskAfterCompaction(holderDisk, extraEntryCount)
 		g.expectHolderQuarantine()
 		if holder.store.GetSnapshotMetadata() != nil {
@@ -94,7 +95,7 @@ func TestDiskThatReturnsAfterACompactionIsQuarantined(t *testing.T) {
 
 func TestGroupWithAReturnedDiskCommitsAfterOneRestart(t *testing.T) {
 	for _, restartDelay := range []time.Duration{0, time.Second} {
-		g, holderDisk := startGroupWithLostDiskAtVersion(t, termIDVersion, func(g *testGroup) {
+		g, holderDisk := startGroupWithLostDiskAtVersion(t, machine.VersionTermIDs, func(g *testGroup) {
 			// Members 1 and 2 reach this term when they elect a successor to member 3.
 			startNextTerm(g)
 			g.runFor(20 * time.Second)
@@ -115,7 +116,7 @@ func TestGroupWithAReturnedDiskCommitsAfterOneRestart(t *testing.T) {
 
 // Members 2 and 3 keep their voting records, which would stand in for the answer of member 1.
 func TestReturnedDiskWithALaterTimeAwaitsASilentMember(t *testing.T) {
-	g, holderDisk := startGroupWithLostDiskAtVersion(t, termIDVersion, extendLogAndSlowClocks, keepLog)
+	g, holderDisk := startGroupWithLostDiskAtVersion(t, machine.VersionTermIDs, extendLogAndSlowClocks, keepLog)
 	g.crashMember(g.members[0])
 	g.startMember(2, vfs.NewMem())
 	for range 2 {
@@ -245,7 +246,7 @@ func TestTermsOfAWitnessInTheSurveyAreCompared(t *testing.T) {
 }
 
 func TestWitnessedTermDoesNotStopAFencedMemberWithAReturnedDisk(t *testing.T) {
-	g, holderDisk := startGroupWithLostDiskAtVersion(t, termIDVersion, keepLog, appendIdleEntries)
+	g, holderDisk := startGroupWithLostDiskAtVersion(t, machine.VersionTermIDs, keepLog, appendIdleEntries)
 	report := g.buildWitnessReport()
 	g.rebootWithWitnessReport([]vfs.FS{g.members[0].disk, g.members[1].disk, holderDisk}, report)
 	g.expectOperatorSelection(g.members...)
@@ -293,7 +294,7 @@ func TestTermIDsAgreeWhileASnapshotIsInstalledAndReplayed(t *testing.T) {
 func TestDiscardedTermStartsProveNothing(t *testing.T) {
 	applier := &Applier{}
 	for term := uint64(1); term <= maxTermStartCount+1; term++ {
-		data := encodeEntry(termIDVersion, &pb.LogEntry{TimeMs: int64(term), Entropy: fmt.Appendf(nil, "%0*d", entropyBytes, term)})
+		data := encodeEntry(machine.VersionTermIDs, &pb.LogEntry{TimeMs: int64(term), Entropy: fmt.Appendf(nil, "%0*d", entropyBytes, term)})
 		applier.recordTermStart(&raftpb.Entry{Term: new(term), Index: new(term), Data: data})
 		applier.position.Index, applier.position.TimeMS = term, int64(term)
 	}
@@ -325,7 +326,7 @@ func TestKnownIssueRollbackIsDetectedWithoutTermIDs(t *testing.T) {
 		knownissue.ExpectFailure(t, "member 3 has another entry", g.returnDiskAndWipePeer(holderDisk))
 	})
 	t.Run("late witness", func(t *testing.T) {
-		g := startRecordingGroupAtVersion(t, votingRecordVersion)
+		g := startRecordingGroupAtVersion(t, machine.VersionVotingRecords)
 		var err error
 		if report := g.passCommitWithSlowClocks(true); !g.deliverLateReport(g.members[0], &pb.WitnessReport{SavedCommit: report.SavedCommit}) {
 			err = errors.New("the group serves without the commit")

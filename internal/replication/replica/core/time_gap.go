@@ -2,9 +2,6 @@ package core
 
 import "github.com/cervane/cervane/internal/replication/machine"
 
-// timeGapVersion is the first state-machine version in which a gap does not count towards a retention.
-const timeGapVersion = 4
-
 // TimeGap is the time that the group's clock has skipped within one retention. It is an outage, or a start with wrong
 // clocks, which the group cannot tell apart.
 type TimeGap struct {

@@ -42,10 +42,10 @@ func (a *Applier) raiseVersion(version uint8) error {
 		return fmt.Errorf("version=%d follows version=%d", version, previous)
 	}
 	a.position.Version = version
-	if previous < digestRestartVersion && version >= digestRestartVersion {
+	if previous < machine.VersionDigestRestart && version >= machine.VersionDigestRestart {
 		a.position.Digest, a.position.Checkpoint = 0, Checkpoint{}
 	}
-	a.store.History.AllowColumnarSegments(version > machine.OldestVersion)
+	a.store.History.AllowColumnarSegments(version >= machine.VersionColumnarHistory)
 	if previous == 0 || isMigrated(previous) || !isMigrated(version) {
 		return nil
 	}

@@ -4,15 +4,12 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const (
-	// votingRecordVersion is the first state-machine version whose every build keeps a VotingRecord.
-	votingRecordVersion = 5
-	// maxMemberCount is the capacity of a memberSet.
-	maxMemberCount = 8
-)
+// maxMemberCount is the capacity of a memberSet.
+const maxMemberCount = 8
 
 // VotingRecord bounds what a member has done in its group. The driver keeps it in memory that outlasts the process,
 // where no rollback of a disk affects it, and replaces it before it carries out the next Output. It stands in for the
@@ -126,7 +123,7 @@ func (c *Core) getRetainedLog() logPosition {
 
 // isRecordCurrent is false in a group that a build without records may rejoin, because that would outdate the record.
 func (c *Core) isRecordCurrent() bool {
-	return c.voting.id != 0 && c.fence.requiredTerm != 0 && c.applied.Version >= votingRecordVersion
+	return c.voting.id != 0 && c.fence.requiredTerm != 0 && c.applied.Version >= machine.VersionVotingRecords
 }
 
 // observeRecordID forgets the peer's record once it has run with another or with none. Such a run takes part only after
@@ -181,6 +178,6 @@ func (c *Core) defersExclusion(subject *peer) bool {
 // hasCurrentExclusion reports whether the member's log excludes a peer, and has not been rolled back to that state.
 func (c *Core) hasCurrentExclusion() bool {
 	isIntact := c.fence.isLifted || c.voting.earlierLog.term != 0 && c.last.coversLog(c.voting.earlierLog) &&
-		c.applied.Version >= votingRecordVersion
+		c.applied.Version >= machine.VersionVotingRecords
 	return isIntact && c.exclusions.getLast().excluded != 0
 }

@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cervane/cervane/internal/replication/machine"
 )
 
 const testExclusionDelay = exclusionTimeouts * testElectionTimeout
 
 func startRecordingGroup(t *testing.T) *testGroup {
-	return startRecordingGroupAtVersion(t, termIDVersion)
+	return startRecordingGroupAtVersion(t, machine.VersionTermIDs)
 }
 
 func startRecordingGroupAtVersion(t *testing.T, version uint8) *testGroup {
@@ -154,7 +156,7 @@ func TestOutdatedRecordSkipsNobody(t *testing.T) {
 
 // An earlier release may run in such a group, and leaves the records of both members as they were.
 func TestRecordsOfAnEarlierVersionSkipNobody(t *testing.T) {
-	g := startGroup(t, Config{MaxVersion: votingRecordVersion - 1})
+	g := startGroup(t, Config{MaxVersion: machine.VersionVotingRecords - 1})
 	g.crashMember(g.members[2])
 	g.runFor(time.Second)
 	g.restartMembers(1, 2)

@@ -1,0 +1,166 @@
+package machine
+
+// Each constant is the first version whose entries follow the rule that it names. Code compares a version only with
+// these constants. A released version is frozen, because stored logs must replay to the same state and digests.
+
+// The rules of version 3.
+const (
+	// VersionUnorderedIDDigest: used IDs enter the digest as a sum, so workers may store them in any order.
+	VersionUnorderedIDDigest = 3
+	// VersionColumnarHistory: history segments may be columnar.
+	VersionColumnarHistory = 3
+	// VersionBusinessDays: ledgers close days, and shards give cycles a business date.
+	VersionBusinessDays = 3
+	// VersionActors: requests, submitters, issued tokens and operator actions are recorded.
+	VersionActors = 3
+	// VersionSearchIndexes: the journal has search indexes, such as that of closed obligations by counterparty.
+	VersionSearchIndexes = 3
+	// VersionSuspensionEvents: events mark a resumed account and the suspended parties of a leg.
+	VersionSuspensionEvents = 3
+	// VersionDisputes: a creditor's hold keeps the debtor from changing the obligation.
+	VersionDisputes = 3
+	// VersionInheritedControls: an added ledger opens no account until it has the members' controls.
+	VersionInheritedControls = 3
+	// VersionLargeObligationLimit: a ledger holds 25 million open obligations instead of 10 million.
+	VersionLargeObligationLimit = 3
+	// VersionAdminWrites: the admin role may send batches of writes.
+	VersionAdminWrites = 3
+	// VersionGuardedLag: a shard tolerates more watcher lag for cycles with the refund guard.
+	VersionGuardedLag = 3
+	// VersionUnconfirmedCycles: unconfirmed cycles do not count against a shard's congestion limit.
+	VersionUnconfirmedCycles = 3
+)
+
+// The rules of version 4.
+const (
+	// VersionDigestRestart: the chain of digests starts anew, because two releases digested version 2 differently.
+	VersionDigestRestart = 4
+	// VersionRetentionSkipsGaps: a gap in the group's time does not count towards a retention.
+	VersionRetentionSkipsGaps = 4
+	// VersionKeyedLookups: Apply reads used IDs and history keys, and never decodes a batch of the journal.
+	VersionKeyedLookups = 4
+	// VersionControlLedgerCount: a change of controls stores the ledger count, so that its repetition skips later ledgers.
+	VersionControlLedgerCount = 4
+	// VersionDayActions: a ledger stores the operator's close actions until a shard has recorded them.
+	VersionDayActions = 4
+	// VersionLaterLegRefusal: a ledger refuses the legs of a later business date while a close has begun.
+	VersionLaterLegRefusal = 4
+	// VersionOrderedClosePayments: a close pays only debts due by its date, in order, with its own actor and unused IDs.
+	VersionOrderedClosePayments = 4
+	// VersionBackupLease: a backup's pause has a lease apart from the operator's pause.
+	VersionBackupLease = 4
+	// VersionNumberedRevocations: revocations have sequence numbers.
+	VersionNumberedRevocations = 4
+	// VersionMemberNotes: ledgers store notes of the registry's members.
+	VersionMemberNotes = 4
+	// VersionReapplication: a ledger reads pb.Reapplication.
+	VersionReapplication = 4
+	// VersionStoredRejections: a request's ID stores a gateway's rejection, and a duplicate says that its ID is stored.
+	VersionStoredRejections = 4
+	// VersionMarkerBarsQueue: a marker's reason CONTENTION does not let a leg wait in the queue.
+	VersionMarkerBarsQueue = 4
+	// VersionDurableRefusals: the marker of a client's submission is a used ID, and so outlives history.
+	VersionDurableRefusals = 4
+	// VersionProvenRelease: the guard's proofs refund or pay an escrow at any time from the first timeout on.
+	VersionProvenRelease = 4
+	// VersionOpenDayRetention: the outcomes of an open day do not expire.
+	VersionOpenDayRetention = 4
+	// VersionUnadmittedCycles: a shard keeps a submission that it refuses at admission until ledgers have its marker.
+	VersionUnadmittedCycles = 4
+	// VersionUnconfirmedRefunds: a cycle that is refunded after REVEAL can be unconfirmed too.
+	VersionUnconfirmedRefunds = 4
+	// VersionReturnedLookalikes: the return of a removed member with a look-alike advances the removal sequence.
+	VersionReturnedLookalikes = 4
+	// VersionTokenSendTime: a token's record uses the time at which the gateway sent it.
+	VersionTokenSendTime = 4
+)
+
+// The rules of version 5.
+const (
+	// VersionVotingRecords: every replica keeps a voting record.
+	VersionVotingRecords = 5
+	// VersionLossEpochs: an accepted loss starts a loss epoch.
+	VersionLossEpochs = 5
+	// VersionInheritedChanges: a ledger reads pb.Reapplication.is_inherited.
+	VersionInheritedChanges = 5
+	// VersionEndReapplication: a ledger applies pb.DayCommand.end_reapplication.
+	VersionEndReapplication = 5
+	// VersionCutOffLedgerCount: a day stores the ledger count of its cut-off.
+	VersionCutOffLedgerCount = 5
+	// VersionHeldRelease: a ledger applies pb.ReleaseHeldCommand.
+	VersionHeldRelease = 5
+	// VersionMarkerUpgrade: a ledger applies pb.LedgerCommand.upgrade_markers.
+	VersionMarkerUpgrade = 5
+	// VersionEarlierMisses: an account stores the times of its earlier missed locks.
+	VersionEarlierMisses = 5
+	// VersionRelayedLosses: a ledger applies the loss times of a pb.RelayCommand.
+	VersionRelayedLosses = 5
+	// VersionEarlierCycleRejection: a ledger rejects a swap whose submission ID had another cycle before a shard's loss.
+	VersionEarlierCycleRejection = 5
+	// VersionDebtShare: a debtor has at most a share of the ledger's free capacity.
+	VersionDebtShare = 5
+	// VersionLateLockReports: a cancellation loses no lock report.
+	VersionLateLockReports = 5
+	// VersionMissedLockReports: a ledger refuses a leg whose lock report it may have missed.
+	VersionMissedLockReports = 5
+	// VersionStableCycleIDs: a gateway's marker keeps every leg of a later attempt unrecorded.
+	VersionStableCycleIDs = 5
+	// VersionDigestedRevocations: the digest covers revocations.
+	VersionDigestedRevocations = 5
+	// VersionTokenExpirySkipsGaps: a gap in the group's time does not expire a revocation or a token's record.
+	VersionTokenExpirySkipsGaps = 5
+	// VersionAnswerTimes: a ledger applies pb.RecordAnswersCommand.
+	VersionAnswerTimes = 5
+	// VersionLateRefusals: a shard may copy a refusal to a ledger.
+	VersionLateRefusals = 5
+	// VersionSubmissionDigests: a ledger applies pb.RecordDigestsCommand.
+	VersionSubmissionDigests = 5
+	// VersionIndexedClaims: a claim without a submission ID indexes its hashlock.
+	VersionIndexedClaims = 5
+	// VersionFoundDeadlines: a finder may abandon a cycle whose deadline has passed.
+	VersionFoundDeadlines = 5
+	// VersionAdmissionHold: the admin role may make a shard hold back admissions.
+	VersionAdmissionHold = 5
+	// VersionRisingShardCount: the logged number of shards never falls.
+	VersionRisingShardCount = 5
+	// VersionDeferredMarkers: a submission beyond the limit of unadmitted cycles leaves its ID unused.
+	VersionDeferredMarkers = 5
+	// VersionCycleWithdrawals: a shard withdraws a cycle whose submission ID a ledger knows with other content.
+	VersionCycleWithdrawals = 5
+	// VersionDigestedRegistry: the digest covers the member registry.
+	VersionDigestedRegistry = 5
+	// VersionOrderedRemovals: the registry stores the sequence of each name's last removal.
+	VersionOrderedRemovals = 5
+	// VersionFinishedCalls: the registry stores the keys of finished calls.
+	VersionFinishedCalls = 5
+)
+
+// The rules of version 6.
+const (
+	// VersionTermIDs: the first entry of a term defines its term ID.
+	VersionTermIDs = 6
+	// VersionChangedControls: a ledger reads pb.Reapplication.keeps_changed_controls.
+	VersionChangedControls = 6
+	// VersionCloseDebtQueue: a ledger finds the due debts that a close's plan does not list.
+	VersionCloseDebtQueue = 6
+	// VersionNoteRenewal: a repeated note of a member restarts its id_retention.
+	VersionNoteRenewal = 6
+	// VersionRefundRecords: a ledger stores pb.RefundRecord.
+	VersionRefundRecords = 6
+	// VersionMissCheckpoints: a shard stores pb.MissCheckpoint.
+	VersionMissCheckpoints = 6
+	// VersionWildcardLookalikes: the registry compares look-alike keys through their wildcards.
+	VersionWildcardLookalikes = 6
+)
+
+// The rules of version 7, which is not released yet, follow by subject.
+
+// Replication.
+
+// Log archive and backups.
+
+// Obligations and the close of day.
+
+// Submissions and outcomes.
+
+// Tokens and members.
