@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	codePermissionDenied = pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED
-	codeUnauthenticated  = pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED
-	codeNotFound         = pb.ErrorCode_ERROR_CODE_NOT_FOUND
-	codeInvalidArgument  = pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+	PermissionDenied = pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED
+	Unauthenticated  = pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED
+	NotFound         = pb.ErrorCode_ERROR_CODE_NOT_FOUND
+	InvalidArgument  = pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
 )
 
 // getStreamError reads a stream to its end and returns its error.
@@ -42,7 +42,7 @@ func TestParticipantScope(t *testing.T) {
 
 	t.Run("forbidden calls", func(t *testing.T) {
 		for name, err := range makeForbiddenCalls(newTestContext(t), mallory) {
-			t.Run(name, func(t *testing.T) { expectError(t, err, codePermissionDenied) })
+			t.Run(name, func(t *testing.T) { expectError(t, err, PermissionDenied) })
 		}
 		if cursorsAfter := f.getEventCursors(t); !slices.Equal(cursorsAfter, cursorsBefore) {
 			t.Errorf("event cursors are %v, expected them unchanged at %v", cursorsAfter, cursorsBefore)
@@ -115,11 +115,11 @@ func makeForbiddenCalls(ctx context.Context, c *client.Client) map[string]error 
 
 func testForeignRecords(t *testing.T, f *fixture, mallory *client.Client, settled *pb.Cycle) {
 	ctx, obligation := newTestContext(t), &pb.GetObligationRequest{Ledger: 1, Debtor: "alice", Id: "first"}
-	expectError(t, getError(mallory.GetObligation(ctx, obligation)), codeNotFound)
-	expectError(t, getError(mallory.ExplainObligation(ctx, obligation)), codeNotFound)
-	expectError(t, getStreamError(mallory.WatchObligation(ctx, obligation)), codeNotFound)
-	expectError(t, getError(mallory.GetCycle(ctx, &pb.GetCycleRequest{SubmissionId: "ring"})), codeNotFound)
-	expectError(t, getStreamError(mallory.WatchCycle(ctx, &pb.GetCycleRequest{CycleId: settled.CycleId})), codeNotFound)
+	expectError(t, getError(mallory.GetObligation(ctx, obligation)), NotFound)
+	expectError(t, getError(mallory.ExplainObligation(ctx, obligation)), NotFound)
+	expectError(t, getStreamError(mallory.WatchObligation(ctx, obligation)), NotFound)
+	expectError(t, getError(mallory.GetCycle(ctx, &pb.GetCycleRequest{SubmissionId: "ring"})), NotFound)
+	expectError(t, getStreamError(mallory.WatchCycle(ctx, &pb.GetCycleRequest{CycleId: settled.CycleId})), NotFound)
 	requireNoError(t, getError(f.newParticipantClient("bob").GetObligation(ctx, obligation)))
 
 	operatorPage, err := f.operator.ListObligations(ctx, &pb.ListObligationsRequest{Ledger: 1, Limit: 1})
@@ -196,7 +196,7 @@ func TestTokenLifeCycle(t *testing.T) {
 	for _, token := range []string{
 		"", "nonsense", otherToken[:strings.LastIndex(otherToken, ".")] + issued.Token[signatureStart:],
 	} {
-		expectError(t, getError(getIdentity(token)), codeUnauthenticated)
+		expectError(t, getError(getIdentity(token)), Unauthenticated)
 	}
 
 	holder := secondGateway.WithToken(issued.Token)
@@ -209,16 +209,16 @@ func TestTokenLifeCycle(t *testing.T) {
 	requireNoError(t, writes.Send(&pb.WriteBatchRequest{Writes: []*pb.Write{newPost(1, "", "debt", "bob", 1)}}))
 	requireNoError(t, getError(writes.Receive()))
 	requireNoError(t, getError(f.operator.RevokeToken(ctx, &pb.RevokeTokenRequest{TokenId: issued.Identity.TokenId})))
-	expectError(t, getStreamError(events, nil), codeUnauthenticated, "revoked")
-	expectError(t, getError(writes.Receive()), codeUnauthenticated, "revoked")
+	expectError(t, getStreamError(events, nil), Unauthenticated, "revoked")
+	expectError(t, getError(writes.Receive()), Unauthenticated, "revoked")
 
 	f.restartNodes(t, "gateway")
-	expectError(t, getError(getIdentity(issued.Token)), codeUnauthenticated, "revoked")
+	expectError(t, getError(getIdentity(issued.Token)), Unauthenticated, "revoked")
 
 	shortLived := f.operator.WithToken(issueToken(3000).Token)
 	expectError(t, getStreamError(shortLived.StreamParticipantEvents(ctx, &pb.StreamParticipantEventsRequest{})),
-		codeUnauthenticated, "expired")
-	expectError(t, getError(shortLived.GetIdentity(ctx, &pb.GetIdentityRequest{})), codeUnauthenticated, "expired")
+		Unauthenticated, "expired")
+	expectError(t, getError(shortLived.GetIdentity(ctx, &pb.GetIdentityRequest{})), Unauthenticated, "expired")
 }
 
 func TestRateLimitIsPerParticipant(t *testing.T) {
@@ -236,7 +236,7 @@ func TestRateLimitIsPerParticipant(t *testing.T) {
 		t.Errorf("error %v is not retryable", err)
 	}
 	expectError(t, getError(alice.ClaimLeg(ctx, &pb.ClaimLegRequest{Ledger: 1, Secret: make([]byte, 32)})),
-		codeNotFound)
+		NotFound)
 	requireNoError(t, getError(f.newParticipantClient("bob").GetIdentity(ctx, &pb.GetIdentityRequest{})))
 	requireNoError(t, getError(f.operator.WriteBatch(ctx, batch)))
 }

@@ -5,6 +5,9 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -29,22 +32,18 @@ func (g *Gateway) WatchAccount(
 	})
 }
 
-func newAccountsQuery(query *pb.AccountsQuery) *pb.LedgerQuery {
-	return &pb.LedgerQuery{Kind: &pb.LedgerQuery_Accounts{Accounts: query}}
-}
-
 func (g *Gateway) readAccount(ctx context.Context, request *pb.GetAccountRequest) (*pb.Account, uint64, *pb.Error) {
-	ledger, err := g.getLedger(request.Ledger)
-	if err := getFirstError(getCaller(ctx).resolveOwner("participant", &request.Participant), err); err != nil {
+	ledger, err := g.groups.GetLedger(request.Ledger)
+	if err := apierror.GetFirst(access.GetCaller(ctx).ResolveOwner("participant", &request.Participant), err); err != nil {
 		return nil, 0, err
 	}
-	result, err := ledger.executeQuery(ctx, newAccountsQuery(&pb.AccountsQuery{Participant: request.Participant}))
+	result, err := ledger.ExecuteQuery(ctx, groupclient.NewAccountsQuery(&pb.AccountsQuery{Participant: request.Participant}))
 	if err != nil {
 		return nil, 0, err
 	}
 	if len(result.Accounts) == 0 {
-		return nil, 0, pb.NewError(codeNotFound, "participant=%q has no account on %s",
-			request.Participant, ledger.name)
+		return nil, 0, pb.NewError(apierror.NotFound, "participant=%q has no account on %s",
+			request.Participant, ledger.Name)
 	}
 	return result.Accounts[0], result.Cursor, nil
 }
@@ -52,14 +51,14 @@ func (g *Gateway) readAccount(ctx context.Context, request *pb.GetAccountRequest
 // ListAccounts implements ClearingService.
 func (g *Gateway) ListAccounts(ctx context.Context, request *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
 	position, tokenError := g.openPageToken(request)
-	ledgers, err := g.selectLedger(request.Ledger)
-	if err := getFirstError(tokenError, err,
-		getCaller(ctx).resolveFilter("participant", &request.Participant)); err != nil {
+	ledgers, err := g.groups.SelectLedger(request.Ledger)
+	if err := apierror.GetFirst(tokenError, err,
+		access.GetCaller(ctx).ResolveFilter("participant", &request.Participant)); err != nil {
 		return nil, err
 	}
 	pageSize := pb.GetPageSize(request.GetLimit())
 	sources := newLedgerSources(ledgers, func(token []byte) *pb.LedgerQuery {
-		return newAccountsQuery(&pb.AccountsQuery{
+		return groupclient.NewAccountsQuery(&pb.AccountsQuery{
 			Participant: request.Participant, Limit: uint32(pageSize), PageToken: token,
 		})
 	}, (*pb.LedgerQueryResult).GetAccounts)

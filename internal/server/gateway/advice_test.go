@@ -47,7 +47,7 @@ func TestDepositClearsWhatFundingAdviceQuotes(t *testing.T) {
 	waitForAdvice(t, f.operator, "alice", large, small)
 	waitForAdvice(t, f.operator, "bob")
 	waitForAdvice(t, f.operator, "unknown")
-	expectError(t, getError(f.operator.GetFundingAdvice(ctx, &pb.GetFundingAdviceRequest{})), codeInvalidArgument)
+	expectError(t, getError(f.operator.GetFundingAdvice(ctx, &pb.GetFundingAdviceRequest{})), InvalidArgument)
 
 	waitForPayable := func(expected int64) {
 		clustertest.WaitUntil(t, func() error {

@@ -48,7 +48,7 @@ func TestAgentLocksItsLegs(t *testing.T) {
 		if stop == nil {
 			leg := f.waitForLeg(t, "agent-1", pb.LegState_LEG_STATE_RESERVED)
 			lock := &pb.LockLegRequest{Ledger: leg.Leg.Ledger, CycleId: leg.CycleId, LegIndex: leg.Status.LegIndex}
-			expectError(t, getError(f.newParticipantClient("agent-2").LockLeg(ctx, lock)), codeNotFound)
+			expectError(t, getError(f.newParticipantClient("agent-2").LockLeg(ctx, lock)), NotFound)
 			stop = startAgent(t, agent)
 		}
 		requireNoError(t, submitter.Flush(ctx))

@@ -105,11 +105,11 @@ func testPaging(t *testing.T, f *fixture) {
 	requireNoError(t, err)
 	token := page.NextPageToken
 	otherDebtor := &pb.ListObligationsRequest{Debtor: "noise", PageToken: token}
-	expectError(t, getError(f.operator.ListObligations(ctx, otherDebtor)), codeInvalidArgument, `debtor="noise"`)
+	expectError(t, getError(f.operator.ListObligations(ctx, otherDebtor)), InvalidArgument, `debtor="noise"`)
 	expectError(t, getError(f.operator.ListObligations(ctx, &pb.ListObligationsRequest{PageToken: token[1:]})),
-		codeInvalidArgument, "page_token")
+		InvalidArgument, "page_token")
 	expectError(t, getError(f.operator.ListAccounts(ctx, &pb.ListAccountsRequest{PageToken: token})),
-		codeInvalidArgument, "page_token")
+		InvalidArgument, "page_token")
 }
 
 func testStatement(t *testing.T, f *fixture) {
@@ -227,7 +227,7 @@ func testStreamErrors(t *testing.T, f *fixture) {
 	expectedCodes := map[*pb.Write]pb.ErrorCode{
 		newPost(1, "", "valid", "bob", 1):       pb.ErrorCode_ERROR_CODE_UNSPECIFIED,
 		newPost(1, "", "zero", "bob", 0):        pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT,
-		newPost(1, "bob", "foreign", "carl", 1): codePermissionDenied,
+		newPost(1, "bob", "foreign", "carl", 1): PermissionDenied,
 	}
 	actualCodes := map[*pb.Write]pb.ErrorCode{}
 	for write := range expectedCodes {

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -17,7 +19,7 @@ type routedCommand struct {
 }
 
 // routeWrite authorises and validates write, and returns its ledger command.
-func (g *Gateway) routeWrite(client *caller, write *pb.Write) (routed routedCommand, err *pb.Error) {
+func (g *Gateway) routeWrite(client *access.Caller, write *pb.Write) (routed routedCommand, err *pb.Error) {
 	switch kind := write.GetKind().(type) {
 	case *pb.Write_Post:
 		routed, err = routePost(client, kind.Post)
@@ -36,112 +38,95 @@ func (g *Gateway) routeWrite(client *caller, write *pb.Write) (routed routedComm
 	case *pb.Write_Withdraw:
 		routed, err = routeFunds(client, kind.Withdraw, false)
 	default:
-		err = pb.NewError(codeInvalidArgument,
+		err = pb.NewError(apierror.InvalidArgument,
 			"expected one of post, amend, cancel, pay, hold, transfer, deposit and withdraw")
 	}
 	if err != nil {
 		return routed, err
 	}
-	if err := g.checkWritable(routed.ledger); err != nil {
+	if err := g.groups.CheckWritable(routed.ledger); err != nil {
 		return routed, err
 	}
-	return routed, g.checkCurrency(routed.ledger, routed.currency)
+	return routed, g.groups.CheckCurrency(routed.ledger, routed.currency)
 }
 
-// checkCurrency refuses a stated currency that is not that of the ledger with number.
-func (g *Gateway) checkCurrency(number uint32, currency string) *pb.Error {
-	ledger, err := g.getLedger(number)
-	if err != nil {
-		return err
-	}
-	return swap.ValidateCurrency(currency, number, ledger.currency)
-}
-
-func routePost(client *caller, request *pb.PostObligationRequest) (routedCommand, *pb.Error) {
+func routePost(client *access.Caller, request *pb.PostObligationRequest) (routedCommand, *pb.Error) {
 	post := wire.Post{
 		Debtor: request.Debtor, ID: request.Id, Creditor: request.Creditor, Amount: request.Amount,
 		Attempt: request.Attempt,
 	}
-	err := client.resolveOwner("debtor", &post.Debtor)
-	err = getFirstError(err, swap.ValidateNewID("id", post.ID),
+	err := client.ResolveOwner("debtor", &post.Debtor)
+	err = apierror.GetFirst(err, swap.ValidateNewID("id", post.ID),
 		swap.ValidateDebt(post.Debtor, post.Creditor, post.Amount))
 	post.Attributes = wire.Attributes{Reference: request.Reference, CounterpartyID: request.CounterpartyId}
 	if err == nil && request.ValueDate != "" {
 		post.Attributes.ValueDate, err = swap.ParseDate("value_date", request.ValueDate)
 	}
-	err = getFirstError(err, wire.ValidateAttempt(post.Attempt), post.Attributes.Validate())
+	err = apierror.GetFirst(err, wire.ValidateAttempt(post.Attempt), post.Attributes.Validate())
 	return routedCommand{ledger: request.Ledger, currency: request.Currency, post: post}, err
 }
 
-func routeAmendment(client *caller, request *pb.AmendObligationRequest) (routedCommand, *pb.Error) {
+func routeAmendment(client *access.Caller, request *pb.AmendObligationRequest) (routedCommand, *pb.Error) {
 	valueDate, dateError := swap.ParseDate("value_date", request.ValueDate)
 	command := &pb.AmendCommand{
 		RequestId: request.RequestId, Debtor: request.Debtor, Id: request.Id,
 		Amount: request.Amount, ValueDate: valueDate,
 	}
-	err := getFirstError(
-		client.resolveOwner("debtor", &command.Debtor),
+	err := apierror.GetFirst(
+		client.ResolveOwner("debtor", &command.Debtor),
 		swap.ValidateID("id", command.Id),
 		dateError,
 		swap.ValidateAmendment(command.Amount, command.ValueDate),
 		swap.ValidateNewID("request_id", command.RequestId))
-	command.Operator = getOperatorName(client)
+	command.Operator = access.GetOperatorName(client)
 	kind := &pb.LedgerCommand_Amend{Amend: command}
 	return routedCommand{
 		ledger: request.Ledger, currency: request.Currency, command: &pb.LedgerCommand{Kind: kind},
 	}, err
 }
 
-func routeCancellation(client *caller, request *pb.CancelObligationRequest) (routedCommand, *pb.Error) {
+func routeCancellation(client *access.Caller, request *pb.CancelObligationRequest) (routedCommand, *pb.Error) {
 	command := &pb.CancelObligationCommand{RequestId: request.RequestId, Debtor: request.Debtor, Id: request.Id}
-	err := getFirstError(
-		client.resolveOwner("debtor", &command.Debtor),
+	err := apierror.GetFirst(
+		client.ResolveOwner("debtor", &command.Debtor),
 		swap.ValidateID("id", command.Id),
 		swap.ValidateNewID("request_id", command.RequestId))
-	command.Operator = getOperatorName(client)
+	command.Operator = access.GetOperatorName(client)
 	kind := &pb.LedgerCommand_CancelObligation{CancelObligation: command}
 	return routedCommand{ledger: request.Ledger, command: &pb.LedgerCommand{Kind: kind}}, err
 }
 
-// getOperatorName returns "" for a participant.
-func getOperatorName(client *caller) string {
-	if !client.isOperator() {
-		return ""
-	}
-	return client.claims.Subject
-}
-
 // routeTransfer refuses the issuer as a party, which would make the transfer a deposit or a withdrawal.
-func routeTransfer(client *caller, request *pb.TransferRequest) (routedCommand, *pb.Error) {
+func routeTransfer(client *access.Caller, request *pb.TransferRequest) (routedCommand, *pb.Error) {
 	command := &pb.TransferCommand{
 		RequestId: request.RequestId, Payer: request.Payer, Payee: request.Payee, Amount: request.Amount,
 	}
-	err := client.resolveOwner("payer", &command.Payer)
-	err = getFirstError(err, swap.ValidateParticipant("payer", command.Payer),
+	err := client.ResolveOwner("payer", &command.Payer)
+	err = apierror.GetFirst(err, swap.ValidateParticipant("payer", command.Payer),
 		swap.ValidateParticipant("payee", command.Payee))
 	return finishTransfer(request.Ledger, request.Currency, command, err)
 }
 
-func routeFunds(client *caller, request *pb.FundsRequest, isDeposit bool) (routedCommand, *pb.Error) {
-	if isDeposit && !client.isOperator() {
-		return routedCommand{}, pb.NewError(codePermissionDenied, "a deposit needs an operator's token")
+func routeFunds(client *access.Caller, request *pb.FundsRequest, isDeposit bool) (routedCommand, *pb.Error) {
+	if isDeposit && !client.IsOperator() {
+		return routedCommand{}, pb.NewError(apierror.PermissionDenied, "a deposit needs an operator's token")
 	}
 	participant := request.Participant
-	err := client.resolveOwner("participant", &participant)
+	err := client.ResolveOwner("participant", &participant)
 	command := &pb.TransferCommand{
 		RequestId: request.RequestId, Payer: participant, Payee: swap.Issuer, Amount: request.Amount,
 	}
 	if isDeposit {
 		command.Payer, command.Payee = swap.Issuer, participant
 	}
-	err = getFirstError(err, swap.ValidateParticipant("participant", participant))
+	err = apierror.GetFirst(err, swap.ValidateParticipant("participant", participant))
 	return finishTransfer(request.Ledger, request.Currency, command, err)
 }
 
 func finishTransfer(
 	ledger uint32, currency string, command *pb.TransferCommand, partyError *pb.Error,
 ) (routedCommand, *pb.Error) {
-	err := getFirstError(partyError,
+	err := apierror.GetFirst(partyError,
 		swap.ValidateTransfer(command.Payer, command.Payee, command.Amount),
 		swap.ValidateNewID("request_id", command.RequestId))
 	kind := &pb.LedgerCommand_Transfer{Transfer: command}

@@ -4,6 +4,11 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/base/concurrent"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/gateway/quota"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -13,28 +18,28 @@ import (
 func (g *Gateway) ConfigureParticipant(
 	ctx context.Context, request *pb.ConfigureParticipantRequest,
 ) (*pb.ConfigureParticipantResponse, error) {
-	ledgers, err := g.selectLedgers(request.Ledgers)
-	if err := getFirstError(validateConfiguration(getCaller(ctx), request), err); err != nil {
+	ledgers, err := g.groups.SelectLedgers(request.Ledgers)
+	if err := apierror.GetFirst(validateConfiguration(access.GetCaller(ctx), request), err); err != nil {
 		return nil, err
 	}
 	for _, ledger := range ledgers {
-		if err := g.checkCurrency(ledger.number, request.Currency); err != nil {
+		if err := g.groups.CheckCurrency(ledger.Number, request.Currency); err != nil {
 			return nil, err
 		}
 	}
-	client := getCaller(ctx)
+	client := access.GetCaller(ctx)
 	change := &pb.ConfigureAccountCommand{
 		RequestId: request.RequestId, Participant: request.Participant,
 		SelfLocking: request.SelfLocking, Suspended: request.Suspended, EscrowCap: request.EscrowCap,
 	}
-	headers := map[*ledgerGroup]wire.BatchHeader{}
+	headers := map[*groupclient.Ledger]wire.BatchHeader{}
 	for _, ledger := range ledgers {
-		headers[ledger] = wire.BatchHeader{RevocationSequence: ledger.revocationSequence.Load()}
+		headers[ledger] = wire.BatchHeader{RevocationSequence: g.tokens.ledgers[ledger.Number-1].revocationSequence.Load()}
 	}
 	command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: change}}
 	answers := g.lookUpConfiguration(ctx, ledgers, change)
 	if len(request.Ledgers) == 0 && g.checkAnswersSuffice(answers) != nil {
-		// Without probeTimeout, so that a slow link does not fail every call.
+		// Without ProbeTimeout, so that a slow link does not fail every call.
 		answers = queryConfiguration(ctx, ledgers, change)
 		if err := g.checkAnswersSuffice(answers); err != nil {
 			return nil, err
@@ -47,10 +52,10 @@ func (g *Gateway) ConfigureParticipant(
 		ledgers = ledgers[:g.countOriginalLedgers(change, answers, len(ledgers))]
 		change.LedgerCount = uint32(len(ledgers))
 	}
-	results := mapConcurrently(ledgers, func(ledger *ledgerGroup) *pb.LedgerResult {
-		batch := wire.AppendLedgerCommand(wire.StartClientWrites(nil, headers[ledger], client.getActor()), command)
-		settle := g.quotas.chargeBatch(client.quota, batch, []idClass{idClassRequest})
-		result := ledger.executeBatch(ctx, batch)
+	results := concurrent.MapItems(ledgers, func(ledger *groupclient.Ledger) *pb.LedgerResult {
+		batch := wire.AppendLedgerCommand(wire.StartClientWrites(nil, headers[ledger], client.GetActor()), command)
+		settle := g.quotas.ChargeBatch(quota.GetUsage(ctx), batch, []quota.IDClass{quota.IDClassRequest})
+		result := ledger.ExecuteBatch(ctx, batch)
 		settle([]*pb.LedgerResult{result})
 		return result
 	})
@@ -68,41 +73,41 @@ func (g *Gateway) ConfigureParticipant(
 	return response, nil
 }
 
-func validateConfiguration(client *caller, request *pb.ConfigureParticipantRequest) *pb.Error {
-	if err := client.resolveOwner("participant", &request.Participant); err != nil {
+func validateConfiguration(client *access.Caller, request *pb.ConfigureParticipantRequest) *pb.Error {
+	if err := client.ResolveOwner("participant", &request.Participant); err != nil {
 		return err
 	}
-	if !client.isOperator() && (request.Suspended != nil || request.EscrowCap != nil) {
-		return pb.NewError(codePermissionDenied, "suspended and escrow_cap need an operator's token")
+	if !client.IsOperator() && (request.Suspended != nil || request.EscrowCap != nil) {
+		return pb.NewError(apierror.PermissionDenied, "suspended and escrow_cap need an operator's token")
 	}
 	if escrowCap := request.GetEscrowCap(); escrowCap != 0 {
 		if err := swap.ValidateAmount("escrow_cap", escrowCap); err != nil {
 			return err
 		}
 	}
-	return getFirstError(swap.ValidateParticipant("participant", request.Participant),
+	return apierror.GetFirst(swap.ValidateParticipant("participant", request.Participant),
 		swap.ValidateNewID("request_id", request.RequestId))
 }
 
 // lookUpConfiguration returns what each of ledgers knows of the request ID of change, or nil if that is not needed.
 func (g *Gateway) lookUpConfiguration(
-	ctx context.Context, ledgers []*ledgerGroup, change *pb.ConfigureAccountCommand,
+	ctx context.Context, ledgers []*groupclient.Ledger, change *pb.ConfigureAccountCommand,
 ) []*pb.LedgerResult {
 	if len(ledgers) == 1 && g.members.cache.hasNames(change.Participant) {
 		return nil
 	}
 	// A dead ledger must not keep a suspension from the others.
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, groupclient.ProbeTimeout)
 	defer cancel()
 	return queryConfiguration(ctx, ledgers, change)
 }
 
 func queryConfiguration(
-	ctx context.Context, ledgers []*ledgerGroup, change *pb.ConfigureAccountCommand,
+	ctx context.Context, ledgers []*groupclient.Ledger, change *pb.ConfigureAccountCommand,
 ) []*pb.LedgerResult {
 	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Configuration{Configuration: change}}
-	return mapConcurrently(ledgers, func(ledger *ledgerGroup) *pb.LedgerResult {
-		return ledger.runChecks(ctx, query, 1)[0]
+	return concurrent.MapItems(ledgers, func(ledger *groupclient.Ledger) *pb.LedgerResult {
+		return ledger.RunChecks(ctx, query, 1)[0]
 	})
 }
 
@@ -124,7 +129,7 @@ func (g *Gateway) checkAnswersSuffice(answers []*pb.LedgerResult) *pb.Error {
 	}
 	for _, answer := range required {
 		if !isAnswered(answer) {
-			return pb.NewError(codeUnavailable,
+			return pb.NewError(apierror.Unavailable,
 				"%s; this attempt has changed no ledger: retry, or name the reachable ledgers", answer.Error.Message)
 		}
 	}
@@ -189,7 +194,7 @@ func (g *Gateway) admitConfiguration(
 	isRepeated := slices.ContainsFunc(answers, (*pb.LedgerResult).GetDuplicate)
 	mayBeRemoved := g.members.cache.hasRemoval(participant) && !g.members.cache.hasNames(participant)
 	for _, answer := range answers {
-		if !isRepeated && (answer.Error.GetCode() == codeIDConflict || answer.Error != nil && mayBeRemoved) {
+		if !isRepeated && (answer.Error.GetCode() == apierror.IDConflict || answer.Error != nil && mayBeRemoved) {
 			return nil, answer.Error
 		}
 	}
@@ -202,27 +207,27 @@ func (g *Gateway) admitConfiguration(
 
 // combineLedgerErrors returns the error of a command that has results on ledgers, or nil. The code of a call that may
 // have applied on one ledger, and may yet on another, is UNAVAILABLE.
-func combineLedgerErrors(ledgers []*ledgerGroup, results []*pb.LedgerResult) *pb.Error {
+func combineLedgerErrors(ledgers []*groupclient.Ledger, results []*pb.LedgerResult) *pb.Error {
 	var appliedLedgers []uint32
 	var retryable, final *pb.Error
 	isUncertain := false
 	for index, result := range results {
 		switch err := result.Error; {
 		case err == nil:
-			appliedLedgers = append(appliedLedgers, ledgers[index].number)
+			appliedLedgers = append(appliedLedgers, ledgers[index].Number)
 		case err.Retryable:
-			retryable, isUncertain = getFirstError(retryable, err), isUncertain || err.Code == codeUnavailable
+			retryable, isUncertain = apierror.GetFirst(retryable, err), isUncertain || err.Code == apierror.Unavailable
 		default:
-			final = getFirstError(final, err)
+			final = apierror.GetFirst(final, err)
 		}
 	}
-	err := getFirstError(retryable, final)
+	err := apierror.GetFirst(retryable, final)
 	if err == nil {
 		return nil
 	}
 	code := err.Code
 	if isUncertain || err.Retryable && len(appliedLedgers) > 0 {
-		code = codeUnavailable
+		code = apierror.Unavailable
 	}
 	if len(appliedLedgers) == 0 {
 		return pb.NewError(code, "%s", err.Message)

@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cervane/cervane/internal/base/concurrent"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -12,17 +14,17 @@ import (
 const submissionSlackMS = 3000
 
 // listCandidateDebts returns Cycle.candidate_debts of a redacted cycle. It leaves out a ledger
-// that does not answer within probeTimeout, because the cycle's outcome does not depend on it.
+// that does not answer within ProbeTimeout, because the cycle's outcome does not depend on it.
 func (g *Gateway) listCandidateDebts(ctx context.Context, cycle *pb.Cycle) []*pb.Obligation {
 	timeMS := cmp.Or(cycle.SubmittedAtMs, cycle.FinishedAtMs)
 	if cycle.Status != pb.CycleStatus_CYCLE_STATUS_REFUSED || timeMS == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, groupclient.ProbeTimeout)
 	defer cancel()
-	return slices.Concat(mapConcurrently(cycle.Legs, func(leg *pb.Leg) []*pb.Obligation {
+	return slices.Concat(concurrent.MapItems(cycle.Legs, func(leg *pb.Leg) []*pb.Obligation {
 		// A redacted leg has no ledger.
-		ledger, err := g.getLedger(leg.Ledger)
+		ledger, err := g.groups.GetLedger(leg.Ledger)
 		if err != nil || len(leg.Allocations) > 0 || slices.Contains(cycle.UnconfirmedLedgers, leg.Ledger) ||
 			mayHaveReserved(cycle, slices.Index(cycle.Legs, leg)) {
 			return nil
@@ -31,7 +33,7 @@ func (g *Gateway) listCandidateDebts(ctx context.Context, cycle *pb.Cycle) []*pb
 			Debtor: leg.Payer, Counterparty: leg.Payee, Limit: 2,
 			DueFromMs: timeMS - submissionSlackMS, DueUntilMs: timeMS + submissionSlackMS,
 		}
-		result, err := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: query}})
+		result, err := ledger.ExecuteQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: query}})
 		// The ledger chooses among several debts only when it reserves the leg.
 		if err != nil || len(result.Obligations) != 1 || len(result.NextPageToken) > 0 {
 			return nil

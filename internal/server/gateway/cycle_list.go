@@ -4,6 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -18,12 +21,12 @@ const (
 
 // ListCycles implements ClearingService.
 func (g *Gateway) ListCycles(ctx context.Context, request *pb.ListCyclesRequest) (*pb.ListCyclesResponse, error) {
-	client := getCaller(ctx)
+	client := access.GetCaller(ctx)
 	position, err := g.openPageToken(request)
-	if err := getFirstError(err,
-		client.resolveFilter("participant", &request.Participant),
-		validateEnum("status", request.Status),
-		validateEnum("selection", request.Selection),
+	if err := apierror.GetFirst(err,
+		client.ResolveFilter("participant", &request.Participant),
+		apierror.ValidateEnum("status", request.Status),
+		apierror.ValidateEnum("selection", request.Selection),
 	); err != nil {
 		return nil, err
 	}
@@ -33,7 +36,7 @@ func (g *Gateway) ListCycles(ctx context.Context, request *pb.ListCyclesRequest)
 	}
 	return &pb.ListCyclesResponse{
 		Cycles: slices.DeleteFunc(listed.items, func(cycle *pb.Cycle) bool {
-			return !client.redactCycle(cycle)
+			return !redactCycle(client, cycle)
 		}),
 		NextPageToken:     g.sealPageToken(request, listed.next),
 		UnreachableShards: listed.unreachableGroups,
@@ -44,15 +47,15 @@ func (g *Gateway) readCyclePage(
 	ctx context.Context, request *pb.ListCyclesRequest, position pagePosition,
 ) (page[*pb.Cycle], *pb.Error) {
 	if request.Selection == selectRecent || request.Selection == selectNewestFirst ||
-		request.Selection == selectFinished && len(g.shards) > 1 {
-		merged, scans, err := mergeCycles(ctx, g.shards, request, position.token)
+		request.Selection == selectFinished && len(g.groups.Shards) > 1 {
+		merged, scans, err := mergeCycles(ctx, g.groups.Shards, request, position.token)
 		if err == nil && request.Selection != selectRecent {
 			merged.next, err = getNextScanPosition(ctx, scans, request)
 		}
 		return merged, err
 	}
 	var sources []pageSource[*pb.Cycle]
-	for _, shard := range g.shards {
+	for _, shard := range g.groups.Shards {
 		sources = append(sources, g.newCycleSource(shard, resolveSelection(request), request))
 	}
 	if request.Selection == selectUnconfirmed || request.Selection == selectAll && request.Status.IsFinal() {
@@ -65,7 +68,7 @@ func (g *Gateway) readCyclePage(
 func (g *Gateway) readPageWithUnloggedOutcomes(
 	ctx context.Context, sources []pageSource[*pb.Cycle], request *pb.ListCyclesRequest, position pagePosition,
 ) (page[*pb.Cycle], *pb.Error) {
-	for _, shard := range g.shards {
+	for _, shard := range g.groups.Shards {
 		sources = append(sources, g.newUnloggedOutcomeSource(shard, request))
 	}
 	listed, err := readPage(ctx, sources, position, pb.GetPageSize(request.GetLimit()), request.AllowPartial)
@@ -83,15 +86,15 @@ func (g *Gateway) readPageWithUnloggedOutcomes(
 
 // newUnloggedOutcomeSource lists the cycles that match request, that shard has IN_DOUBT, and whose outcome a ledger has.
 // The shard cannot log them until an awaited ledger returns.
-func (g *Gateway) newUnloggedOutcomeSource(shard *shardGroup, request *pb.ListCyclesRequest) pageSource[*pb.Cycle] {
-	return pageSource[*pb.Cycle]{group: shard.number, read: func(
+func (g *Gateway) newUnloggedOutcomeSource(shard *groupclient.Shard, request *pb.ListCyclesRequest) pageSource[*pb.Cycle] {
+	return pageSource[*pb.Cycle]{group: shard.Number, read: func(
 		ctx context.Context, token []byte,
 	) ([]*pb.Cycle, []byte, *pb.Error) {
 		query := &pb.InFlightCyclesQuery{
 			Participant: request.Participant, Status: pb.CycleStatus_CYCLE_STATUS_IN_DOUBT,
 			Limit: uint32(pb.GetPageSize(request.GetLimit())), PageToken: token,
 		}
-		result, err := shard.executeQuery(ctx, &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_InFlight{InFlight: query}})
+		result, err := shard.ExecuteQuery(ctx, &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_InFlight{InFlight: query}})
 		cycles := g.completeCycleList(ctx, shard, result.Cycles)
 		return slices.DeleteFunc(cycles, func(cycle *pb.Cycle) bool {
 			return request.Status != pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED && cycle.Status != request.Status ||
@@ -112,10 +115,10 @@ func resolveSelection(request *pb.ListCyclesRequest) pb.CycleSelection {
 }
 
 func (g *Gateway) newCycleSource(
-	shard *shardGroup, selection pb.CycleSelection, request *pb.ListCyclesRequest,
+	shard *groupclient.Shard, selection pb.CycleSelection, request *pb.ListCyclesRequest,
 ) pageSource[*pb.Cycle] {
 	participant, status, limit := request.Participant, request.Status, uint32(pb.GetPageSize(request.GetLimit()))
-	return pageSource[*pb.Cycle]{group: shard.number, read: func(
+	return pageSource[*pb.Cycle]{group: shard.Number, read: func(
 		ctx context.Context, token []byte,
 	) ([]*pb.Cycle, []byte, *pb.Error) {
 		query := &pb.CoordinatorQuery{}
@@ -140,7 +143,7 @@ func (g *Gateway) newCycleSource(
 				},
 			}
 		}
-		result, err := shard.executeQuery(ctx, query)
+		result, err := shard.ExecuteQuery(ctx, query)
 		cycles := g.completeCycleList(ctx, shard, result.Cycles)
 		return slices.DeleteFunc(cycles, func(cycle *pb.Cycle) bool {
 			return selection == selectInFlight && cycle.Status.IsFinal()
@@ -150,16 +153,16 @@ func (g *Gateway) newCycleSource(
 
 // completeCycleList ignores the deadline of ctx, which one unreachable ledger would exhaust with allow_partial.
 // Each call of CompleteList to a group has its own timeout.
-func (g *Gateway) completeCycleList(ctx context.Context, shard *shardGroup, cycles []*pb.Cycle) []*pb.Cycle {
-	return g.newResolver(g.ledgers).CompleteList(context.WithoutCancel(ctx), int(shard.number), cycles)
+func (g *Gateway) completeCycleList(ctx context.Context, shard *groupclient.Shard, cycles []*pb.Cycle) []*pb.Cycle {
+	return g.newResolver(g.groups.Ledgers).CompleteList(context.WithoutCancel(ctx), int(shard.Number), cycles)
 }
 
 // readUnconfirmedCycles reads a page of unconfirmed cycles, and then their outcomes, which it filters by status.
 // A cycle whose outcome has expired from history has no status.
 func readUnconfirmedCycles(
-	ctx context.Context, shard *shardGroup, status pb.CycleStatus, query *pb.InFlightCyclesQuery,
+	ctx context.Context, shard *groupclient.Shard, status pb.CycleStatus, query *pb.InFlightCyclesQuery,
 ) (cycles []*pb.Cycle, nextToken []byte, err *pb.Error) {
-	listed, err := shard.executeQuery(ctx, &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_InFlight{InFlight: query}})
+	listed, err := shard.ExecuteQuery(ctx, &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_InFlight{InFlight: query}})
 	if err != nil || len(listed.Cycles) == 0 {
 		return nil, nil, err
 	}
@@ -167,7 +170,7 @@ func readUnconfirmedCycles(
 	for _, cycle := range listed.Cycles {
 		lookup.SubmissionIds = append(lookup.SubmissionIds, cycle.SubmissionId)
 	}
-	outcomes, err := shard.executeQuery(ctx, &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Cycles{Cycles: lookup}})
+	outcomes, err := shard.ExecuteQuery(ctx, &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Cycles{Cycles: lookup}})
 	if err != nil {
 		return nil, nil, err
 	}

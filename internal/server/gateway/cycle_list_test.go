@@ -67,20 +67,18 @@ func answerAsShardWithoutLedger2(payload []byte) pb.Marshaler {
 
 // newGatewayWithoutLedger2 returns a gateway whose ledger 1 has recorded two refunds, and whose shard 2 is unreachable.
 func newGatewayWithoutLedger2(t *testing.T) *Gateway {
-	connectGroup := func(kind string, index int, link grpc.ClientConnInterface) group {
-		client := replica.NewClient(replica.ClientConfig{Group: kind, Members: []grpc.ClientConnInterface{link}})
+	connectGroup := func(link grpc.ClientConnInterface) *replica.Client {
+		client := replica.NewClient(replica.ClientConfig{Group: "stub", Members: []grpc.ClientConnInterface{link}})
 		t.Cleanup(client.Close)
-		return newGroup(kind, index, client)
+		return client
 	}
 	unreachable, recorder := slowLink{roundTrip: time.Hour, transferTime: time.Hour}, stubbedGroup{}
 	recorder.answerQuery = func([]byte) pb.Marshaler {
 		return &pb.LedgerQueryResult{Refunds: []*pb.RefundRecord{{CycleId: "logged"}, {CycleId: "recorded"}}}
 	}
-	ledgers := []*ledgerGroup{{group: connectGroup("ledger", 0, recorder)}, {group: connectGroup("ledger", 1, unreachable)}}
-	shards := []*shardGroup{
-		{connectGroup("shard", 0, stubbedGroup{answerQuery: answerAsShardWithoutLedger2})}, {connectGroup("shard", 1, unreachable)},
-	}
-	return &Gateway{ledgers: ledgers, knownLedgers: ledgers, shards: shards, config: Config{Cluster: &config.Cluster{}}}
+	groups := newTestCluster([]*replica.Client{connectGroup(recorder), connectGroup(unreachable)},
+		connectGroup(stubbedGroup{answerQuery: answerAsShardWithoutLedger2}), connectGroup(unreachable))
+	return &Gateway{groups: groups, config: Config{Cluster: &config.Cluster{}}}
 }
 
 func TestRecordedRefundIsInTheFilteredLists(t *testing.T) {

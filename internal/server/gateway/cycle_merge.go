@@ -7,6 +7,9 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/base/concurrent"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -17,7 +20,7 @@ var ascendingTokenPrefix = []byte{0}
 // shardScan is one shard's input to a page of outcomes in order of finish time: ascending for selectFinished,
 // and otherwise descending.
 type shardScan struct {
-	shard *shardGroup
+	shard *groupclient.Shard
 	// token is the shard's position of result.Cycles[0].
 	token       []byte
 	result      *pb.CoordinatorQueryResult
@@ -26,7 +29,7 @@ type shardScan struct {
 }
 
 // openScans returns a scan for each shard that has a position in token, or for every shard on the first page.
-func openScans(shards []*shardGroup, token []byte) (scans []*shardScan) {
+func openScans(shards []*groupclient.Shard, token []byte) (scans []*shardScan) {
 	positions := map[uint64][]byte{}
 	for len(token) > 0 {
 		number, numberSize := protowire.ConsumeVarint(token)
@@ -34,7 +37,7 @@ func openScans(shards []*shardGroup, token []byte) (scans []*shardScan) {
 		positions[number], token = position, token[numberSize+positionSize:]
 	}
 	for _, shard := range shards {
-		if position, found := positions[uint64(shard.number)]; found || len(positions) == 0 {
+		if position, found := positions[uint64(shard.Number)]; found || len(positions) == 0 {
 			scans = append(scans, &shardScan{shard: shard, token: position})
 		}
 	}
@@ -55,7 +58,7 @@ func (s *shardScan) readCycles(ctx context.Context, request *pb.ListCyclesReques
 			Participant: request.Participant, Status: request.Status, Limit: uint32(limit), PageToken: s.token,
 		}}
 	}
-	s.result, s.err = s.shard.executeQuery(ctx, query)
+	s.result, s.err = s.shard.ExecuteQuery(ctx, query)
 	if s.err == nil && len(s.token) == 0 {
 		// Later pages of a descending list must exclude the outcomes that follow this read.
 		// An ascending list ignores StartCursor, and reads this token as the shard's start.
@@ -101,7 +104,7 @@ func (s *shardScan) advanceToken(ctx context.Context, request *pb.ListCyclesRequ
 		// If the first outcome has expired since, this read ends after outcomes that the page does not have.
 		if cycles := s.result.Cycles; request.Selection == selectFinished && len(cycles) > 0 &&
 			cycles[0].SubmissionId != firstID {
-			return pb.NewError(codeUnavailable, "outcomes of shard=%d expired while the page was read", s.shard.number)
+			return pb.NewError(apierror.Unavailable, "outcomes of shard=%d expired while the page was read", s.shard.Number)
 		}
 	}
 	s.token = s.result.NextPageToken
@@ -110,22 +113,22 @@ func (s *shardScan) advanceToken(ctx context.Context, request *pb.ListCyclesRequ
 
 // mergeCycles merges the shards' outcomes from token on into one page, and returns the scans that it read.
 func mergeCycles(
-	ctx context.Context, shards []*shardGroup, request *pb.ListCyclesRequest, token []byte,
+	ctx context.Context, shards []*groupclient.Shard, request *pb.ListCyclesRequest, token []byte,
 ) (merged page[*pb.Cycle], scans []*shardScan, err *pb.Error) {
 	isAscending := request.Selection == selectFinished
 	if isAscending && len(token) > 0 {
 		var hasPrefix bool
 		if token, hasPrefix = bytes.CutPrefix(token, ascendingTokenPrefix); !hasPrefix {
-			return merged, nil, pb.NewError(codeInvalidArgument, "page_token is of a list of one shard; start again")
+			return merged, nil, pb.NewError(apierror.InvalidArgument, "page_token is of a list of one shard; start again")
 		}
 	}
 	scans = openScans(shards, token)
-	mapConcurrently(scans, func(scan *shardScan) *pb.Error {
+	concurrent.MapItems(scans, func(scan *shardScan) *pb.Error {
 		return scan.readCycles(ctx, request, pb.GetPageSize(request.Limit))
 	})
 	for _, scan := range scans {
 		answer := sourceAnswer[*pb.Cycle]{err: scan.err}
-		if err := merged.addAnswer(scan.shard.number, answer, request.AllowPartial); err != nil {
+		if err := merged.addAnswer(scan.shard.Number, answer, request.AllowPartial); err != nil {
 			return merged, nil, err
 		}
 	}
@@ -147,7 +150,7 @@ func getNextScanPosition(
 ) (*pagePosition, *pb.Error) {
 	reachable := slices.DeleteFunc(slices.Clone(scans), func(scan *shardScan) bool { return scan.err != nil })
 	advanceToken := func(scan *shardScan) *pb.Error { return scan.advanceToken(ctx, request) }
-	if err := getFirstError(mapConcurrently(reachable, advanceToken)...); err != nil {
+	if err := apierror.GetFirst(concurrent.MapItems(reachable, advanceToken)...); err != nil {
 		return nil, err
 	}
 	if !slices.ContainsFunc(reachable, func(scan *shardScan) bool { return len(scan.token) > 0 }) {
@@ -159,7 +162,7 @@ func getNextScanPosition(
 	}
 	for _, scan := range scans {
 		if scan.err != nil || len(scan.token) > 0 {
-			next.token = protowire.AppendBytes(protowire.AppendVarint(next.token, uint64(scan.shard.number)),
+			next.token = protowire.AppendBytes(protowire.AppendVarint(next.token, uint64(scan.shard.Number)),
 				scan.token)
 		}
 	}

@@ -7,7 +7,9 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -33,7 +35,7 @@ func (g *Gateway) WatchCycle(
 	var lastSent *pb.Cycle
 	for answeredAt := time.Now(); ; {
 		cycle, err := g.getVisibleCycle(ctx, request)
-		if err = getFirstError(getTokenEnd(ctx), err); err == nil {
+		if err = apierror.GetFirst(access.GetTokenEnd(ctx), err); err == nil {
 			answeredAt = time.Now()
 		} else if lastSent == nil || !err.Retryable || time.Since(answeredAt) > watchSilenceTimeout {
 			return err
@@ -53,7 +55,7 @@ func (g *Gateway) WatchCycle(
 // getVisibleCycle reports another party's cycle exactly as it does an unknown one.
 func (g *Gateway) getVisibleCycle(ctx context.Context, request *pb.GetCycleRequest) (*pb.Cycle, *pb.Error) {
 	if (request.SubmissionId == "") == (request.CycleId == "") {
-		return nil, pb.NewError(codeInvalidArgument, "expected exactly one of submission_id and cycle_id")
+		return nil, pb.NewError(apierror.InvalidArgument, "expected exactly one of submission_id and cycle_id")
 	}
 	findCycle, field, id := g.findBySubmissionID, "submission_id", request.SubmissionId
 	if id == "" {
@@ -67,12 +69,12 @@ func (g *Gateway) getVisibleCycle(ctx context.Context, request *pb.GetCycleReque
 	switch {
 	case err != nil:
 		return nil, err
-	case cycle != nil && getCaller(ctx).redactCycle(cycle):
+	case cycle != nil && redactCycle(access.GetCaller(ctx), cycle):
 		return cycle, nil
 	case isConclusive:
-		return nil, pb.NewError(codeNotFound, "no cycle has %s=%q", field, id)
+		return nil, pb.NewError(apierror.NotFound, "no cycle has %s=%q", field, id)
 	}
-	return nil, pb.NewError(codeUnavailable,
+	return nil, pb.NewError(apierror.Unavailable,
 		"a coordinator shard or a ledger did not answer, and no other has a cycle with %s=%q", field, id)
 }
 
@@ -83,7 +85,7 @@ func (g *Gateway) findBySubmissionID(
 ) (cycle *pb.Cycle, isConclusive bool, err *pb.Error) {
 	err = swap.ValidateID("submission_id", submissionID)
 	if err == nil {
-		cycle, isConclusive = g.newResolver(g.listLedgers()).FindBySubmissionID(ctx, submissionID)
+		cycle, isConclusive = g.newResolver(g.groups.ListLedgers()).FindBySubmissionID(ctx, submissionID)
 	}
 	return cycle, isConclusive, err
 }
@@ -93,7 +95,7 @@ func (g *Gateway) findByCycleID(
 ) (cycle *pb.Cycle, isConclusive bool, err *pb.Error) {
 	hashlock, err := swap.ParseCycleID(cycleID)
 	if err == nil {
-		cycle, isConclusive = g.newResolver(g.listLedgers()).FindByHashlock(ctx, hashlock)
+		cycle, isConclusive = g.newResolver(g.groups.ListLedgers()).FindByHashlock(ctx, hashlock)
 	}
 	return cycle, isConclusive, err
 }

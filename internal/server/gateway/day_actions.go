@@ -7,6 +7,8 @@ import (
 
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -20,7 +22,7 @@ func (g *Gateway) recordDayActionsPeriodically(ctx context.Context) {
 
 func (g *Gateway) readLatestDay(ctx context.Context) (*pb.LedgerQueryResult, *pb.Error) {
 	query := &pb.LedgerQuery_Day{Day: &pb.DayQuery{Kind: &pb.DayQuery_StateFromDate{StateFromDate: math.MaxUint32}}}
-	return g.ledgers[0].executeQuery(ctx, &pb.LedgerQuery{Kind: query})
+	return g.groups.Ledgers[0].ExecuteQuery(ctx, &pb.LedgerQuery{Kind: query})
 }
 
 // recordDayActions moves the closes and schedules that ledger 1 keeps into the registry. After an error they stay on
@@ -34,7 +36,7 @@ func (g *Gateway) recordDayActions(ctx context.Context, newAction *pb.OperatorAc
 	if newAction != nil && state.GetLastActionBatchId() == 0 {
 		// Ledger 1 keeps no action until all of its members are upgraded.
 		now := time.Now()
-		newAction.TimeMs, newAction.Actor = now.UnixMilli(), describeOperator(ctx)
+		newAction.TimeMs, newAction.Actor = now.UnixMilli(), access.DescribeOperator(ctx)
 		batch := &pb.ActionBatch{BatchId: uint64(now.UnixNano()), Actions: []*pb.OperatorAction{newAction}}
 		if g.sendActions(ctx, batch) != nil {
 			g.actions.addBatch(batch)
@@ -47,7 +49,7 @@ func (g *Gateway) recordDayActions(ctx context.Context, newAction *pb.OperatorAc
 		kind := &pb.DayCommand_ConfirmActions{ConfirmActions: batch.BatchId}
 		confirmation := pb.NewDayCommand(&pb.DayCommand{Kind: kind})
 		// No caller waits for the commit, because recording an action again changes nothing.
-		g.ledgers[0].submitBatch(encodeCommands(wire.Actor{}, confirmation), 1, replica.PriorityHigh,
+		g.groups.Ledgers[0].SubmitBatch(groupclient.EncodeCommands(wire.Actor{}, confirmation), 1, replica.PriorityHigh,
 			func(*pb.LedgerResponse) {})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/settlement/archive"
 	"github.com/cervane/cervane/internal/settlement/closing"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -95,7 +96,7 @@ func (a *dayArchive) readRange(
 		response.Content = append(response.Content, result.Day.GetContent()...)
 	}
 	if offset > totalBytes {
-		return nil, pb.NewError(codeInvalidArgument, "offset=%d, expected at most %d", offset, totalBytes)
+		return nil, pb.NewError(apierror.InvalidArgument, "offset=%d, expected at most %d", offset, totalBytes)
 	}
 	if end := offset + uint64(len(response.Content)); end < totalBytes {
 		response.NextOffset = end
@@ -113,7 +114,7 @@ func (a *dayArchive) findLocations(
 			return nil, err
 		}
 		if blockNumber >= len(index.Blocks) {
-			return nil, pb.NewError(codeNotFound, "block=%d, expected less than %d", blockNumber, len(index.Blocks))
+			return nil, pb.NewError(apierror.NotFound, "block=%d, expected less than %d", blockNumber, len(index.Blocks))
 		}
 		return []*pb.ArchiveLocation{index.Blocks[blockNumber].Location}, nil
 	}
@@ -129,7 +130,7 @@ func (a *dayArchive) findLocations(
 
 // listSeals returns the seal of each ledger of a closed day.
 func (a *dayArchive) listSeals(ctx context.Context, dateText string) (seals []*pb.DaySeal, err *pb.Error) {
-	date, err := parseRequiredDate("date", dateText)
+	date, err := apierror.ParseRequiredDate("date", dateText)
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +140,7 @@ func (a *dayArchive) listSeals(ctx context.Context, dateText string) (seals []*p
 	}
 	position := slices.IndexFunc(days, func(day *pb.BusinessDay) bool { return day.Date == dateText })
 	if position < 0 {
-		return nil, pb.NewError(codeNotFound, "date=%s is not a closed day", dateText)
+		return nil, pb.NewError(apierror.NotFound, "date=%s is not a closed day", dateText)
 	}
 	for index := range days[position].Ledgers {
 		seals = append(seals, calendar.States[index].FindDay(date).Seal)
@@ -172,7 +173,7 @@ func convertArchiveError(err error) *pb.Error {
 	if rejection, isRejection := errors.AsType[*pb.Error](err); isRejection || err == nil {
 		return rejection
 	}
-	return pb.NewError(codeInternal, "read the archive: %v", err)
+	return pb.NewError(apierror.Internal, "read the archive: %v", err)
 }
 
 // GetArchiveBlock implements ClearingService.
@@ -208,7 +209,7 @@ func (g *Gateway) GetArchiveSignature(
 	}
 	signature, certificate, err := g.config.SignContent(digests)
 	if err != nil {
-		return nil, pb.NewError(codeInternal, "sign the digests of date=%s: %v", request.Date, err)
+		return nil, pb.NewError(apierror.Internal, "sign the digests of date=%s: %v", request.Date, err)
 	}
 	return &pb.ArchiveSignature{Digests: digests, Signature: signature, Certificate: certificate}, nil
 }

@@ -3,14 +3,16 @@ package gateway
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/closing"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -31,13 +33,13 @@ type closingEnvironment struct {
 }
 
 func (e closingEnvironment) ListLedgers() (ledgers []*pb.LedgerDescription) {
-	for _, ledger := range e.gateway.listLedgers() {
-		ledgers = append(ledgers, e.gateway.describeLedger(ledger))
+	for _, ledger := range e.gateway.groups.ListLedgers() {
+		ledgers = append(ledgers, e.gateway.groups.DescribeLedger(ledger))
 	}
 	return ledgers
 }
 
-func (e closingEnvironment) GetShardCount() int { return len(e.gateway.shards) }
+func (e closingEnvironment) GetShardCount() int { return len(e.gateway.groups.Shards) }
 
 func (closingEnvironment) RunConcurrently(taskCount, limit int, run func(index int)) {
 	outcomeEnvironment{}.RunConcurrently(taskCount, limit, run)
@@ -46,45 +48,39 @@ func (closingEnvironment) RunConcurrently(taskCount, limit int, run func(index i
 func (e closingEnvironment) QueryLedger(
 	ctx context.Context, number uint32, query *pb.LedgerQuery,
 ) (*pb.LedgerQueryResult, *pb.Error) {
-	ledger, err := e.gateway.getLedger(number)
+	ledger, err := e.gateway.groups.GetLedger(number)
 	if err != nil {
 		return nil, err
 	}
 	if query.GetObligations() == nil && query.GetAccounts() == nil && query.GetDay().GetJournal() == nil {
-		return ledger.executeQuery(ctx, query)
+		return ledger.ExecuteQuery(ctx, query)
 	}
-	runPageQuery := func(ctx context.Context, query pb.Marshaler, result queryResult) *pb.Error {
-		// A page waits for the ledger's other scans, and its failure restarts the whole read. So no probe ends it.
-		ctx, cancel := limitLongRead(ctx, new(atomic.Bool), func(context.Context) bool { return true })
-		defer cancel()
-		return ledger.runLimitedQuery(ctx, ctx, query, result)
-	}
-	return ledger.runRecheckedQuery(ctx, query, runPageQuery)
+	return ledger.ExecutePageQuery(ctx, query)
 }
 
 func (e closingEnvironment) ExecuteOnLedger(
 	ctx context.Context, number uint32, command *pb.LedgerCommand,
 ) (*pb.LedgerResult, *pb.Error) {
-	ledger, err := e.gateway.getLedger(number)
+	ledger, err := e.gateway.groups.GetLedger(number)
 	if err != nil {
 		return nil, err
 	}
-	result := ledger.executeCommand(ctx, command)
+	result := ledger.ExecuteCommand(ctx, command)
 	return result, result.Error
 }
 
 func (e closingEnvironment) QueryShard(
 	ctx context.Context, shard int, query *pb.CoordinatorQuery,
 ) (*pb.CoordinatorQueryResult, *pb.Error) {
-	return e.gateway.shards[shard-1].executeQuery(ctx, query)
+	return e.gateway.groups.Shards[shard-1].ExecuteQuery(ctx, query)
 }
 
 func (e closingEnvironment) ExecuteOnShard(ctx context.Context, number int, request *pb.CoordinatorRequest) *pb.Error {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, groupclient.QueryTimeout)
 	defer cancel()
-	shard, response := e.gateway.shards[number-1], &pb.CoordinatorResponse{}
-	reply, err := shard.client.Execute(ctx, pb.Encode(request), replica.PriorityHigh)
-	return getFirstError(shard.decodeReply(reply, err, response), response.Error)
+	shard, response := e.gateway.groups.Shards[number-1], &pb.CoordinatorResponse{}
+	reply, err := shard.Client.Execute(ctx, pb.Encode(request), replica.PriorityHigh)
+	return apierror.GetFirst(shard.DecodeReply(reply, err, response), response.Error)
 }
 
 // advanceClosesPeriodically returns when ctx ends.
@@ -143,11 +139,11 @@ func (g *Gateway) repeatCloseStep(
 
 // CloseDay implements ClearingService.
 func (g *Gateway) CloseDay(ctx context.Context, request *pb.CloseDayRequest) (*pb.BusinessDay, error) {
-	date, err := parseRequiredDate("date", request.Date)
+	date, err := apierror.ParseRequiredDate("date", request.Date)
 	if err != nil {
 		return nil, err
 	}
-	begun := &pb.LedgerDay{Date: date, PayDue: request.PayDue, Actor: describeOperator(ctx)}
+	begun := &pb.LedgerDay{Date: date, PayDue: request.PayDue, Actor: access.DescribeOperator(ctx)}
 	isNew, err := closing.BeginClose(ctx, closingEnvironment{g}, begun)
 	if err != nil {
 		return nil, err
@@ -166,13 +162,6 @@ func (g *Gateway) CloseDay(ctx context.Context, request *pb.CloseDayRequest) (*p
 	return day, nil
 }
 
-func parseRequiredDate(field, text string) (uint32, *pb.Error) {
-	if text == "" {
-		return 0, pb.NewError(codeInvalidArgument, "%s is empty, expected a date as YYYY-MM-DD", field)
-	}
-	return swap.ParseDate(field, text)
-}
-
 // ListDays implements ClearingService.
 func (g *Gateway) ListDays(ctx context.Context, request *pb.ListDaysRequest) (*pb.ListDaysResponse, error) {
 	fromDate, err := swap.ParseDate("from_date", request.FromDate)
@@ -187,7 +176,7 @@ func (g *Gateway) ListDays(ctx context.Context, request *pb.ListDaysRequest) (*p
 	if pageSize := min(pb.GetPageSize(request.Limit), maxListedDays); len(response.Days) > pageSize {
 		response.Days, response.NextFromDate = response.Days[:pageSize], response.Days[pageSize].Date
 	}
-	if !getCaller(ctx).seesEverything() {
+	if !access.GetCaller(ctx).SeesEverything() {
 		for _, day := range response.Days {
 			for _, ledger := range day.Ledgers {
 				ledger.Totals, ledger.IndexSha256 = nil, ""
@@ -201,7 +190,7 @@ func (g *Gateway) ListDays(ctx context.Context, request *pb.ListDaysRequest) (*p
 func (g *Gateway) SetCloseSchedule(
 	ctx context.Context, request *pb.SetCloseScheduleRequest,
 ) (*pb.SetCloseScheduleResponse, error) {
-	err := getFirstError(swap.ValidateNewID("request_id", request.RequestId),
+	err := apierror.GetFirst(swap.ValidateNewID("request_id", request.RequestId),
 		closing.ValidateSchedule(request.Schedule))
 	if err != nil {
 		return nil, err
@@ -214,7 +203,7 @@ func (g *Gateway) SetCloseSchedule(
 	command := pb.NewDayCommand(&pb.DayCommand{
 		Kind: &pb.DayCommand_SetSchedule{SetSchedule: request}, StoresAction: latest.Day.GetCanStoreActions(),
 	})
-	result := g.ledgers[0].executeCommand(ctx, command)
+	result := g.groups.Ledgers[0].ExecuteCommand(ctx, command)
 	if result.Error != nil {
 		return nil, result.Error
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -17,7 +18,7 @@ func TestPagesOfACloseCrossASlowLink(t *testing.T) {
 		"journal":     newDayQuery(&pb.DayQuery{Kind: &pb.DayQuery_Journal{Journal: &pb.JournalRange{}}}),
 		"archive":     newDayQuery(&pb.DayQuery{Kind: &pb.DayQuery_Archive{Archive: &pb.ArchiveLocation{}}}),
 	} {
-		link := slowLink{transferTime: 2 * maxLongReadDuration}
+		link := slowLink{transferTime: 2 * groupclient.MaxLongReadDuration}
 		if err := runOnSlowLink(t, link, func(ctx context.Context, g *Gateway) *pb.Error {
 			_, err := closingEnvironment{g}.QueryLedger(ctx, 1, query)
 			return err

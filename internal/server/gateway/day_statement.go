@@ -6,7 +6,9 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/api/statement"
+	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/settlement/archive"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -41,9 +43,9 @@ func (g *Gateway) GetDayStatement(
 	page := &statementPage{renderer: statement.GetRenderer(request.Format), hasHeader: start.token != nil}
 	var formatError *pb.Error
 	if page.renderer == nil && request.Format != pb.StatementFormat_STATEMENT_FORMAT_UNSPECIFIED {
-		formatError = pb.NewError(codeInvalidArgument, "format=%d is not a StatementFormat", request.Format)
+		formatError = pb.NewError(apierror.InvalidArgument, "format=%d is not a StatementFormat", request.Format)
 	}
-	err := getFirstError(tokenError, formatError, getCaller(ctx).resolveOwner("participant", &request.Participant))
+	err := apierror.GetFirst(tokenError, formatError, access.GetCaller(ctx).ResolveOwner("participant", &request.Participant))
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +83,7 @@ func (g *Gateway) selectClosedDays(
 ) ([]*pb.BusinessDay, *pb.Error) {
 	_, fromError := swap.ParseDate("from_date", request.FromDate)
 	_, throughError := swap.ParseDate("through_date", request.ThroughDate)
-	if err := getFirstError(fromError, throughError); err != nil {
+	if err := apierror.GetFirst(fromError, throughError); err != nil {
 		return nil, err
 	}
 	request.ThroughDate = cmp.Or(request.ThroughDate, request.FromDate)
@@ -111,7 +113,7 @@ func (g *Gateway) fillStatementPage(
 	outcomeEnvironment{}.RunConcurrently(len(indexes), len(indexes), func(index int) {
 		indexes[index], errs[index] = g.archive.getIndex(ctx, day.Date, uint32(index+1))
 	})
-	if err := getFirstError(errs...); err != nil {
+	if err := apierror.GetFirst(errs...); err != nil {
 		return position, err
 	}
 	var blocks []archive.Block
@@ -135,7 +137,7 @@ func (g *Gateway) fillStatementPage(
 		errs[index] = convertArchiveError(err)
 	})
 	for index := 0; index < len(selected) && page.byteCount < statementPageBytes; index++ {
-		if err := getFirstError(errs[index], page.addParts(parts[index])); err != nil {
+		if err := apierror.GetFirst(errs[index], page.addParts(parts[index])); err != nil {
 			return position, err
 		}
 		position.blockIndex++

@@ -142,7 +142,7 @@ func TestCloseOfDayScope(t *testing.T) {
 		"archive":   getError(mallory.ReadArchive(ctx, "2026-03-02", 1, 0)),
 		"statement": getError(mallory.GetDayStatement(ctx, &pb.GetDayStatementRequest{Participant: "alice"})),
 	} {
-		t.Run(name, func(t *testing.T) { expectError(t, err, codePermissionDenied) })
+		t.Run(name, func(t *testing.T) { expectError(t, err, PermissionDenied) })
 	}
 	response, err := mallory.ListDays(ctx, &pb.ListDaysRequest{})
 	requireNoError(t, err)
@@ -154,8 +154,8 @@ func TestCloseOfDayScope(t *testing.T) {
 	if len(statement.Accounts) != 1 || statement.Accounts[0].Participant != "mallory" {
 		t.Errorf("GetDayStatement = {%v}, expected only the caller's account", statement)
 	}
-	expectError(t, getError(f.operator.ReadArchive(ctx, "2026-03-02", 1, 1)), codeNotFound, "block=1")
-	expectError(t, getError(f.operator.ReadArchive(ctx, "2026-03-03", 1, 0)), codeNotFound, "not a closed day")
+	expectError(t, getError(f.operator.ReadArchive(ctx, "2026-03-02", 1, 1)), NotFound, "block=1")
+	expectError(t, getError(f.operator.ReadArchive(ctx, "2026-03-03", 1, 0)), NotFound, "not a closed day")
 	expectError(t, getError(f.operator.ReadArchive(ctx, "2026-03-02", 0, 0)), pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER)
 }
 

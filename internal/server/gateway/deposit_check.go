@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 
+	"github.com/cervane/cervane/internal/base/concurrent"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -25,18 +27,18 @@ func (p *writePlan) checkDeposits(ctx context.Context) {
 			query.Deposits = append(query.Deposits, transfer)
 		}
 	}
-	mapConcurrently(gateway.ledgers, func(ledger *ledgerGroup) struct{} {
-		ledger.checkDeposits(ctx, &queries[ledger.number-1], newMembers[ledger.number-1])
+	concurrent.MapItems(gateway.groups.Ledgers, func(ledger *groupclient.Ledger) struct{} {
+		checkDeposits(ctx, ledger, &queries[ledger.Number-1], newMembers[ledger.Number-1])
 		return struct{}{}
 	})
 }
 
 // checkDeposits updates writes, which is keyed by the index in query.
-func (l *ledgerGroup) checkDeposits(ctx context.Context, query *pb.DepositsQuery, writes map[int]*deferredWrite) {
+func checkDeposits(ctx context.Context, l *groupclient.Ledger, query *pb.DepositsQuery, writes map[int]*deferredWrite) {
 	if len(writes) == 0 {
 		return
 	}
-	results := l.runChecks(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Deposits{Deposits: query}}, len(query.Deposits))
+	results := l.RunChecks(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Deposits{Deposits: query}}, len(query.Deposits))
 	for index, write := range writes {
 		write.applyCheck(results[index])
 	}

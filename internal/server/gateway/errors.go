@@ -9,45 +9,9 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/cervane/cervane/internal/api/contract"
+	"github.com/cervane/cervane/internal/server/access"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
-
-const (
-	codeBatchTooLarge    = pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE
-	codeCursorExpired    = pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED
-	codeIDConflict       = pb.ErrorCode_ERROR_CODE_ID_CONFLICT
-	codeInternal         = pb.ErrorCode_ERROR_CODE_INTERNAL
-	codeInvalidArgument  = pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
-	codeNotFound         = pb.ErrorCode_ERROR_CODE_NOT_FOUND
-	codeOverloaded       = pb.ErrorCode_ERROR_CODE_OVERLOADED
-	codePermissionDenied = pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED
-	codeRateLimited      = pb.ErrorCode_ERROR_CODE_RATE_LIMITED
-	codeUnauthenticated  = pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED
-	codeUnavailable      = pb.ErrorCode_ERROR_CODE_UNAVAILABLE
-)
-
-// addItemContext returns err with the position of the batch item that caused it.
-func addItemContext(err *pb.Error, field string, index int) *pb.Error {
-	return pb.NewError(err.Code, "%s[%d]: %s", field, index, err.Message)
-}
-
-// getFirstError returns the first of errs that is not nil.
-func getFirstError(errs ...*pb.Error) *pb.Error {
-	for _, err := range errs {
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// ensureRetryable turns a failure to get a write's verdict into UNAVAILABLE, unless it is retryable already.
-func ensureRetryable(err *pb.Error) *pb.Error {
-	if err == nil || err.Retryable {
-		return err
-	}
-	return pb.NewError(codeUnavailable, "%s", err.Message)
-}
 
 // resultInterceptor admits each unary call, encodes the error of each call and counts the call.
 type resultInterceptor struct {
@@ -62,8 +26,8 @@ func (i resultInterceptor) WrapUnary(call connect.UnaryFunc) connect.UnaryFunc {
 			return nil, i.finishCall(ctx, request.Spec().Procedure, err)
 		}
 		response, err := call(ctx, request)
-		if tokenEnd := getTokenEnd(ctx); tokenEnd != nil && isReadOnly(method) {
-			// A partial response would report the ledgers that recheckReader has withheld as unreachable.
+		if tokenEnd := access.GetTokenEnd(ctx); tokenEnd != nil && access.IsReadOnly(method) {
+			// A partial response would report the ledgers that RecheckReader has withheld as unreachable.
 			response, err = nil, tokenEnd
 		}
 		i.metrics.observeDuration(request.Spec().Procedure, time.Since(start))
@@ -74,8 +38,8 @@ func (i resultInterceptor) WrapUnary(call connect.UnaryFunc) connect.UnaryFunc {
 // admitRequest runs after the request has been read, during which its token may have ended.
 func (i resultInterceptor) admitRequest(ctx context.Context, method string) *pb.Error {
 	// RevokeToken passes the gate by itself, because it has a local effect even if the gate refuses it.
-	if isReadOnly(method) || method == "RevokeToken" {
-		return getTokenEnd(ctx)
+	if access.IsReadOnly(method) || method == "RevokeToken" {
+		return access.GetTokenEnd(ctx)
 	}
 	return (&revocationGate{tokens: i.tokens}).admitWrites(ctx)
 }
@@ -99,7 +63,7 @@ func (i resultInterceptor) finishCall(ctx context.Context, procedure string, err
 	}
 	if ctx.Err() != nil {
 		// The cause is the token's end, the gateway's shutdown or the client's own doing.
-		err = explainInterruption(ctx, path.Base(procedure), err)
+		err = access.ExplainInterruption(ctx, path.Base(procedure), err)
 	}
 	apiError, found := errors.AsType[*pb.Error](err)
 	if !found {

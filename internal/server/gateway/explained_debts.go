@@ -4,13 +4,14 @@ import (
 	"context"
 	"sync"
 
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // completeRemainders raises the remainder of each of hops to its ledger's figure, because a finder knows only the
-// oldest swap.MaxAllocations debts of a pair. A hop whose ledger does not answer within probeTimeout stays as it is.
+// oldest swap.MaxAllocations debts of a pair. A hop whose ledger does not answer within ProbeTimeout stays as it is.
 func (g *Gateway) completeRemainders(ctx context.Context, hops []*pb.ExplainedHop) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, groupclient.ProbeTimeout)
 	defer cancel()
 	var queries sync.WaitGroup
 	for _, hop := range hops {
@@ -21,12 +22,12 @@ func (g *Gateway) completeRemainders(ctx context.Context, hops []*pb.ExplainedHo
 
 // readPairRemainder returns the due debts of hop less those that are held or reserved, or 0 without an answer.
 func (g *Gateway) readPairRemainder(ctx context.Context, hop *pb.ExplainedHop) int64 {
-	ledger, err := g.getLedger(hop.Ledger)
+	ledger, err := g.groups.GetLedger(hop.Ledger)
 	if err != nil {
 		return 0
 	}
 	query := &pb.PositionsQuery{Participant: hop.Payer, ByCounterparty: true, PageToken: []byte(hop.Payee), Limit: 1}
-	result, err := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Positions{Positions: query}})
+	result, err := ledger.ExecuteQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Positions{Positions: query}})
 	if err != nil || len(result.CounterpartyPositions) == 0 ||
 		result.CounterpartyPositions[0].Counterparty != hop.Payee {
 		return 0

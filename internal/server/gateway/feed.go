@@ -4,9 +4,11 @@ import (
 	"context"
 	"sync"
 
+	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/journal"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -15,14 +17,27 @@ import (
 // then catches up from the ledger's history, so nothing is lost (S10).
 const maxListenerBytes = 512 << 10
 
+// maxHeldPages bounds the pages of events that have been read and not yet sent.
+const maxHeldPages = 8
+
 // eventFeed shares one subscription to a ledger among all participant streams,
 // and holds it only while there is one.
 type eventFeed struct {
-	ledger *ledgerGroup
+	ledger *groupclient.Ledger
+	// heldPages has maxHeldPages slots for each caller and participant.
+	heldPages *concurrent.KeyedSemaphore
 
 	mutex sync.Mutex
 	// current is nil while there is no listener.
 	current *feedSubscription
+}
+
+// eventFeeds holds the eventFeed of each ledger.
+type eventFeeds struct{ byLedger sync.Map }
+
+func (f *eventFeeds) getFeed(ledger *groupclient.Ledger) *eventFeed {
+	feed, _ := f.byLedger.LoadOrStore(ledger.Number, newEventFeed(ledger))
+	return feed.(*eventFeed)
 }
 
 // feedSubscription is guarded by its feed's mutex.
@@ -49,7 +64,9 @@ type feedListener struct {
 	isDropped bool
 }
 
-func newEventFeed(ledger *ledgerGroup) *eventFeed { return &eventFeed{ledger: ledger} }
+func newEventFeed(ledger *groupclient.Ledger) *eventFeed {
+	return &eventFeed{ledger: ledger, heldPages: concurrent.NewKeyedSemaphore(maxHeldPages)}
+}
 
 // addListener returns a listener, which the caller closes. Once its
 // subscription has started, it gets every event that commits from then on.
@@ -78,7 +95,7 @@ func (f *eventFeed) runSubscription(ctx context.Context, subscription *feedSubsc
 	defer markStarted()
 	var renderer journal.Renderer
 	handleRecord := func(cursor uint64, timeMS int64, record []byte) error {
-		err := f.ledger.names.PrepareRenderer(ctx, &renderer, record)
+		err := f.ledger.Names.PrepareRenderer(ctx, &renderer, record)
 		if err == nil {
 			err = f.distributeEvents(subscription, &renderer, cursor, timeMS, record)
 		}
@@ -88,7 +105,7 @@ func (f *eventFeed) runSubscription(ctx context.Context, subscription *feedSubsc
 		return err
 	}
 	// Whatever ends the subscription, its listeners recover from the ledger's history.
-	_ = f.ledger.client.Subscribe(ctx, machine.StreamEvents, replica.CursorTip, handleRecord)
+	_ = f.ledger.Client.Subscribe(ctx, machine.StreamEvents, replica.CursorTip, handleRecord)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, listeners := range subscription.listeners {

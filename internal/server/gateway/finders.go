@@ -8,7 +8,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/money"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -16,7 +19,7 @@ import (
 func (g *Gateway) GetFundingAdvice(
 	ctx context.Context, request *pb.GetFundingAdviceRequest,
 ) (*pb.FundingAdvice, error) {
-	if err := getCaller(ctx).resolveOwner("participant", &request.Participant); err != nil {
+	if err := access.GetCaller(ctx).ResolveOwner("participant", &request.Participant); err != nil {
 		return nil, err
 	}
 	var advice *pb.FundingAdvice
@@ -45,7 +48,7 @@ func (g *Gateway) requestExplanation(
 			return err
 		})
 	if err == nil && explanation == nil {
-		err = pb.NewError(codeUnavailable, "the finder's view of ledger=%d has not yet reached id=%q",
+		err = pb.NewError(apierror.Unavailable, "the finder's view of ledger=%d has not yet reached id=%q",
 			request.Ledger, request.Id)
 	}
 	return explanation, err
@@ -62,15 +65,15 @@ func (g *Gateway) describeShortfall(explanation *pb.ObligationExplanation) {
 
 // queryFinder prefers the active finder, since only it knows what is in flight or backed off.
 func (g *Gateway) queryFinder(
-	ctx context.Context, limits readLimits, request pb.Marshaler,
+	ctx context.Context, limits groupclient.ReadLimits, request pb.Marshaler,
 	sendQuery func(context.Context, pb.FinderServiceClient) error,
 ) *pb.Error {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, groupclient.QueryTimeout)
 	defer cancel()
-	release, err := limits.admitQuery(ctx, request)
+	release, err := limits.AdmitQuery(ctx, request)
 	if err != nil {
-		return pb.NewError(codeUnavailable, "the caller's earlier queries of a finder did not finish within %s",
-			queryTimeout)
+		return pb.NewError(apierror.Unavailable, "the caller's earlier queries of a finder did not finish within %s",
+			groupclient.QueryTimeout)
 	}
 	defer release()
 	statuses := g.getFinderStatuses(ctx)
@@ -79,10 +82,10 @@ func (g *Gateway) queryFinder(
 		index = slices.IndexFunc(statuses, func(status *pb.FinderStatus) bool { return status != nil })
 	}
 	if index < 0 {
-		return pb.NewError(codeUnavailable, "none of the %d finders answered", len(statuses))
+		return pb.NewError(apierror.Unavailable, "none of the %d finders answered", len(statuses))
 	}
 	if sendQuery(ctx, g.config.Finders[index]) != nil {
-		return pb.NewError(codeUnavailable, "finder-%d did not answer", index+1)
+		return pb.NewError(apierror.Unavailable, "finder-%d did not answer", index+1)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/settlement/registry"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -17,7 +18,7 @@ import (
 
 // buildCallKey returns "" for an empty requestID.
 func buildCallKey(method, requestID string, participants ...string) (string, *pb.Error) {
-	if err := validateOptionalID("request_id", requestID); err != nil || requestID == "" {
+	if err := apierror.ValidateOptionalID("request_id", requestID); err != nil || requestID == "" {
 		return "", err
 	}
 	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%s %+q %+q", method, requestID, participants))), nil
@@ -32,7 +33,7 @@ func (d *memberDirectory) finishCall(ctx context.Context, callKey string) *pb.Er
 	defer cancel()
 	_, err := d.executeCommand(ctx, &pb.RegistryCommand{Kind: &pb.RegistryCommand_FinishCall{FinishCall: callKey}})
 	// The registry refuses the command before version 5.
-	if err == nil || err.Code == codeInvalidArgument {
+	if err == nil || err.Code == apierror.InvalidArgument {
 		return nil
 	}
 	return newUnfinishedCallError(err)
@@ -57,7 +58,7 @@ func (d *memberDirectory) readCallState(ctx context.Context, callKey string) (*p
 }
 
 func newUnfinishedCallError(cause *pb.Error) *pb.Error {
-	return pb.NewError(codeUnavailable, "the call is in effect, but its last step has failed: %s", cause.Message)
+	return pb.NewError(apierror.Unavailable, "the call is in effect, but its last step has failed: %s", cause.Message)
 }
 
 // getFinishedCallID names the entry for callKey among the ledgers' revocations, or is empty if callKey is.

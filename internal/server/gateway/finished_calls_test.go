@@ -64,7 +64,7 @@ func TestFinishedRevocationEndsNoLaterToken(t *testing.T) {
 				t.Errorf("the delayed attempt has error=%v with is_provisional=%t", err, isProvisional)
 			}
 			p.ledgerFilter.isBlocked.Store(nil)
-			g.pollLedgers(ctx, g.ledgers, time.Minute)
+			g.pollLedgers(ctx, g.groups.Ledgers, time.Minute)
 			requestCount, confirmed := g.tokens.listConfirmedRevocations()
 			g.addRevocations(0, confirmed...)
 			g.tokens.removeProvisionalRequests(requestCount)

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"slices"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,6 +16,8 @@ import (
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/gateway/quota"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -57,26 +58,22 @@ type Config struct {
 // Gateway implements ClearingService.
 type Gateway struct {
 	config Config
-	// currencies, ledgers, shards and trackers are indexed by number - 1. They hold the groups that existed when the
-	// gateway started, and only those accept its writes.
+	groups *groupclient.Cluster
+	// currencies and trackers are indexed like the ledgers and the shards of groups.
 	currencies []string
-	ledgers    []*ledgerGroup
-	shards     []*shardGroup
 	trackers   []*outcomeTracker
+	feeds      eventFeeds
+	presence   presenceReporter
 	tokens     *tokenRegistry
 	members    *memberDirectory
 	actions    actionQueue
-	quotas     *quotaTable
+	quotas     *quota.Table
 	metrics    *metrics
 	archive    *dayArchive
 	// closeRequests has capacity 1, and says that a close has begun.
 	closeRequests chan struct{}
 	// finderLimits admits the explanations of any finder, and adviceLimits its funding advice, which takes longer.
-	finderLimits, adviceLimits readLimits
-
-	// knownLedgers holds ledgers, followed by those that listLedgers has found since.
-	knownLedgerMutex sync.Mutex
-	knownLedgers     []*ledgerGroup
+	finderLimits, adviceLimits groupclient.ReadLimits
 }
 
 // New returns a gateway, which does nothing until Serve is called.
@@ -87,24 +84,26 @@ func New(config Config) (*Gateway, error) {
 	g := &Gateway{
 		config:  config,
 		tokens:  newTokenRegistry(config.TokenVerifier),
-		quotas:  newQuotaTable(config.GetSettings()),
+		quotas:  quota.NewTable(config.GetSettings()),
 		metrics: newMetrics(config.Registerer),
 
-		finderLimits: newReadLimits(),
-		adviceLimits: newReadLimits(),
+		finderLimits: groupclient.NewReadLimits(),
+		adviceLimits: groupclient.NewReadLimits(),
 	}
-	for index, client := range config.Ledgers {
-		ledger := g.newLedgerGroup(index, client)
-		g.ledgers, g.currencies = append(g.ledgers, ledger), append(g.currencies, ledger.currency)
+	g.groups = groupclient.NewCluster(groupclient.Config{
+		Ledgers: config.Ledgers, Shards: config.Shards,
+		GetSettings: config.GetSettings, GetFileSettings: config.GetFileSettings,
+		ReadLedgerCount: config.ReadLedgerCount, GetLedgerClient: config.GetLedgerClient,
+	})
+	for _, ledger := range g.groups.Ledgers {
+		g.currencies = append(g.currencies, ledger.Currency)
 	}
-	g.knownLedgers = slices.Clone(g.ledgers)
-	for index, client := range config.Shards {
-		shard := &shardGroup{group: newGroup("shard", index, client)}
-		g.shards, g.trackers = append(g.shards, shard), append(g.trackers, newOutcomeTracker(g, shard))
+	for _, shard := range g.groups.Shards {
+		g.trackers = append(g.trackers, newOutcomeTracker(g, shard))
 	}
-	g.members = newMemberDirectory(config, g.shards, g.ledgers)
+	g.members = newMemberDirectory(config, g.groups.Shards, g.groups.Ledgers)
 	g.archive, g.closeRequests = &dayArchive{environment: closingEnvironment{g}}, make(chan struct{}, 1)
-	g.loadQuotas()
+	g.quotas.LoadFile(config.DataDirectory, config.Logger)
 	return g, nil
 }
 
@@ -118,7 +117,7 @@ func (g *Gateway) runBackgroundTasks(ctx context.Context) {
 	tasks.Go(func() { g.renewNotesPeriodically(ctx) })
 	tasks.Go(func() { g.openAddedLedgers(ctx) })
 	tasks.Go(func() { g.recordTokensPeriodically(ctx) })
-	tasks.Go(func() { g.saveQuotasPeriodically(ctx) })
+	tasks.Go(func() { g.quotas.SavePeriodically(ctx, g.config.DataDirectory, g.config.Logger) })
 	for _, tracker := range g.trackers {
 		tasks.Go(func() { tracker.followOutcomes(ctx) })
 		tasks.Go(func() { tracker.checkPeriodically(ctx) })

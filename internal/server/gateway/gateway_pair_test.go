@@ -88,12 +88,12 @@ func startGatewayPair(t *testing.T) (context.Context, *gatewayPair) {
 		g, err := New(Config{
 			DataDirectory: t.TempDir(), Cluster: &config.Cluster{ID: "cluster", Settings: settings},
 			GetSettings: func() *config.Settings { return &settings }, ReadLedgerCount: func() int { return 1 },
-			Ledgers: []*replica.Client{ledgerClient}, Shards: []*replica.Client{shard.client},
+			Ledgers: []*replica.Client{ledgerClient}, Shards: []*replica.Client{shard.Client},
 			TokenIssuer: issuer, TokenVerifier: verifier,
 			Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 		})
 		require.NoError(t, err)
-		if !g.pollLedgers(ctx, g.ledgers, time.Minute) {
+		if !g.pollLedgers(ctx, g.groups.Ledgers, time.Minute) {
 			t.Fatal("pollLedgers returned false, expected true")
 		}
 		// The revocationGate admits writes until the test ends.

@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"testing"
 
+	"github.com/cervane/cervane/internal/server/gateway/httpio"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -21,7 +22,7 @@ func TestJSONOmitsOnlyHiddenFunds(t *testing.T) {
 		{event: redactEvent(event, "bob"), expected: `"payeeBalance":"0"`, hidden: `payerBalance|payerReserved`},
 	}
 	for _, testCase := range testCases {
-		encoded, err := jsonCodec{}.Marshal(&pb.LedgerEventBatch{Events: []*pb.LedgerEvent{testCase.event}})
+		encoded, err := httpio.JSONCodec{}.Marshal(&pb.LedgerEventBatch{Events: []*pb.LedgerEvent{testCase.event}})
 		if !regexp.MustCompile(testCase.expected).Match(encoded) || regexp.MustCompile(testCase.hidden).Match(encoded) {
 			t.Errorf("Marshal = %s, %v; expected %s and no %s", encoded, err, testCase.expected, testCase.hidden)
 		}

@@ -26,7 +26,7 @@ func TestLateLockAndClaimReportTheClaimedLeg(t *testing.T) {
 	if err != nil || !proto.Equal(locked, expected) {
 		t.Errorf("LockLeg returned {%v} and %v, expected {%v}", locked, err, expected)
 	}
-	expectError(t, getError(f.newParticipantClient(leg.Payee).LockLeg(ctx, lock)), codeNotFound)
+	expectError(t, getError(f.newParticipantClient(leg.Payee).LockLeg(ctx, lock)), NotFound)
 
 	claim := &pb.ClaimLegRequest{Ledger: leg.Ledger, Secret: claimed.GetSecret(), SubmissionId: "late"}
 	repeated, err := f.operator.ClaimLeg(ctx, claim)
@@ -34,7 +34,7 @@ func TestLateLockAndClaimReportTheClaimedLeg(t *testing.T) {
 		t.Errorf("ClaimLeg returned {%v} and %v, expected {%v}", repeated, err, expected)
 	}
 	claim.Secret = make([]byte, len(claim.Secret))
-	expectError(t, getError(payer.ClaimLeg(ctx, claim)), codeNotFound)
+	expectError(t, getError(payer.ClaimLeg(ctx, claim)), NotFound)
 }
 
 func TestRepeatedClaimNeedsNoSubmissionID(t *testing.T) {

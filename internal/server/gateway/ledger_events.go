@@ -5,6 +5,9 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/journal"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -16,7 +19,7 @@ func (g *Gateway) StreamLedgerEvents(
 	request *pb.StreamLedgerEventsRequest,
 	stream *connect.ServerStream[pb.LedgerEventBatch],
 ) error {
-	ledger, err := g.getLedger(request.Ledger)
+	ledger, err := g.groups.GetLedger(request.Ledger)
 	if err != nil {
 		return err
 	}
@@ -27,13 +30,13 @@ func (g *Gateway) StreamLedgerEvents(
 	var renderError error
 	go func() {
 		defer close(batches)
-		renderError = ledger.renderBatches(ctx, request, batches)
+		renderError = g.renderBatches(ctx, ledger, request, batches)
 	}()
 	for batch := range batches {
-		if err := getTokenEnd(ctx); err != nil {
+		if err := access.GetTokenEnd(ctx); err != nil {
 			return err
 		}
-		message := &pb.LedgerEventBatch{Ledger: ledger.number, Cursor: batch.cursor, TimeMs: batch.timeMS}
+		message := &pb.LedgerEventBatch{Ledger: ledger.Number, Cursor: batch.cursor, TimeMs: batch.timeMS}
 		if err := sendRecord(stream, message, &message.Cursor, eventsField, batch.position, batch.fields); err != nil {
 			return err
 		}
@@ -51,7 +54,9 @@ type renderedBatch struct {
 
 // renderBatches runs beside the goroutine that compresses and sends, which has as much work. That must be
 // done with a batch when it takes the next one.
-func (l *ledgerGroup) renderBatches(ctx context.Context, start streamStart, batches chan<- renderedBatch) error {
+func (g *Gateway) renderBatches(
+	ctx context.Context, ledger *groupclient.Ledger, start streamStart, batches chan<- renderedBatch,
+) error {
 	var renderer journal.Renderer
 	var backlog checkedBacklog
 	// One buffer is being sent and one rendered, besides those in the channel.
@@ -59,25 +64,25 @@ func (l *ledgerGroup) renderBatches(ctx context.Context, start streamStart, batc
 	render := func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) (err error) {
 		// A heartbeat has no events, and one read of the revocations covers many records.
 		if len(record) > 0 && !backlog.containsCursor(cursor) {
-			if err := l.recheckBacklogReader(ctx, maxLongReadDuration, &backlog); err != nil {
+			if err := g.recheckBacklogReader(ctx, ledger, groupclient.MaxLongReadDuration, &backlog); err != nil {
 				return err
 			}
 		}
-		if err := l.names.PrepareRenderer(ctx, &renderer, record); err != nil {
-			return l.convertError(err)
+		if err := ledger.Names.PrepareRenderer(ctx, &renderer, record); err != nil {
+			return ledger.ConvertError(err)
 		}
 		buffer := &buffers[batchCount%len(buffers)]
 		*buffer, err = renderer.AppendBatch((*buffer)[:0], cursor, record)
 		if err != nil {
-			return pb.NewError(codeInternal, "render the batch at cursor=%d of %s: %v", cursor, l.name, err)
+			return pb.NewError(apierror.Internal, "render the batch at cursor=%d of %s: %v", cursor, ledger.Name, err)
 		}
 		batchCount++
 		select {
 		case batches <- renderedBatch{position: position, cursor: cursor, timeMS: timeMS, fields: *buffer}:
 			return nil
 		case <-ctx.Done():
-			return l.convertError(ctx.Err())
+			return ledger.ConvertError(ctx.Err())
 		}
 	}
-	return l.forwardRecords(ctx, start, render)
+	return forwardRecords(ctx, &ledger.Group, start, render)
 }

@@ -5,7 +5,10 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/api/contract"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -13,13 +16,13 @@ import (
 // ListOpenLegs implements ClearingService.
 func (g *Gateway) ListOpenLegs(ctx context.Context, request *pb.ListOpenLegsRequest) (*pb.ListOpenLegsResponse, error) {
 	position, tokenError := g.openPageToken(request)
-	ledgers, err := g.selectLedger(request.Ledger)
-	if err := getFirstError(tokenError, err,
-		getCaller(ctx).resolveFilter("participant", &request.Participant)); err != nil {
+	ledgers, err := g.groups.SelectLedger(request.Ledger)
+	if err := apierror.GetFirst(tokenError, err,
+		access.GetCaller(ctx).ResolveFilter("participant", &request.Participant)); err != nil {
 		return nil, err
 	}
-	if !getCaller(ctx).seesEverything() {
-		reportPresenceInBackground(ctx, ledgers, request.Participant)
+	if !access.GetCaller(ctx).SeesEverything() {
+		g.presence.reportPresenceInBackground(ctx, ledgers, request.Participant)
 	}
 	query := &pb.OpenSwapsQuery{
 		Participant: request.Participant, OverdueOnly: request.OverdueOnly,
@@ -73,15 +76,15 @@ func listLegs(records []*pb.SubmissionRecord, participant string) (legs []*pb.Op
 
 // LockLeg implements ClearingService.
 func (g *Gateway) LockLeg(ctx context.Context, request *pb.LockLegRequest) (*pb.LegResponse, error) {
-	ledger, ledgerError := g.getLedger(request.Ledger)
+	ledger, ledgerError := g.groups.GetLedger(request.Ledger)
 	hashlock, err := swap.ParseCycleID(request.CycleId)
-	if err := getFirstError(
-		getCaller(ctx).resolveOwner("payer", &request.Payer), ledgerError, err,
-		validateOptionalID("submission_id", request.SubmissionId),
+	if err := apierror.GetFirst(
+		access.GetCaller(ctx).ResolveOwner("payer", &request.Payer), ledgerError, err,
+		apierror.ValidateOptionalID("submission_id", request.SubmissionId),
 	); err != nil {
 		return nil, err
 	}
-	result := ledger.executeCommand(ctx, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Lock{Lock: &pb.LockCommand{
+	result := ledger.ExecuteCommand(ctx, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Lock{Lock: &pb.LockCommand{
 		Hashlock: hashlock, LegIndex: request.LegIndex, Payer: request.Payer, SubmissionId: request.SubmissionId,
 	}}})
 	result = g.completeLegResult(ctx, ledger, result, &request.SubmissionId, hashlock, func(leg *pb.OpenLeg) bool {
@@ -96,15 +99,15 @@ func (g *Gateway) LockLeg(ctx context.Context, request *pb.LockLegRequest) (*pb.
 // ClaimLeg implements ClearingService. Whoever knows a secret may claim with it,
 // since a claim pays only the legs' payees.
 func (g *Gateway) ClaimLeg(ctx context.Context, request *pb.ClaimLegRequest) (*pb.LegResponse, error) {
-	ledger, err := g.getLedger(request.Ledger)
-	if err := getFirstError(err, validateOptionalID("submission_id", request.SubmissionId)); err != nil {
+	ledger, err := g.groups.GetLedger(request.Ledger)
+	if err := apierror.GetFirst(err, apierror.ValidateOptionalID("submission_id", request.SubmissionId)); err != nil {
 		return nil, err
 	}
 	if len(request.Secret) != swap.SecretSize {
-		return nil, pb.NewError(codeInvalidArgument, "secret has %d bytes, expected %d",
+		return nil, pb.NewError(apierror.InvalidArgument, "secret has %d bytes, expected %d",
 			len(request.Secret), swap.SecretSize)
 	}
-	result := ledger.executeCommand(ctx, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Claim{Claim: &pb.ClaimCommand{
+	result := ledger.ExecuteCommand(ctx, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Claim{Claim: &pb.ClaimCommand{
 		Secret: request.Secret, NotAfterMs: request.NotAfterMs, SubmissionId: request.SubmissionId,
 	}}})
 	hashlock := sha256.Sum256(request.Secret)
@@ -113,8 +116,8 @@ func (g *Gateway) ClaimLeg(ctx context.Context, request *pb.ClaimLegRequest) (*p
 	if result.Error != nil {
 		return nil, result.Error
 	}
-	if client := getCaller(ctx); !client.seesEverything() {
-		return listClaimedLegs(ctx, ledger, request, client.claims.Subject)
+	if client := access.GetCaller(ctx); !client.SeesEverything() {
+		return listClaimedLegs(ctx, ledger, request, client.Claims.Subject)
 	}
 	return &pb.LegResponse{Legs: result.Legs}, nil
 }
@@ -131,38 +134,38 @@ func newSwapQuery(submissionID string, hashlock []byte) *pb.LedgerQuery {
 // completeLegResult is findEndedClaim, but sets an empty submissionID from the other groups if ledger needs it. A ledger
 // does not index the hashlock of a later leg that the shard has claimed.
 func (g *Gateway) completeLegResult(
-	ctx context.Context, ledger *ledgerGroup, result *pb.LedgerResult, submissionID *string, hashlock []byte,
+	ctx context.Context, ledger *groupclient.Ledger, result *pb.LedgerResult, submissionID *string, hashlock []byte,
 	isSelected func(*pb.OpenLeg) bool,
 ) *pb.LedgerResult {
-	result = ledger.findEndedClaim(ctx, result, *submissionID, hashlock, isSelected)
-	if result.Error.GetCode() != codeNotFound || *submissionID != "" {
+	result = findEndedClaim(ctx, ledger, result, *submissionID, hashlock, isSelected)
+	if result.Error.GetCode() != apierror.NotFound || *submissionID != "" {
 		return result
 	}
 	var isConclusive bool
-	switch *submissionID, isConclusive = g.newResolver(g.listLedgers()).FindSubmissionID(ctx, hashlock); {
+	switch *submissionID, isConclusive = g.newResolver(g.groups.ListLedgers()).FindSubmissionID(ctx, hashlock); {
 	case !isConclusive:
-		return &pb.LedgerResult{Error: pb.NewError(codeUnavailable,
+		return &pb.LedgerResult{Error: pb.NewError(apierror.Unavailable,
 			"a coordinator shard and a ledger did not answer, and no other has the cycle; repeat the call with submission_id")}
 	case *submissionID == "":
 		return result
 	}
-	return ledger.findEndedClaim(ctx, result, *submissionID, hashlock, isSelected)
+	return findEndedClaim(ctx, ledger, result, *submissionID, hashlock, isSelected)
 }
 
 // findEndedClaim completes the result of a lock or a claim with the selected legs of hashlock, if those have been
 // claimed. The ledger does not search its journal for a command, because every other command would wait for that.
 // It answers NOT_FOUND, or reports claimed legs without their times.
-func (l *ledgerGroup) findEndedClaim(
-	ctx context.Context, result *pb.LedgerResult, submissionID string, hashlock []byte,
+func findEndedClaim(
+	ctx context.Context, l *groupclient.Ledger, result *pb.LedgerResult, submissionID string, hashlock []byte,
 	isSelected func(*pb.OpenLeg) bool,
 ) *pb.LedgerResult {
 	lacksTimes := slices.ContainsFunc(result.Legs, func(leg *pb.LegStatus) bool {
 		return leg.State == pb.LegClaimed && leg.ReleasedAtMs == 0
 	})
-	if result.Error.GetCode() != codeNotFound && !lacksTimes {
+	if result.Error.GetCode() != apierror.NotFound && !lacksTimes {
 		return result
 	}
-	found, err := l.executeQuery(ctx, newSwapQuery(submissionID, hashlock))
+	found, err := l.ExecuteQuery(ctx, newSwapQuery(submissionID, hashlock))
 	if err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
@@ -181,10 +184,10 @@ func (l *ledgerGroup) findEndedClaim(
 // listClaimedLegs returns a participant's own legs of the cycle that request has
 // claimed. The claim's result covers other parties' legs too, and names no party.
 func listClaimedLegs(
-	ctx context.Context, ledger *ledgerGroup, request *pb.ClaimLegRequest, participant string,
+	ctx context.Context, ledger *groupclient.Ledger, request *pb.ClaimLegRequest, participant string,
 ) (*pb.LegResponse, error) {
 	hashlock := sha256.Sum256(request.Secret)
-	result, err := ledger.executeQuery(ctx, newSwapQuery(request.SubmissionId, hashlock[:]))
+	result, err := ledger.ExecuteQuery(ctx, newSwapQuery(request.SubmissionId, hashlock[:]))
 	if err != nil {
 		return nil, err
 	}

@@ -10,8 +10,11 @@ import (
 
 	"github.com/shopspring/decimal"
 
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/closing"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -30,7 +33,7 @@ func (g *Gateway) openAddedLedgers(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	for knownCount := g.config.GetSettings().GetInitialLedgerCount(); ; {
-		for ledgers := g.listLedgers(); knownCount < len(ledgers); knownCount++ {
+		for ledgers := g.groups.ListLedgers(); knownCount < len(ledgers); knownCount++ {
 			sources, target := ledgers[:knownCount], ledgers[knownCount]
 			tasks.Go(func() {
 				for g.copyControls(ctx, sources, target) != nil && wait.SleepUnlessDone(ctx, inheritanceInterval) {
@@ -43,27 +46,27 @@ func (g *Gateway) openAddedLedgers(ctx context.Context) {
 	}
 }
 
-func isAwaitingControls(ctx context.Context, ledger *ledgerGroup) (bool, *pb.Error) {
+func isAwaitingControls(ctx context.Context, ledger *groupclient.Ledger) (bool, *pb.Error) {
 	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}}
-	result, err := ledger.executeQuery(ctx, query)
+	result, err := ledger.ExecuteQuery(ctx, query)
 	return result.GetStatus().GetAwaitsControls(), err
 }
 
-func (g *Gateway) copyControls(ctx context.Context, sources []*ledgerGroup, target *ledgerGroup) *pb.Error {
+func (g *Gateway) copyControls(ctx context.Context, sources []*groupclient.Ledger, target *groupclient.Ledger) *pb.Error {
 	if isAwaiting, err := isAwaitingControls(ctx, target); !isAwaiting {
 		return err
 	}
 	// A change for all ledgers that omits target then either precedes the reads or is refused.
-	announcement := &pb.LedgerCommand{Kind: &pb.LedgerCommand_AnnounceLedger{AnnounceLedger: target.number}}
-	err := getFirstError(mapConcurrently(sources, func(source *ledgerGroup) *pb.Error {
+	announcement := &pb.LedgerCommand{Kind: &pb.LedgerCommand_AnnounceLedger{AnnounceLedger: target.Number}}
+	err := apierror.GetFirst(concurrent.MapItems(sources, func(source *groupclient.Ledger) *pb.Error {
 		isAwaiting, err := isAwaitingControls(ctx, source)
 		if isAwaiting {
-			err = pb.NewError(codeUnavailable, "%s awaits its own controls", source.name)
+			err = pb.NewError(apierror.Unavailable, "%s awaits its own controls", source.Name)
 		}
-		return cmp.Or(err, source.executeCommand(ctx, announcement).Error)
+		return cmp.Or(err, source.ExecuteCommand(ctx, announcement).Error)
 	})...)
 	if err == nil {
-		err = closing.CheckAddedLedger(ctx, closingEnvironment{g}, target.number)
+		err = closing.CheckAddedLedger(ctx, closingEnvironment{g}, target.Number)
 	}
 	if err != nil {
 		return err
@@ -85,7 +88,7 @@ func (g *Gateway) copyControls(ctx context.Context, sources []*ledgerGroup, targ
 			IsLast:   len(accounts) <= inheritanceBatchSize,
 		}
 		command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_InheritControls{InheritControls: batch}}
-		if err := target.executeCommand(ctx, command).Error; err != nil || batch.IsLast {
+		if err := target.ExecuteCommand(ctx, command).Error; err != nil || batch.IsLast {
 			return err
 		}
 	}

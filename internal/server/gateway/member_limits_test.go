@@ -2,37 +2,24 @@ package gateway
 
 import (
 	"context"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/cervane/cervane/internal/api/contract"
+	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
-
-func TestOversizedJSONBatchIsNotDecoded(t *testing.T) {
-	buildBatch := func(item string, count int) []byte {
-		return []byte(`{"obligations":[` + strings.Repeat(item+",", count-1) + item + "]}")
-	}
-	const itemCount = 10 * contract.MaxBatchItems
-	request := &pb.PostObligationsRequest{}
-	require.NoError(t, jsonCodec{}.Unmarshal(buildBatch("{}", itemCount), request))
-	if len(request.Obligations) != itemCount || request.Obligations[0] != nil {
-		t.Errorf("the batch has %d items, expected %d that are not decoded", len(request.Obligations), itemCount)
-	}
-	item := `{"reference":"\"` + strings.Repeat("{", 60) + `"}`
-	require.NoError(t, jsonCodec{}.Unmarshal(buildBatch(item, contract.MaxBatchItems), &pb.PostObligationsRequest{}))
-}
 
 func TestOneCallerEncodesFewLiveBatchesAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const streamCount = 5 * maxHeldPages
-		ctx := context.WithValue(t.Context(), callerKey{}, &caller{})
-		feed, finish := newEventFeed(&ledgerGroup{group: newGroup("ledger", 0, nil)}), make(chan struct{})
+		ctx := access.WithCaller(t.Context(), &access.Caller{})
+		feed, finish := newEventFeed(groupclient.NewLedger(0, nil, "USD")), make(chan struct{})
 		var startedCount atomic.Int64
 		for range streamCount {
 			follower := &participantFollower{feed: feed, encodesEvents: true, handle: func(*pb.LedgerEventBatch) error {
@@ -55,15 +42,15 @@ func TestOneCallerEncodesFewLiveBatchesAtOnce(t *testing.T) {
 
 func TestLookalikeKeysWaitForTheCallersSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		directory := &memberDirectory{host: new(newGroup("shard", 0, nil)), keySlots: newKeyedSemaphore(1)}
-		busy, other := &caller{claims: auth.Claims{Subject: "busy"}}, &caller{claims: auth.Claims{Subject: "other"}}
-		_, err := directory.keySlots.acquireSlot(t.Context(), busy.getShareKey())
+		directory := &memberDirectory{host: &groupclient.NewShard(0, nil).Group, keySlots: concurrent.NewKeyedSemaphore(1)}
+		busy, other := &access.Caller{Claims: auth.Claims{Subject: "busy"}}, &access.Caller{Claims: auth.Claims{Subject: "other"}}
+		_, err := directory.keySlots.AcquireSlot(t.Context(), busy.GetShareKey())
 		require.NoError(t, err)
-		for _, client := range []*caller{busy, other} {
-			ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), callerKey{}, client), time.Second)
+		for _, client := range []*access.Caller{busy, other} {
+			ctx, cancel := context.WithTimeout(access.WithCaller(t.Context(), client), time.Second)
 			defer cancel()
 			if _, err := directory.buildMemberNames(ctx, []string{"name"}); (err != nil) != (client == busy) {
-				t.Errorf("subject=%q has error=%v, expected one only without a free slot", client.claims.Subject, err)
+				t.Errorf("subject=%q has error=%v, expected one only without a free slot", client.Claims.Subject, err)
 			}
 		}
 	})

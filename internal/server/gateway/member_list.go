@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -31,7 +32,7 @@ func (g *Gateway) AddMembers(ctx context.Context, request *pb.AddMembersRequest)
 	}
 	checkMember, response := g.members.resolveMembers(ctx, references), &pb.AddMembersResponse{}
 	for index, reference := range references {
-		if err := checkMember(reference); err.GetCode() == codeUnavailable {
+		if err := checkMember(reference); err.GetCode() == apierror.Unavailable {
 			return nil, err
 		} else if err != nil {
 			response.Rejections = append(response.Rejections, &pb.MemberRejection{Index: uint32(index), Error: err})
@@ -51,7 +52,7 @@ func (g *Gateway) ListMembers(ctx context.Context, request *pb.ListMembersReques
 	}
 	firstIndex, parseError := strconv.ParseUint(cmp.Or(request.PageToken, "0"), 10, 32)
 	if parseError != nil {
-		return nil, pb.NewError(codeInvalidArgument, "page_token=%.64q is not from ListMembers", request.PageToken)
+		return nil, pb.NewError(apierror.InvalidArgument, "page_token=%.64q is not from ListMembers", request.PageToken)
 	}
 	if err := g.members.requireImport(ctx); err != nil {
 		return nil, err

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -20,7 +22,7 @@ const (
 
 // noteMembers tells the ledgers that names, except the empty ones, were members at removalSequence. A gateway that
 // starts without the registry could not tell that from the accounts, if a member has none or was once removed.
-// It returns when one ledger has the notes, or after probeTimeout.
+// It returns when one ledger has the notes, or after ProbeTimeout.
 func (d *memberDirectory) noteMembers(ctx context.Context, removalSequence uint64, names []string) {
 	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == "" })
 	if len(names) == 0 {
@@ -28,10 +30,10 @@ func (d *memberDirectory) noteMembers(ctx context.Context, removalSequence uint6
 	}
 	notes := &pb.MemberNotes{ClusterId: d.clusterID, RemovalSequence: removalSequence, Names: names}
 	commands := []*pb.LedgerCommand{{Kind: &pb.LedgerCommand_NoteMembers{NoteMembers: notes}}}
-	ctx, finish := context.WithTimeout(ctx, probeTimeout)
+	ctx, finish := context.WithTimeout(ctx, groupclient.ProbeTimeout)
 	defer finish()
 	for _, ledger := range d.ledgers {
-		ledger.submitCommands(commands, replica.PriorityNormal, func(response *pb.LedgerResponse) {
+		ledger.SubmitCommands(commands, replica.PriorityNormal, func(response *pb.LedgerResponse) {
 			if response.Results[0].Error == nil {
 				finish()
 			}
@@ -46,11 +48,11 @@ func (d *memberDirectory) cacheNotedMembers(ctx context.Context, names []string)
 	if len(names) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, groupclient.ProbeTimeout)
 	defer cancel()
 	kind := &pb.LedgerQuery_MemberNotes{MemberNotes: &pb.MemberNotes{ClusterId: d.clusterID, Names: names}}
-	mapConcurrently(d.ledgers, func(ledger *ledgerGroup) *pb.Error {
-		result, err := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: kind})
+	concurrent.MapItems(d.ledgers, func(ledger *groupclient.Ledger) *pb.Error {
+		result, err := ledger.ExecuteQuery(ctx, &pb.LedgerQuery{Kind: kind})
 		for _, notes := range result.MemberNotes {
 			d.cache.addNames(notes.RemovalSequence, notes.Names...)
 		}
@@ -77,7 +79,7 @@ func (d *memberDirectory) renewNotes(ctx context.Context) {
 			// With sequence 0, a note keeps its own. After a rollback, the registry can reuse the page's for a removal.
 			d.noteMembers(ctx, 0, names)
 			if !wait.SleepUnlessDone(ctx, noteRenewalDelay) {
-				return d.host.convertError(ctx.Err())
+				return d.host.ConvertError(ctx.Err())
 			}
 		}
 		return nil

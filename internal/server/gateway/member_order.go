@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -57,7 +58,7 @@ func (d *memberDirectory) findOrderedReturns(
 		laterKeys.addKeys(member)
 	}
 	returns := map[string]memberReference{}
-	if len(candidates) == 0 || newActionTemplate(ctx) == nil {
+	if len(candidates) == 0 || access.NewActionTemplate(ctx) == nil {
 		return returns, nil
 	}
 	matches, err := d.matchPage(ctx, candidates, nil)

@@ -7,6 +7,10 @@ import (
 	"math"
 	"time"
 
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/base/concurrent"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/registry"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -23,7 +27,7 @@ const removalTimeout = time.Minute
 func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequest) (*pb.RemoveMemberResponse, error) {
 	name := request.Participant
 	callKey, keyError := buildCallKey("RemoveMember", request.RequestId, name)
-	if err := getFirstError(swap.ValidateParticipant("participant", name), keyError); err != nil {
+	if err := apierror.GetFirst(swap.ValidateParticipant("participant", name), keyError); err != nil {
 		return nil, err
 	}
 	// This read comes first, because the client may repeat the call elsewhere and add the name again during any wait.
@@ -79,7 +83,7 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 		err = g.members.finishMemberCall(ctx, registry.CallSubject{CallKey: callKey, Kind: registry.RemoveMemberKind, Name: name})
 	}
 	if err != nil {
-		return nil, pb.NewError(codeUnavailable, "the removal may be incomplete: %s", err.Message)
+		return nil, pb.NewError(apierror.Unavailable, "the removal may be incomplete: %s", err.Message)
 	}
 	g.logAction(ctx, "member removed", "participant", name)
 	return &pb.RemoveMemberResponse{}, nil
@@ -96,8 +100,8 @@ func (g *Gateway) revokeRemovedMember(ctx context.Context, name, callKey string,
 	}
 	if !isPending {
 		g.addRevocations(0, earlierTokens...)
-		return getFirstError(mapConcurrently(g.ledgers, func(ledger *ledgerGroup) *pb.Error {
-			return ledger.storeRevocations(earlierTokens)
+		return apierror.GetFirst(concurrent.MapItems(g.groups.Ledgers, func(ledger *groupclient.Ledger) *pb.Error {
+			return storeRevocations(ledger, earlierTokens)
 		})...)
 	}
 	response, err := g.revokeTokens(ctx, revocations, name)
@@ -126,7 +130,7 @@ func (g *Gateway) isRemovalPending(ctx context.Context, name, callKey string) (b
 
 // newUnlistedTokensError reports that a token of participant from a clock that is ahead may still be valid.
 func newUnlistedTokensError(participant string) *pb.Error {
-	return pb.NewError(codeUnavailable, "the registry did not list the tokens of participant=%q", participant)
+	return pb.NewError(apierror.Unavailable, "the registry did not list the tokens of participant=%q", participant)
 }
 
 // publishRemoval removes name from the registry, and records that among every ledger's revocations. A gateway that can
@@ -136,7 +140,7 @@ func (g *Gateway) publishRemoval(
 	ctx context.Context, name string, knownSequence uint64, callKey string,
 ) (removalSequence uint64, _ *pb.Error) {
 	command := &pb.RegistryCommand{
-		Kind: &pb.RegistryCommand_RemoveMember{RemoveMember: name}, Action: newActionTemplate(ctx),
+		Kind: &pb.RegistryCommand_RemoveMember{RemoveMember: name}, Action: access.NewActionTemplate(ctx),
 		KnownRemovalSequence: &knownSequence, CallKey: callKey,
 	}
 	result, err := g.members.executeCommand(ctx, command)
@@ -149,18 +153,18 @@ func (g *Gateway) publishRemoval(
 		TokenId:     fmt.Sprintf("%s/removal/%d", getMemberRevocationID(name), result.RemovalSequence),
 		ExpiresAtMs: math.MaxInt64, RemovedMember: name, RemovalSequence: result.RemovalSequence,
 	}
-	return result.RemovalSequence, getFirstError(mapConcurrently(g.listLedgers(), func(ledger *ledgerGroup) *pb.Error {
-		return ledger.executeCommand(ctx, newRevokeCommand(revocation)).Error
+	return result.RemovalSequence, apierror.GetFirst(concurrent.MapItems(g.groups.ListLedgers(), func(ledger *groupclient.Ledger) *pb.Error {
+		return ledger.ExecuteCommand(ctx, newRevokeCommand(revocation)).Error
 	})...)
 }
 
 // checkUnused fails if participant has funds or an open debt, in either direction, on any ledger.
 // An open leg towards it pays such a debt.
 func (g *Gateway) checkUnused(ctx context.Context, participant string) *pb.Error {
-	return getFirstError(mapConcurrently(g.listLedgers(), func(ledger *ledgerGroup) *pb.Error {
+	return apierror.GetFirst(concurrent.MapItems(g.groups.ListLedgers(), func(ledger *groupclient.Ledger) *pb.Error {
 		executeQuery := func(query *pb.LedgerQuery) (*pb.LedgerQueryResult, *pb.Error) {
-			return ledger.executeQuery(ctx, query)
+			return ledger.ExecuteQuery(ctx, query)
 		}
-		return swap.CheckUnused(participant, ledger.name, executeQuery)
+		return swap.CheckUnused(participant, ledger.Name, executeQuery)
 	})...)
 }

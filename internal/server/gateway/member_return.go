@@ -4,6 +4,8 @@ import (
 	"context"
 	"maps"
 
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/server/access"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -24,13 +26,13 @@ func (d *memberDirectory) addRemovedNames(
 			removedNames, returns[name] = append(removedNames, member), addition
 		}
 	}
-	if len(removedNames) == 0 || newActionTemplate(ctx) == nil {
+	if len(removedNames) == 0 || access.NewActionTemplate(ctx) == nil {
 		return nil
 	}
 	added, err := d.matchPage(ctx, removedNames, returns)
 	if err != nil {
 		// The first command may have added other names.
-		return pb.NewError(codeUnavailable, "%s", err.Message)
+		return pb.NewError(apierror.Unavailable, "%s", err.Message)
 	}
 	maps.Copy(matches, added)
 	return nil
@@ -46,10 +48,10 @@ func (d *memberDirectory) undoRemoval(ctx context.Context, name string, removalS
 	case err != nil || match.member == name:
 		return err
 	case match.member != "":
-		return pb.NewError(codeUnavailable, "participant=%+q is in use, but stays removed while its look-alike %+q is a member",
+		return pb.NewError(apierror.Unavailable, "participant=%+q is in use, but stays removed while its look-alike %+q is a member",
 			name, match.member)
 	}
-	return pb.NewError(codeUnavailable, "another call is removing participant=%+q", name)
+	return pb.NewError(apierror.Unavailable, "another call is removing participant=%+q", name)
 }
 
 // confirmRemoval lets the look-alikes of name be added. After a failure, the registry permits that at a timeout.

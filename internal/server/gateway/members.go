@@ -12,7 +12,11 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/registry"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -52,14 +56,14 @@ type memberReference struct {
 // memberDirectory is the gateway's client of the registry. Only a name that is
 // not in the cache costs a request.
 type memberDirectory struct {
-	host      *group
-	ledgers   []*ledgerGroup
+	host      *groupclient.Group
+	ledgers   []*groupclient.Ledger
 	clusterID string
 	cache     memberCache
 	// postsAddMembers is the setting operator_posts_add_members.
 	postsAddMembers bool
 	// keySlots has one slot for each caller.
-	keySlots *keyedSemaphore
+	keySlots *concurrent.KeyedSemaphore
 
 	// isImported is true once the registry is known to hold every ledger's names.
 	isImported atomic.Bool
@@ -73,18 +77,18 @@ type memberDirectory struct {
 	accountPageTokens [][]byte
 }
 
-func newMemberDirectory(config Config, shards []*shardGroup, ledgers []*ledgerGroup) *memberDirectory {
+func newMemberDirectory(config Config, shards []*groupclient.Shard, ledgers []*groupclient.Ledger) *memberDirectory {
 	return &memberDirectory{
-		host: &shards[registry.HostShard-1].group, ledgers: ledgers, clusterID: config.Cluster.ID,
+		host: &shards[registry.HostShard-1].Group, ledgers: ledgers, clusterID: config.Cluster.ID,
 		postsAddMembers:   config.GetSettings().OperatorPostsAddMembers,
-		keySlots:          newKeyedSemaphore(1),
+		keySlots:          concurrent.NewKeyedSemaphore(1),
 		accountPageTokens: make([][]byte, len(ledgers)),
 	}
 }
 
 func (d *memberDirectory) checkStarted() error {
 	if !d.isStarted.Load() {
-		return pb.NewError(codeUnavailable, "the gateway is reading the member registry")
+		return pb.NewError(apierror.Unavailable, "the gateway is reading the member registry")
 	}
 	return nil
 }
@@ -139,7 +143,7 @@ func (d *memberDirectory) resolveMembers(
 		case !isUncached[reference.name] || match.member == reference.name || reference.needsAccount && !mayBeRemoved:
 			return nil
 		case match.isContended:
-			return pb.NewError(codeUnavailable,
+			return pb.NewError(apierror.Unavailable,
 				"%s=%+q or a look-alike is being removed, or a concurrent deposit to another name has its request_id",
 				reference.field, reference.name)
 		case registryError == nil:
@@ -148,7 +152,7 @@ func (d *memberDirectory) resolveMembers(
 		case !reference.isAddition && d.cache.hasNames(reference.name):
 			return nil
 		}
-		return pb.NewError(ensureRetryable(registryError).Code, "look up %s=%+q in the member registry: %s",
+		return pb.NewError(apierror.EnsureRetryable(registryError).Code, "look up %s=%+q in the member registry: %s",
 			reference.field, reference.name, registryError.Message)
 	}
 }
@@ -193,15 +197,15 @@ func newMemberName(name string) *pb.MemberName {
 
 // buildMemberNames gives the caller in ctx one processor, because the keys of a name can cost far more than its post.
 func (d *memberDirectory) buildMemberNames(ctx context.Context, names []string) ([]*pb.MemberName, *pb.Error) {
-	release, err := d.keySlots.acquireSlot(ctx, getCaller(ctx).getShareKey())
+	release, err := d.keySlots.AcquireSlot(ctx, access.GetCaller(ctx).GetShareKey())
 	if err != nil {
-		return nil, d.host.convertError(err)
+		return nil, d.host.ConvertError(err)
 	}
 	defer release()
 	members := make([]*pb.MemberName, len(names))
 	for index, name := range names {
 		if err := ctx.Err(); err != nil {
-			return nil, d.host.convertError(err)
+			return nil, d.host.ConvertError(err)
 		}
 		members[index] = newMemberName(name)
 	}
@@ -213,7 +217,7 @@ func (d *memberDirectory) requireImport(ctx context.Context) *pb.Error {
 	if !d.isImported.Load() {
 		d.importAccountNames(ctx)
 		if !d.isImported.Load() {
-			return pb.NewError(codeUnavailable, "the registry needs %s, and each ledger once, to answer", d.host.name)
+			return pb.NewError(apierror.Unavailable, "the registry needs %s, and each ledger once, to answer", d.host.Name)
 		}
 	}
 	return nil
@@ -233,7 +237,7 @@ func (d *memberDirectory) matchNames(
 		if err != nil {
 			if len(matches) > 0 {
 				// The earlier pages may have added members.
-				err = pb.NewError(codeUnavailable, "%s", err.Message)
+				err = pb.NewError(apierror.Unavailable, "%s", err.Message)
 			}
 			return nil, err
 		}
@@ -245,7 +249,7 @@ func (d *memberDirectory) matchNames(
 func (d *memberDirectory) matchPage(
 	ctx context.Context, members []*pb.MemberName, additions map[string]memberReference,
 ) (map[string]memberMatch, *pb.Error) {
-	action := newActionTemplate(ctx)
+	action := access.NewActionTemplate(ctx)
 	var newNames, lookupNames []*pb.MemberName
 	var callKey string
 	names := make([]string, len(members))
@@ -284,8 +288,8 @@ func (d *memberDirectory) matchPage(
 		answers = names
 	}
 	if len(answers) != len(names) {
-		return nil, pb.NewError(codeInternal, "%s returned %d matches, expected %d",
-			d.host.name, len(answers), len(names))
+		return nil, pb.NewError(apierror.Internal, "%s returned %d matches, expected %d",
+			d.host.Name, len(answers), len(names))
 	}
 	matches := make(map[string]memberMatch, len(names))
 	for index, name := range slices.Concat(newNames, lookupNames) {
@@ -314,14 +318,14 @@ func (d *memberDirectory) matchPage(
 func (d *memberDirectory) explainNonMember(reference memberReference, match memberMatch) *pb.Error {
 	switch {
 	case match.member != "":
-		return pb.NewError(codeInvalidArgument, "%s=%+q is a look-alike of the member %+q; use the member's exact name",
+		return pb.NewError(apierror.InvalidArgument, "%s=%+q is a look-alike of the member %+q; use the member's exact name",
 			reference.field, reference.name, match.member)
 	case reference.isOperatorPost && !d.postsAddMembers:
-		return pb.NewError(codeNotFound,
+		return pb.NewError(apierror.NotFound,
 			`%s=%+q is not a member of the network; "participant add", "participant import" or AddMember adds one`,
 			reference.field, reference.name)
 	case !d.mayRegister(reference):
-		return pb.NewError(codeNotFound, "%s=%+q is not a member of the network", reference.field, reference.name)
+		return pb.NewError(apierror.NotFound, "%s=%+q is not a member of the network", reference.field, reference.name)
 	}
 	if err := swap.ValidateNewName(reference.field, reference.name); err != nil {
 		return err
@@ -329,7 +333,7 @@ func (d *memberDirectory) explainNonMember(reference memberReference, match memb
 	if match.hasCapacity {
 		return swap.NewWildcardLimitError(reference.field, reference.name)
 	}
-	return pb.NewError(codeOverloaded, "the network has its maximum of %d members and cannot add %s=%+q",
+	return pb.NewError(apierror.Overloaded, "the network has its maximum of %d members and cannot add %s=%+q",
 		registry.MaxMembers, reference.field, reference.name)
 }
 
@@ -351,23 +355,23 @@ func (d *memberDirectory) executeCommand(
 	ctx context.Context, command *pb.RegistryCommand,
 ) (*pb.RegistryResult, *pb.Error) {
 	if ctx.Err() != nil {
-		return nil, d.host.convertError(ctx.Err())
+		return nil, d.host.ConvertError(ctx.Err())
 	}
 	// High priority, so that a backlog of cycles does not delay new members.
-	reply, err := d.host.client.Execute(ctx, registry.EncodeRequest(command), replica.PriorityHigh)
+	reply, err := d.host.Client.Execute(ctx, registry.EncodeRequest(command), replica.PriorityHigh)
 	return d.decodeResult(reply, err)
 }
 
 func (d *memberDirectory) executeQuery(ctx context.Context, query *pb.RegistryQuery) (*pb.RegistryResult, *pb.Error) {
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
-	reply, err := d.host.client.Query(ctx, registry.EncodeRequest(query), replica.Linearizable)
+	reply, err := d.host.Client.Query(ctx, registry.EncodeRequest(query), replica.Linearizable)
 	return d.decodeResult(reply, err)
 }
 
 func (d *memberDirectory) decodeResult(reply []byte, replyError error) (*pb.RegistryResult, *pb.Error) {
 	result := &pb.RegistryResult{}
-	if err := d.host.decodeReply(reply, replyError, result); err != nil {
+	if err := d.host.DecodeReply(reply, replyError, result); err != nil {
 		return nil, err
 	}
 	return result, result.Error
@@ -380,7 +384,7 @@ func newMemberAddition(name string) memberReference {
 // AddMember implements ClearingService.
 func (g *Gateway) AddMember(ctx context.Context, request *pb.AddMemberRequest) (*pb.AddMemberResponse, error) {
 	callKey, keyError := buildCallKey("AddMember", request.RequestId, request.Participant)
-	if err := getFirstError(swap.ValidateParticipant("participant", request.Participant), keyError); err != nil {
+	if err := apierror.GetFirst(swap.ValidateParticipant("participant", request.Participant), keyError); err != nil {
 		return nil, err
 	}
 	addition := newMemberAddition(request.Participant)

@@ -16,15 +16,16 @@ import (
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/ledger"
 	"github.com/cervane/cervane/internal/settlement/registry"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // startRegistryGroup runs a registry in a group of one member.
-func startRegistryGroup(t *testing.T, options ...grpc.DialOption) *group {
+func startRegistryGroup(t *testing.T, options ...grpc.DialOption) *groupclient.Group {
 	host := registry.NewHost(ledger.New(ledger.Config{ID: 1, LedgerCount: 1}))
-	return new(newGroup("shard", 0, startSingleMemberGroup(t, "registry", host, options...)))
+	return &groupclient.NewShard(0, startSingleMemberGroup(t, "registry", host, options...)).Group
 }
 
 // startSingleMemberGroup returns a client of stateMachine, whose connection has options.

@@ -10,8 +10,11 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/api/contract"
+	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -160,7 +163,7 @@ func (d *memberDirectory) executeImport(ctx context.Context) {
 			d.noteMembers(ctx, page.RemovalSequence, page.Members)
 			return d.importNames(ctx, &imported, page.Members)
 		})
-		err = cmp.Or(err, getFirstError(mapConcurrently(d.ledgers, func(ledger *ledgerGroup) *pb.Error {
+		err = cmp.Or(err, apierror.GetFirst(concurrent.MapItems(d.ledgers, func(ledger *groupclient.Ledger) *pb.Error {
 			return readAccountNames(ctx, ledger, new([]byte), func(names []string) *pb.Error {
 				return d.importNames(ctx, &imported, names)
 			})
@@ -201,8 +204,8 @@ func (d *memberDirectory) importNames(ctx context.Context, imported *memberCache
 // cache reflects a removal, whose member may have an account.
 func (d *memberDirectory) cacheAccountNames(ctx context.Context) {
 	d.runSharedCall(ctx, "cache", func(ctx context.Context) {
-		mapConcurrently(d.ledgers, func(ledger *ledgerGroup) *pb.Error {
-			return readAccountNames(ctx, ledger, &d.accountPageTokens[ledger.number-1], func(names []string) *pb.Error {
+		concurrent.MapItems(d.ledgers, func(ledger *groupclient.Ledger) *pb.Error {
+			return readAccountNames(ctx, ledger, &d.accountPageTokens[ledger.Number-1], func(names []string) *pb.Error {
 				d.cache.addNames(0, names...)
 				d.hasAccountNames.Store(true)
 				return nil
@@ -214,12 +217,12 @@ func (d *memberDirectory) cacheAccountNames(ctx context.Context) {
 // readAccounts visits the members' accounts on a ledger, from the page of
 // pageToken on. It leaves pageToken at the last page, to which new accounts are appended.
 func readAccounts(
-	ctx context.Context, ledger *ledgerGroup, pageToken *[]byte, visit func([]*pb.Account) *pb.Error,
+	ctx context.Context, ledger *groupclient.Ledger, pageToken *[]byte, visit func([]*pb.Account) *pb.Error,
 ) *pb.Error {
 	isIssuer := func(account *pb.Account) bool { return account.Participant == swap.Issuer }
 	for {
-		query := newAccountsQuery(&pb.AccountsQuery{Limit: contract.MaxBatchItems, PageToken: *pageToken})
-		result, err := ledger.executeQuery(ctx, query)
+		query := groupclient.NewAccountsQuery(&pb.AccountsQuery{Limit: contract.MaxBatchItems, PageToken: *pageToken})
+		result, err := ledger.ExecuteQuery(ctx, query)
 		if err != nil {
 			return err
 		}
@@ -232,7 +235,7 @@ func readAccounts(
 
 // readAccountNames is readAccounts for the names alone.
 func readAccountNames(
-	ctx context.Context, ledger *ledgerGroup, pageToken *[]byte, visit func(names []string) *pb.Error,
+	ctx context.Context, ledger *groupclient.Ledger, pageToken *[]byte, visit func(names []string) *pb.Error,
 ) *pb.Error {
 	return readAccounts(ctx, ledger, pageToken, func(accounts []*pb.Account) *pb.Error {
 		names := make([]string, len(accounts))

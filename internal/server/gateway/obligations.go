@@ -6,6 +6,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -37,21 +39,21 @@ func (g *Gateway) readObligation(
 	ctx context.Context, request *pb.GetObligationRequest,
 ) (*pb.Obligation, uint64, *pb.Error) {
 	query := &pb.ObligationsQuery{Id: request.Id}
-	scopeError := getCaller(ctx).resolveFilter("participant", &query.Participant)
+	scopeError := access.GetCaller(ctx).ResolveFilter("participant", &query.Participant)
 	request.Debtor = cmp.Or(request.Debtor, query.Participant)
 	query.Debtor = request.Debtor
-	ledger, err := g.getLedger(request.Ledger)
-	if err := getFirstError(scopeError, err, swap.ValidateID("debtor", query.Debtor),
+	ledger, err := g.groups.GetLedger(request.Ledger)
+	if err := apierror.GetFirst(scopeError, err, swap.ValidateID("debtor", query.Debtor),
 		swap.ValidateID("id", query.Id)); err != nil {
 		return nil, 0, err
 	}
-	result, err := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: query}})
+	result, err := ledger.ExecuteQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: query}})
 	if err != nil {
 		return nil, 0, err
 	}
 	if len(result.Obligations) == 0 {
-		return nil, 0, pb.NewError(codeNotFound, "%s has no obligation with debtor=%q and id=%q",
-			ledger.name, query.Debtor, query.Id)
+		return nil, 0, pb.NewError(apierror.NotFound, "%s has no obligation with debtor=%q and id=%q",
+			ledger.Name, query.Debtor, query.Id)
 	}
 	return result.Obligations[0], result.Cursor, nil
 }
@@ -61,15 +63,15 @@ func (g *Gateway) ListObligations(
 	ctx context.Context, request *pb.ListObligationsRequest,
 ) (*pb.ListObligationsResponse, error) {
 	position, tokenError := g.openPageToken(request)
-	ledgers, err := g.selectLedger(request.Ledger)
-	if err := getFirstError(tokenError, err,
-		getCaller(ctx).resolveFilter("participant", &request.Participant),
-		validateOptionalID("debtor", request.Debtor),
-		validateOptionalID("id", request.Id),
-		validateOptionalID("counterparty", request.Counterparty),
-		validateOptionalID("counterparty_id", request.CounterpartyId),
-		validateEnum("state", request.State),
-		validateEnum("eligibility", request.Eligibility),
+	ledgers, err := g.groups.SelectLedger(request.Ledger)
+	if err := apierror.GetFirst(tokenError, err,
+		access.GetCaller(ctx).ResolveFilter("participant", &request.Participant),
+		apierror.ValidateOptionalID("debtor", request.Debtor),
+		apierror.ValidateOptionalID("id", request.Id),
+		apierror.ValidateOptionalID("counterparty", request.Counterparty),
+		apierror.ValidateOptionalID("counterparty_id", request.CounterpartyId),
+		apierror.ValidateEnum("state", request.State),
+		apierror.ValidateEnum("eligibility", request.Eligibility),
 	); err != nil {
 		return nil, err
 	}
@@ -120,9 +122,9 @@ func (g *Gateway) ExplainObligation(
 	if err != nil {
 		return nil, err
 	}
-	response.Explanation = getCaller(ctx).redactExplanation(explanation)
+	response.Explanation = redactExplanation(access.GetCaller(ctx), explanation)
 	g.describeShortfall(response.Explanation)
-	if getCaller(ctx).seesEverything() {
+	if access.GetCaller(ctx).SeesEverything() {
 		g.completeRemainders(ctx, explanation.Cycle)
 	} else if response.Explanation.Shortfall > 0 {
 		g.completeRemainders(ctx, explanation.Cycle[:1])

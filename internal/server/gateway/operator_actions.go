@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/settlement/registry"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -13,14 +15,14 @@ func (g *Gateway) ListOperatorActions(
 	ctx context.Context, request *pb.ListOperatorActionsRequest,
 ) (*pb.ListOperatorActionsResponse, error) {
 	position, tokenError := g.openPageToken(request)
-	ledgers, err := g.selectLedger(request.Ledger)
-	err = getFirstError(tokenError, err, getCaller(ctx).resolveFilter("participant", &request.Participant),
-		validateOptionalID("operator", request.Operator), validateEnum("kind", request.Kind))
+	ledgers, err := g.groups.SelectLedger(request.Ledger)
+	err = apierror.GetFirst(tokenError, err, access.GetCaller(ctx).ResolveFilter("participant", &request.Participant),
+		apierror.ValidateOptionalID("operator", request.Operator), apierror.ValidateEnum("kind", request.Kind))
 	if err != nil {
 		return nil, err
 	}
 	if request.FromMs < 0 || request.UntilMs != 0 && request.UntilMs < request.FromMs {
-		return nil, pb.NewError(codeInvalidArgument,
+		return nil, pb.NewError(apierror.InvalidArgument,
 			"from_ms=%d and until_ms=%d, expected 0 <= from_ms <= until_ms", request.FromMs, request.UntilMs)
 	}
 	sources := newLedgerSources(ledgers, func(token []byte) *pb.LedgerQuery {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/server/auth"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -76,7 +77,7 @@ func (g *Gateway) openPageToken(request pagedRequest) (pagePosition, *pb.Error) 
 		err = proto.Unmarshal(content[indexSize+tokenSize:], stored.Interface())
 	}
 	if err != nil {
-		return position, pb.NewError(codeInvalidArgument, "page_token=%.32q was not returned by this method", token)
+		return position, pb.NewError(apierror.InvalidArgument, "page_token=%.32q was not returned by this method", token)
 	}
 	return position, restoreFilters(request.ProtoReflect(), stored)
 }
@@ -92,7 +93,7 @@ func restoreFilters(request, stored protoreflect.Message) *pb.Error {
 		case !request.Has(field):
 			request.Set(field, stored.Get(field))
 		case isFilter && !request.Get(field).Equal(stored.Get(field)):
-			return pb.NewError(codeInvalidArgument, "%s=%.128q differs from the request that returned page_token",
+			return pb.NewError(apierror.InvalidArgument, "%s=%.128q differs from the request that returned page_token",
 				field.Name(), request.Get(field).String())
 		}
 	}

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/protobuf/reflect/protoreflect"
-
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -14,7 +14,7 @@ type pageSource[Item pb.Sizer] struct {
 	group uint32
 	// isCostly keeps the later sources of a page from being read before this one has answered.
 	isCostly bool
-	// isRechecked is true if read runs one query and then recheckReader, each with its own queryTimeout.
+	// isRechecked is true if read runs one query and then RecheckReader, each with its own QueryTimeout.
 	isRechecked bool
 	// read returns the items from token on, and the token of the rest, if any.
 	read func(ctx context.Context, token []byte) (items []Item, nextToken []byte, err *pb.Error)
@@ -40,24 +40,16 @@ type sourceAnswer[Item pb.Sizer] struct {
 	err       *pb.Error
 }
 
-func validateEnum(field string, value protoreflect.Enum) *pb.Error {
-	if value.Descriptor().Values().ByNumber(value.Number()) == nil {
-		return pb.NewError(codeInvalidArgument, "%s=%d is not a value of %s",
-			field, value.Number(), value.Descriptor().Name())
-	}
-	return nil
-}
-
 // newLedgerSources returns one source for each of ledgers.
 func newLedgerSources[Item pb.Sizer](
-	ledgers []*ledgerGroup, newQuery func(token []byte) *pb.LedgerQuery, getItems func(*pb.LedgerQueryResult) []Item,
+	ledgers []*groupclient.Ledger, newQuery func(token []byte) *pb.LedgerQuery, getItems func(*pb.LedgerQueryResult) []Item,
 ) []pageSource[Item] {
 	sources := make([]pageSource[Item], len(ledgers))
 	for index, ledger := range ledgers {
-		sources[index] = pageSource[Item]{group: ledger.number, isRechecked: true, read: func(
+		sources[index] = pageSource[Item]{group: ledger.Number, isRechecked: true, read: func(
 			ctx context.Context, token []byte,
 		) ([]Item, []byte, *pb.Error) {
-			result, err := ledger.executeQuery(ctx, newQuery(token))
+			result, err := ledger.ExecuteQuery(ctx, newQuery(token))
 			return getItems(result), result.NextPageToken, err
 		}}
 	}
@@ -67,9 +59,9 @@ func newLedgerSources[Item pb.Sizer](
 // getSourceTimeout bounds the read of one group's part of a list.
 func getSourceTimeout(allowPartial bool) time.Duration {
 	if allowPartial {
-		return probeTimeout
+		return groupclient.ProbeTimeout
 	}
-	return queryTimeout
+	return groupclient.QueryTimeout
 }
 
 // startReads reads sources concurrently, until ctx ends. Each result channel gets one answer.
@@ -82,7 +74,7 @@ func startReads[Item pb.Sizer](
 		go func() {
 			timeout := getSourceTimeout(allowPartial)
 			if source.isRechecked && !allowPartial {
-				timeout += queryTimeout
+				timeout += groupclient.QueryTimeout
 			}
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
@@ -95,7 +87,7 @@ func startReads[Item pb.Sizer](
 
 // addAnswer appends a source's items, or notes that it is unreachable.
 func (p *page[Item]) addAnswer(group uint32, answer sourceAnswer[Item], allowPartial bool) *pb.Error {
-	if allowPartial && answer.err.GetCode() == codeUnavailable {
+	if allowPartial && answer.err.GetCode() == apierror.Unavailable {
 		p.unreachableGroups = append(p.unreachableGroups, group)
 		return nil
 	}

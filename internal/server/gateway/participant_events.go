@@ -12,8 +12,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -35,9 +38,9 @@ const (
 func (g *Gateway) StreamParticipantEvents(
 	ctx context.Context, request *pb.StreamParticipantEventsRequest, stream *connect.ServerStream[pb.LedgerEventBatch],
 ) error {
-	ledgers, err := g.selectLedgers(request.Ledgers)
-	_, cursorError := g.selectLedgers(slices.Sorted(maps.Keys(request.AfterCursors)))
-	if err := getFirstError(getCaller(ctx).resolveOwner("participant", &request.Participant), err,
+	ledgers, err := g.groups.SelectLedgers(request.Ledgers)
+	_, cursorError := g.groups.SelectLedgers(slices.Sorted(maps.Keys(request.AfterCursors)))
+	if err := apierror.GetFirst(access.GetCaller(ctx).ResolveOwner("participant", &request.Participant), err,
 		cursorError); err != nil {
 		return err
 	}
@@ -45,12 +48,12 @@ func (g *Gateway) StreamParticipantEvents(
 	maxPartBytes := getMaxPartBytes(stream.Conn())
 	followers, ctx := errgroup.WithContext(ctx)
 	for _, ledger := range ledgers {
-		cursor, hasCursor := request.AfterCursors[ledger.number]
-		isAddedLater := request.LastFromTipLedger != 0 && ledger.number > request.LastFromTipLedger
+		cursor, hasCursor := request.AfterCursors[ledger.Number]
+		isAddedLater := request.LastFromTipLedger != 0 && ledger.Number > request.LastFromTipLedger
 		observeMisses := startPresenceReports(ctx, ledger, request.Participant)
 		position := pb.DecodeCursor(cursor)
 		follower := &participantFollower{
-			feed: ledger.feed, participant: request.Participant, encodesEvents: true,
+			feed: g.feeds.getFeed(ledger), participant: request.Participant, encodesEvents: true,
 			cursor: cursor, startsAtTip: request.FromTip && !hasCursor && !isAddedLater,
 			handle: func(batch *pb.LedgerEventBatch) error {
 				observeMisses(batch)
@@ -60,7 +63,7 @@ func (g *Gateway) StreamParticipantEvents(
 				position = pb.DecodeCursor(batch.Cursor)
 				for events, partCursor := range pb.SplitPart(start, batch.Cursor, batch.Events, maxPartBytes) {
 					// Other streams share batch.
-					redacted := &pb.LedgerEventBatch{Ledger: ledger.number, Cursor: partCursor, TimeMs: batch.TimeMs}
+					redacted := &pb.LedgerEventBatch{Ledger: ledger.Number, Cursor: partCursor, TimeMs: batch.TimeMs}
 					for _, event := range events {
 						redacted.Events = append(redacted.Events, redactEvent(event, request.Participant))
 					}
@@ -99,7 +102,7 @@ func (f *participantFollower) followEvents(ctx context.Context) error {
 		if apiError, _ := errors.AsType[*pb.Error](err); err != nil && !apiError.GetRetryable() {
 			return err
 		}
-		if err != nil && f.feed.ledger.client.HasLeader() {
+		if err != nil && f.feed.ledger.Client.HasLeader() {
 			f.failedReadCount++
 			if f.failedReadCount == maxFailedReads {
 				return err
@@ -157,14 +160,14 @@ func (f *participantFollower) followUntilDropped(ctx context.Context) error {
 // acquirePageSlot bounds the processor time and the memory that one caller's streams take at a time.
 func (f *participantFollower) acquirePageSlot(ctx context.Context) (release func(), err error) {
 	// An operator's streams of a participant do not take that participant's slots.
-	return f.feed.ledger.limits.heldPages.acquireSlot(ctx, getCaller(ctx).getShareKey()+"\x00"+f.participant)
+	return f.feed.heldPages.AcquireSlot(ctx, access.GetCaller(ctx).GetShareKey()+"\x00"+f.participant)
 }
 
 func (f *participantFollower) deliverLiveBatches(ctx context.Context, batches []*pb.LedgerEventBatch) error {
 	if len(batches) == 0 {
 		return nil
 	}
-	if err := f.feed.ledger.recheckReader(ctx, queryTimeout); err != nil {
+	if err := f.feed.ledger.RecheckReader(ctx, groupclient.QueryTimeout); err != nil {
 		return err
 	}
 	if f.encodesEvents {
@@ -181,7 +184,7 @@ func (f *participantFollower) deliverLiveBatches(ctx context.Context, batches []
 // page it delivers a batch that reports the position reached.
 func (f *participantFollower) deliverPage(ctx context.Context) (isLast bool, err error) {
 	ledger := f.feed.ledger
-	query := newAccountsQuery(&pb.AccountsQuery{Participant: f.participant}) // Only its cursor is used.
+	query := groupclient.NewAccountsQuery(&pb.AccountsQuery{Participant: f.participant}) // Only its cursor is used.
 	if !f.startsAtTip {
 		query.Kind = &pb.LedgerQuery_ParticipantEvents{ParticipantEvents: &pb.ParticipantEventsQuery{
 			Participant: f.participant, AfterCursor: f.cursor, Limit: catchUpBatchCount,
@@ -192,12 +195,12 @@ func (f *participantFollower) deliverPage(ctx context.Context) (isLast bool, err
 		}
 		defer release()
 	}
-	result, readError := ledger.executeQuery(ctx, query)
+	result, readError := ledger.ExecuteQuery(ctx, query)
 	if readError != nil {
 		return false, readError
 	}
 	if pb.DecodeCursor(f.cursor).AfterCursor > result.Cursor {
-		if err := ledger.checkLaterCursor(ctx, f.cursor, result.Cursor); err != nil {
+		if err := checkLaterCursor(ctx, ledger, f.cursor, result.Cursor); err != nil {
 			return false, err
 		}
 		result.Cursor = f.cursor
@@ -211,20 +214,20 @@ func (f *participantFollower) deliverPage(ctx context.Context) (isLast bool, err
 
 // checkLaterCursor refuses a cursor above the state machine's stateCursor, unless the ledger's log has it. The state
 // machine does not see the entries of elections and exclusions, whose cursors a stream's progress reports.
-func (l *ledgerGroup) checkLaterCursor(ctx context.Context, cursor, stateCursor uint64) *pb.Error {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+func checkLaterCursor(ctx context.Context, l *groupclient.Ledger, cursor, stateCursor uint64) *pb.Error {
+	ctx, cancel := context.WithTimeout(ctx, groupclient.QueryTimeout)
 	defer cancel()
 	err, errInLog := machine.ErrCursorExpired, errors.New("the log has the cursor")
 	if !pb.IsPartialCursor(cursor) {
-		err = l.client.Subscribe(ctx, machine.StreamEvents, cursor, func(uint64, int64, []byte) error { return errInLog })
+		err = l.Client.Subscribe(ctx, machine.StreamEvents, cursor, func(uint64, int64, []byte) error { return errInLog })
 	}
 	switch {
 	case errors.Is(err, errInLog):
 		return nil
 	case errors.Is(err, machine.ErrCursorExpired):
-		return pb.NewError(codeInvalidArgument, "cursor=%d is beyond the cursor=%d of %s", cursor, stateCursor, l.name)
+		return pb.NewError(apierror.InvalidArgument, "cursor=%d is beyond the cursor=%d of %s", cursor, stateCursor, l.Name)
 	}
-	return l.convertError(err)
+	return l.ConvertError(err)
 }
 
 // deliverBatches skips the batches that both the history and the feed hold.
@@ -269,11 +272,11 @@ func watchValue[Message any, Value interface {
 	if err := stream.Send(last.value); err != nil || last.isFinal {
 		return err
 	}
-	ledger, readError := g.getLedger(last.ledger)
+	ledger, readError := g.groups.GetLedger(last.ledger)
 	if readError != nil {
 		return readError
 	}
-	follower := &participantFollower{feed: ledger.feed, participant: last.participant, cursor: last.cursor}
+	follower := &participantFollower{feed: g.feeds.getFeed(ledger), participant: last.participant, cursor: last.cursor}
 	followCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(watchSilenceTimeout, cancel)
@@ -304,7 +307,7 @@ func watchValue[Message any, Value interface {
 	case errors.Is(err, errWatchFinished):
 		return nil
 	case followCtx.Err() != nil && ctx.Err() == nil:
-		return ledger.convertError(followCtx.Err())
+		return ledger.ConvertError(followCtx.Err())
 	default:
 		return err
 	}

@@ -13,9 +13,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -91,12 +94,12 @@ func TestRevokedTokenReadsNothingWhenAPartitionEnds(t *testing.T) {
 		g.tokens, g.metrics = newTokenRegistry(verifier), newMetrics(prometheus.NewRegistry())
 		token, claims, err := issuer.IssueToken(auth.ScopeAuditor, "audrey", time.Hour)
 		if err != nil {
-			return pb.NewError(codeInternal, "issue the token: %v", err)
+			return pb.NewError(apierror.Internal, "issue the token: %v", err)
 		}
 		go g.pollRevocations(ctx)
 		time.Sleep(time.Second)
 		if response := serveGetAccount(ctx, g, token); response.Code != http.StatusOK {
-			return pb.NewError(codeInternal, "GetAccount before the revocation returned %s", response.Body)
+			return pb.NewError(apierror.Internal, "GetAccount before the revocation returned %s", response.Body)
 		}
 
 		ledger.partition.Store(&ledgerPartition{
@@ -108,10 +111,10 @@ func TestRevokedTokenReadsNothingWhenAPartitionEnds(t *testing.T) {
 
 		time.Sleep(revocationDelay)
 		if !g.tokens.isRevoked(claims) {
-			return pb.NewError(codeInternal, "the gateway has not read the revocation of token_id=%s", claims.TokenID)
+			return pb.NewError(apierror.Internal, "the gateway has not read the revocation of token_id=%s", claims.TokenID)
 		}
 		if response.Code != http.StatusUnauthorized && response.Code != http.StatusServiceUnavailable {
-			return pb.NewError(codeInternal, "GetAccount with a revoked token has http_status=%d and body=%s, "+
+			return pb.NewError(apierror.Internal, "GetAccount with a revoked token has http_status=%d and body=%s, "+
 				"expected 401 or 503", response.Code, response.Body)
 		}
 		return nil
@@ -120,10 +123,10 @@ func TestRevokedTokenReadsNothingWhenAPartitionEnds(t *testing.T) {
 }
 
 func TestReadsAreAnsweredWithARoundTripAboveTheRevocationDelay(t *testing.T) {
-	link := slowLink{roundTrip: queryTimeout - time.Second}
+	link := slowLink{roundTrip: groupclient.QueryTimeout - time.Second}
 	require.NoError(t, runOnSlowLink(t, link, func(ctx context.Context, g *Gateway) *pb.Error {
-		ctx = context.WithValue(ctx, callerKey{}, &caller{readGateway: g})
-		_, err := g.ledgers[0].executeQuery(ctx, newAccountsQuery(&pb.AccountsQuery{Participant: "alice"}))
+		ctx = access.WithCaller(ctx, &access.Caller{RecheckRead: g.recheckRead})
+		_, err := g.groups.Ledgers[0].ExecuteQuery(ctx, groupclient.NewAccountsQuery(&pb.AccountsQuery{Participant: "alice"}))
 		return err
 	}))
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -19,19 +21,19 @@ func (g *Gateway) HoldObligation(ctx context.Context, request *pb.HoldObligation
 	return g.executeWrite(ctx, &pb.Write{Kind: &pb.Write_Hold{Hold: request}})
 }
 
-func routePayment(client *caller, request *pb.PayObligationRequest) (routedCommand, *pb.Error) {
+func routePayment(client *access.Caller, request *pb.PayObligationRequest) (routedCommand, *pb.Error) {
 	command := &pb.PayObligationCommand{
 		RequestId: request.RequestId, Debtor: request.Debtor, Id: request.Id, Amount: request.Amount,
-		Operator: getOperatorName(client),
+		Operator: access.GetOperatorName(client),
 	}
 	// A forgotten amount must not pay the whole debt.
 	var amountError *pb.Error
 	if !request.InFull {
 		amountError = swap.ValidateAmount("amount", request.Amount)
 	} else if request.Amount != 0 {
-		amountError = pb.NewError(codeInvalidArgument, "amount=%d and in_full=true, expected only one", request.Amount)
+		amountError = pb.NewError(apierror.InvalidArgument, "amount=%d and in_full=true, expected only one", request.Amount)
 	}
-	err := getFirstError(client.resolveOwner("debtor", &command.Debtor), swap.ValidateID("id", command.Id),
+	err := apierror.GetFirst(client.ResolveOwner("debtor", &command.Debtor), swap.ValidateID("id", command.Id),
 		amountError, swap.ValidateNewID("request_id", command.RequestId))
 	kind := &pb.LedgerCommand_PayObligation{PayObligation: command}
 	return routedCommand{
@@ -39,14 +41,14 @@ func routePayment(client *caller, request *pb.PayObligationRequest) (routedComma
 	}, err
 }
 
-func routeHold(client *caller, request *pb.HoldObligationRequest) (routedCommand, *pb.Error) {
+func routeHold(client *access.Caller, request *pb.HoldObligationRequest) (routedCommand, *pb.Error) {
 	command := &pb.HoldObligationCommand{
 		RequestId: request.RequestId, Id: request.Id, Party: request.Party, Held: !request.Release,
-		Operator: getOperatorName(client),
+		Operator: access.GetOperatorName(client),
 	}
-	err := client.resolveOwner("party", &command.Party)
+	err := client.ResolveOwner("party", &command.Party)
 	command.Debtor = cmp.Or(request.Debtor, command.Party)
-	err = getFirstError(err, swap.ValidateID("debtor", command.Debtor), swap.ValidateID("id", command.Id),
+	err = apierror.GetFirst(err, swap.ValidateID("debtor", command.Debtor), swap.ValidateID("id", command.Id),
 		swap.ValidateNewID("request_id", command.RequestId))
 	kind := &pb.LedgerCommand_HoldObligation{HoldObligation: command}
 	return routedCommand{ledger: request.Ledger, command: &pb.LedgerCommand{Kind: kind}}, err
@@ -64,7 +66,7 @@ func (g *Gateway) ListPayments(ctx context.Context, request *pb.ListPaymentsRequ
 	if err != nil {
 		return nil, err
 	}
-	ledger, err := g.getLedger(request.Ledger)
+	ledger, err := g.groups.GetLedger(request.Ledger)
 	if err != nil {
 		return nil, err
 	}
@@ -72,12 +74,12 @@ func (g *Gateway) ListPayments(ctx context.Context, request *pb.ListPaymentsRequ
 		Debtor: obligation.Debtor, Id: obligation.Id, Limit: uint32(pb.GetPageSize(request.Limit)),
 		PageToken: position.token,
 	}
-	result, err := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Payments{Payments: query}})
+	result, err := ledger.ExecuteQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Payments{Payments: query}})
 	if err != nil {
 		return nil, err
 	}
 	if len(result.Obligations) == 0 {
-		return nil, pb.NewError(codeNotFound, "id=%q has expired from the history of %s", query.Id, ledger.name)
+		return nil, pb.NewError(apierror.NotFound, "id=%q has expired from the history of %s", query.Id, ledger.Name)
 	}
 	response := &pb.ListPaymentsResponse{Payments: result.Payments, ExpiredAmount: result.ExpiredPaymentAmount}
 	if len(result.NextPageToken) > 0 {

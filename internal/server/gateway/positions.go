@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/server/access"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -11,9 +13,9 @@ func (g *Gateway) ListPositions(
 	ctx context.Context, request *pb.ListPositionsRequest,
 ) (*pb.ListPositionsResponse, error) {
 	position, tokenError := g.openPageToken(request)
-	ledgers, err := g.selectLedger(request.Ledger)
-	if err := getFirstError(tokenError, err,
-		getCaller(ctx).resolveOwner("participant", &request.Participant)); err != nil {
+	ledgers, err := g.groups.SelectLedger(request.Ledger)
+	if err := apierror.GetFirst(tokenError, err,
+		access.GetCaller(ctx).ResolveOwner("participant", &request.Participant)); err != nil {
 		return nil, err
 	}
 	pageSize := pb.GetPageSize(request.Limit)

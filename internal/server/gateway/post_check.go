@@ -3,6 +3,10 @@ package gateway
 import (
 	"context"
 
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/base/concurrent"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -11,51 +15,51 @@ import (
 func (g *Gateway) CheckObligations(
 	ctx context.Context, request *pb.PostObligationsRequest,
 ) (*pb.WriteBatchResponse, error) {
-	client, postCount := getCaller(ctx), len(request.Obligations)
-	if err := g.admitBatch(client, "obligations", postCount); err != nil {
+	client, postCount := access.GetCaller(ctx), len(request.Obligations)
+	if err := g.admitBatch(ctx, "obligations", postCount); err != nil {
 		return nil, err
 	}
 	writes := make([]deferredWrite, postCount)
 	for index, post := range request.Obligations {
 		routed, err := g.routeWrite(client, &pb.Write{Kind: &pb.Write_Post{Post: post}})
 		if err != nil {
-			return nil, addItemContext(err, "obligations", index)
+			return nil, apierror.AddItemContext(err, "obligations", index)
 		}
 		writes[index] = deferredWrite{routedCommand: routed, references: getMemberReferences(client, &routed)}
 	}
 	checkMember := g.members.previewMembers(ctx, writes)
 	results := make([]*pb.WriteResult, postCount)
-	queries, ledgerResults := make([]pb.PostsQuery, len(g.ledgers)), make([][]*pb.WriteResult, len(g.ledgers))
+	queries, ledgerResults := make([]pb.PostsQuery, len(g.groups.Ledgers)), make([][]*pb.WriteResult, len(g.groups.Ledgers))
 	for index := range writes {
 		write, result := &writes[index], &pb.WriteResult{Index: uint64(index)}
 		results[index] = result
 		post := write.post.BuildMessage()
-		rejection := getFirstError(checkMember(write.references[0]), checkMember(write.references[1]))
+		rejection := apierror.GetFirst(checkMember(write.references[0]), checkMember(write.references[1]))
 		post.Rejection = shortenRejection(rejection, postCount)
 		queries[write.ledger-1].Posts = append(queries[write.ledger-1].Posts, post)
 		ledgerResults[write.ledger-1] = append(ledgerResults[write.ledger-1], result)
 	}
-	errors := mapConcurrently(g.ledgers, func(ledger *ledgerGroup) *pb.Error {
-		return ledger.checkPosts(ctx, &queries[ledger.number-1], ledgerResults[ledger.number-1])
+	errors := concurrent.MapItems(g.groups.Ledgers, func(ledger *groupclient.Ledger) *pb.Error {
+		return checkPosts(ctx, ledger, &queries[ledger.Number-1], ledgerResults[ledger.Number-1])
 	})
-	if err := getFirstError(errors...); err != nil {
+	if err := apierror.GetFirst(errors...); err != nil {
 		return nil, err
 	}
 	return &pb.WriteBatchResponse{Results: results}, nil
 }
 
 // checkPosts fills results, which has an element for each post of query.
-func (l *ledgerGroup) checkPosts(ctx context.Context, query *pb.PostsQuery, results []*pb.WriteResult) *pb.Error {
+func checkPosts(ctx context.Context, l *groupclient.Ledger, query *pb.PostsQuery, results []*pb.WriteResult) *pb.Error {
 	if len(results) == 0 {
 		return nil
 	}
-	answer, err := l.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Posts{Posts: query}})
+	answer, err := l.ExecuteQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Posts{Posts: query}})
 	if err != nil {
 		return err
 	}
 	if len(answer.PostResults) != len(results) {
-		return pb.NewError(codeInternal, "%s returned %d results, expected %d",
-			l.name, len(answer.PostResults), len(results))
+		return pb.NewError(apierror.Internal, "%s returned %d results, expected %d",
+			l.Name, len(answer.PostResults), len(results))
 	}
 	for index, source := range answer.PostResults {
 		result := results[index]
@@ -78,9 +82,9 @@ func (d *memberDirectory) previewMembers(ctx context.Context, writes []deferredW
 		err := checkMember(memberReference{field: reference.field, name: reference.name})
 		// A member's own token does not undo its removal.
 		reference.mayRegister = reference.mayRegister && !d.cache.hasRemoval(reference.name)
-		if err.GetCode() == codeNotFound && d.mayRegister(reference) {
+		if err.GetCode() == apierror.NotFound && d.mayRegister(reference) {
 			return swap.ValidateNewName(reference.field, reference.name)
-		} else if err.GetCode() == codeNotFound {
+		} else if err.GetCode() == apierror.NotFound {
 			return d.explainNonMember(reference, memberMatch{})
 		}
 		return err

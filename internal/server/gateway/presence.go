@@ -3,10 +3,13 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -23,25 +26,34 @@ const (
 )
 
 // reportPresence clears the unresponsive flag of an account, if it is set.
-func reportPresence(ctx context.Context, ledger *ledgerGroup, participant string) *pb.Error {
-	result, err := ledger.executeQuery(ctx, newAccountsQuery(&pb.AccountsQuery{Participant: participant}))
+func reportPresence(ctx context.Context, ledger *groupclient.Ledger, participant string) *pb.Error {
+	result, err := ledger.ExecuteQuery(ctx, groupclient.NewAccountsQuery(&pb.AccountsQuery{Participant: participant}))
 	if err != nil || len(result.Accounts) == 0 || !result.Accounts[0].GetLockRecord().GetUnresponsive() {
 		return err
 	}
 	command := &pb.ConfigureAccountCommand{RequestId: fmt.Sprint("presence/", result.Cursor), Participant: participant}
 	kind := &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: command}
-	return ledger.executeCommand(ctx, &pb.LedgerCommand{Kind: kind}).Error
+	return ledger.ExecuteCommand(ctx, &pb.LedgerCommand{Kind: kind}).Error
+}
+
+// presenceReporter has a presenceKey for each report that is running in the background.
+type presenceReporter struct{ runningReports sync.Map }
+
+type presenceKey struct {
+	ledger      uint32
+	participant string
 }
 
 // reportPresenceInBackground serves an agent that polls. Its next call repeats a report that failed.
 // The reports outlast their calls, and so the limit on those: a participant has one at a time on each ledger.
-func reportPresenceInBackground(ctx context.Context, ledgers []*ledgerGroup, participant string) {
+func (r *presenceReporter) reportPresenceInBackground(ctx context.Context, ledgers []*groupclient.Ledger, participant string) {
 	for _, ledger := range ledgers {
-		if _, isRunning := ledger.presenceReports.LoadOrStore(participant, nil); isRunning {
+		key := presenceKey{ledger: ledger.Number, participant: participant}
+		if _, isRunning := r.runningReports.LoadOrStore(key, nil); isRunning {
 			continue
 		}
 		go func() {
-			defer ledger.presenceReports.Delete(participant)
+			defer r.runningReports.Delete(key)
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), presenceTimeout)
 			defer cancel()
 			_ = reportPresence(ctx, ledger, participant)
@@ -52,9 +64,9 @@ func reportPresenceInBackground(ctx context.Context, ledgers []*ledgerGroup, par
 // startPresenceReports reports a participant's presence on one ledger now, and
 // again after each miss among the batches that observe is given, until ctx ends.
 func startPresenceReports(
-	ctx context.Context, ledger *ledgerGroup, participant string,
+	ctx context.Context, ledger *groupclient.Ledger, participant string,
 ) (observe func(*pb.LedgerEventBatch)) {
-	if getCaller(ctx).claims.Scope == auth.ScopeAuditor {
+	if access.GetCaller(ctx).Claims.Scope == auth.ScopeAuditor {
 		return func(*pb.LedgerEventBatch) {}
 	}
 	delays := make(chan time.Duration, 1)

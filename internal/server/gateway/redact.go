@@ -5,22 +5,24 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cervane/cervane/internal/api/contract"
+	"github.com/cervane/cervane/internal/server/access"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // redactCycle empties the legs that the caller neither pays nor receives, and
 // reports whether the caller may see the cycle at all.
-func (c *caller) redactCycle(cycle *pb.Cycle) bool {
-	if c.seesEverything() {
+func redactCycle(c *access.Caller, cycle *pb.Cycle) bool {
+	if c.SeesEverything() {
 		return true
 	}
-	isOwnLeg := func(leg *pb.Leg) bool { return leg.Payer == c.claims.Subject || leg.Payee == c.claims.Subject }
+	isOwnLeg := func(leg *pb.Leg) bool { return leg.Payer == c.Claims.Subject || leg.Payee == c.Claims.Subject }
 	if !slices.ContainsFunc(cycle.Legs, isOwnLeg) {
 		return false
 	}
 	// The blocking leg would tell which other participant lacks funds.
 	if index := int(cycle.GetBlockingLegIndex()); index >= len(cycle.Legs) ||
-		cycle.Legs[index].Payer != c.claims.Subject {
+		cycle.Legs[index].Payer != c.Claims.Subject {
 		cycle.BlockingLegIndex = nil
 	}
 	for index, leg := range cycle.Legs {
@@ -32,7 +34,7 @@ func (c *caller) redactCycle(cycle *pb.Cycle) bool {
 		switch {
 		case int(status.LegIndex) >= len(cycle.Legs) || !isOwnLeg(cycle.Legs[status.LegIndex]):
 			cycle.LegStatuses[index] = &pb.LegStatus{LegIndex: status.LegIndex}
-		case cycle.Legs[status.LegIndex].Payer != c.claims.Subject:
+		case cycle.Legs[status.LegIndex].Payer != c.Claims.Subject:
 			status.Reason, status.PayerSuspended = pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED, false
 		default:
 			status.PayeeSuspended = false
@@ -49,7 +51,7 @@ func redactEvent(event *pb.LedgerEvent, participant string) *pb.LedgerEvent {
 		return event
 	}
 	event = proto.CloneOf(event)
-	setCycleID(event.GetLeg())
+	contract.SetCycleID(event.GetLeg())
 	switch transfer, leg := event.GetTransfer(), event.GetLeg(); {
 	case transfer != nil && transfer.Payer == participant:
 		transfer.PayeeBalance, transfer.HiddenParty = 0, pb.HiddenParty_HIDDEN_PARTY_PAYEE
@@ -98,8 +100,8 @@ var blockerPredicates = map[pb.OpenCause]string{
 }
 
 // redactExplanation keeps what names no third party.
-func (c *caller) redactExplanation(explanation *pb.ObligationExplanation) *pb.ObligationExplanation {
-	if c.seesEverything() {
+func redactExplanation(c *access.Caller, explanation *pb.ObligationExplanation) *pb.ObligationExplanation {
+	if c.SeesEverything() {
 		return explanation
 	}
 	redacted := &pb.ObligationExplanation{
@@ -115,13 +117,13 @@ func (c *caller) redactExplanation(explanation *pb.ObligationExplanation) *pb.Ob
 		redacted.Message = explanation.Message
 	}
 	blocker := "Another party"
-	if explanation.BlockingParticipant == c.claims.Subject {
-		redacted.BlockingParticipant, blocker = c.claims.Subject, "Your account"
+	if explanation.BlockingParticipant == c.Claims.Subject {
+		redacted.BlockingParticipant, blocker = c.Claims.Subject, "Your account"
 	}
 	if predicate, found := blockerPredicates[explanation.Cause]; found {
 		redacted.Message = blocker + " " + predicate
 	}
-	isOwnShortfall := func(hop *pb.ExplainedHop) bool { return hop.Payer == c.claims.Subject && hop.Shortfall > 0 }
+	isOwnShortfall := func(hop *pb.ExplainedHop) bool { return hop.Payer == c.Claims.Subject && hop.Shortfall > 0 }
 	index := slices.IndexFunc(explanation.Cycle, isOwnShortfall)
 	if index >= 0 && explanation.Cause == pb.OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS {
 		// The caller can act only on its own shortfall, so that precedes one at an earlier hop.

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -25,25 +24,11 @@ func (q *actionQueue) addBatch(batch *pb.ActionBatch) {
 	q.batches = append(q.batches, batch)
 }
 
-// newActionTemplate returns pb.RegistryCommand.action for the caller in ctx, or nil unless that is an operator.
-func newActionTemplate(ctx context.Context) *pb.OperatorAction {
-	if client, hasCaller := ctx.Value(callerKey{}).(*caller); !hasCaller || !client.isOperator() {
-		return nil
-	}
-	return &pb.OperatorAction{TimeMs: time.Now().UnixMilli(), Actor: describeOperator(ctx)}
-}
-
 // buildRevocationBatch gives the same result on every gateway, so the registry lists the action once.
 func buildRevocationBatch(revocation *pb.RevokedToken) *pb.ActionBatch {
 	return &pb.ActionBatch{
 		BatchId: xxhash.Sum64String(revocation.TokenId), Actions: []*pb.OperatorAction{revocation.Action},
 	}
-}
-
-// describeOperator returns the actor of a call that needs an operator's token.
-func describeOperator(ctx context.Context) *pb.Actor {
-	claims := getCaller(ctx).claims
-	return &pb.Actor{Subject: claims.Subject, TokenId: claims.TokenID, Role: pb.ActorRole_ACTOR_ROLE_OPERATOR}
 }
 
 // sendActions is idempotent.
@@ -77,9 +62,9 @@ func (g *Gateway) flushActions(ctx context.Context) {
 func (g *Gateway) newRegistryActionSource(filter *pb.ListOperatorActionsRequest) pageSource[*pb.OperatorAction] {
 	read := func(ctx context.Context, token []byte) ([]*pb.OperatorAction, []byte, *pb.Error) {
 		query := &pb.OperatorActionsQuery{Filter: filter, PageToken: token}
-		release, admissionError := g.members.host.limits.admitQuery(ctx, query)
+		release, admissionError := g.members.host.Limits.AdmitQuery(ctx, query)
 		if admissionError != nil {
-			return nil, nil, g.members.host.convertError(admissionError)
+			return nil, nil, g.members.host.ConvertError(admissionError)
 		}
 		defer release()
 		result, err := g.members.executeQuery(ctx, &pb.RegistryQuery{Kind: &pb.RegistryQuery_Actions{Actions: query}})

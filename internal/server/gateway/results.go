@@ -10,8 +10,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/server/access"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -77,7 +77,7 @@ func (q *resultQueue[Result]) waitForSpace(ctx context.Context) error {
 func collectResults[Result interface{ GetIndex() uint64 }](
 	ctx context.Context, queue *resultQueue[Result], count int,
 ) ([]Result, error) {
-	ctx, cancel := newVerdictContext(ctx)
+	ctx, cancel := access.NewResponseGraceContext(ctx)
 	defer cancel()
 	ordered := make([]Result, count)
 	for count > 0 {
@@ -114,14 +114,6 @@ func getOnlyResult[Result interface {
 	return none, itemError
 }
 
-func validateBatchSize(field string, count int) *pb.Error {
-	if count > contract.MaxBatchItems {
-		return pb.NewError(codeBatchTooLarge, "%s has %d items, expected at most %d",
-			field, count, contract.MaxBatchItems)
-	}
-	return nil
-}
-
 // itemStarter begins the items of one message, numbered from firstIndex, and returns their count. Each later adds one
 // result to queue. If gateError is not nil, it sends no item, and that is their result.
 type itemStarter[Request, Result any] func(
@@ -138,7 +130,7 @@ func serveItemStream[Request, Response any, Result pb.Sizer](
 	newResponse func([]Result) *Response,
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
-	verdictCtx, cancelVerdicts := newVerdictContext(ctx)
+	verdictCtx, cancelVerdicts := access.NewResponseGraceContext(ctx)
 	defer cancelVerdicts()
 	queue, inputDone := newResultQueue[Result](), make(chan struct{})
 	// Only the receiver uses these until it closes inputDone.
@@ -169,7 +161,7 @@ func serveItemStream[Request, Response any, Result pb.Sizer](
 		}
 		time.Sleep(responseInterval)
 	}
-	if tokenEnd := getTokenEnd(ctx); tokenEnd != nil && inputError != nil {
+	if tokenEnd := access.GetTokenEnd(ctx); tokenEnd != nil && inputError != nil {
 		return tokenEnd
 	}
 	return inputError
@@ -195,7 +187,7 @@ func receiveItems[Request, Response, Result any](
 			return startedCount, err
 		}
 		gateError := gate.admitWrites(ctx)
-		if tokenEnd := getTokenEnd(ctx); tokenEnd != nil {
+		if tokenEnd := access.GetTokenEnd(ctx); tokenEnd != nil {
 			return startedCount, tokenEnd
 		}
 		count, refusal := start(request, startedCount, gateError, queue)

@@ -5,13 +5,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const (
 	// revocationDelay is the promised time after which another gateway's revocation acts here.
-	revocationDelay = revocationPollInterval + 2*probeTimeout
+	revocationDelay = revocationPollInterval + 2*groupclient.ProbeTimeout
 	// revocationWaitTimeout is as long as a write would wait for a ledger that does not answer.
 	revocationWaitTimeout = 3 * time.Second
 	revocationWaitStep    = 10 * time.Millisecond
@@ -71,8 +74,8 @@ func (g *revocationGate) admitWrites(ctx context.Context) *pb.Error {
 		g.deadline = time.Now().Add(revocationWaitTimeout)
 	}
 	if !g.tokens.lastAnswer.waitUntilRecent(ctx, g.deadline) {
-		return getFirstError(getTokenEnd(ctx), errRevocationsUnknown)
+		return apierror.GetFirst(access.GetTokenEnd(ctx), errRevocationsUnknown)
 	}
 	g.deadline = time.Time{}
-	return getTokenEnd(ctx)
+	return access.GetTokenEnd(ctx)
 }

@@ -9,7 +9,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -42,7 +44,7 @@ func (c revocationCutoff) coversToken(claims auth.Claims, observation *pb.TokenO
 }
 
 // getMaskBit returns the bit of l in pb.TokenObservation.ledger_mask.
-func (l *ledgerGroup) getMaskBit() uint64 { return 1 << (l.number - 1) }
+func getMaskBit(l *groupclient.Ledger) uint64 { return 1 << (l.Number - 1) }
 
 // observedToken has a token's first observation on this gateway, which is replaced, never modified.
 type observedToken struct {
@@ -64,10 +66,10 @@ func (g *Gateway) readObservations(ctx context.Context, records []*pb.TokenRecor
 	if len(unobserved) == 0 {
 		return
 	}
-	mapConcurrently(g.listLedgers(), func(ledger *ledgerGroup) bool {
-		isRead := g.readRevocations(ctx, ledger, probeTimeout)
+	concurrent.MapItems(g.groups.ListLedgers(), func(ledger *groupclient.Ledger) bool {
+		isRead := g.readRevocations(ctx, ledger, groupclient.ProbeTimeout)
 		if isRead {
-			g.tokens.addObservations(unobserved, ledger.getMaskBit())
+			g.tokens.addObservations(unobserved, getMaskBit(ledger))
 		}
 		return isRead
 	})
@@ -130,7 +132,7 @@ func (r *tokenRegistry) addObservations(records []*pb.TokenRecord, maskBit uint6
 func (g *Gateway) storeCutoff(revocation *pb.RevokedToken, finishedCallID string, unreachableLedgers []uint32) *pb.Error {
 	ledgers := g.listReachableLedgers(unreachableLedgers)
 	if finishedCallID != "" {
-		isRead := mapConcurrently(ledgers, func(ledger *ledgerGroup) bool {
+		isRead := concurrent.MapItems(ledgers, func(ledger *groupclient.Ledger) bool {
 			return g.readRevocations(context.Background(), ledger, revocationDelay)
 		})
 		if !slices.Contains(isRead, true) {
@@ -142,7 +144,7 @@ func (g *Gateway) storeCutoff(revocation *pb.RevokedToken, finishedCallID string
 	}
 	var ledgerMask uint64
 	for _, ledger := range ledgers {
-		ledgerMask |= ledger.getMaskBit()
+		ledgerMask |= getMaskBit(ledger)
 	}
 	entry := &pb.RevokedToken{
 		TokenId: revocation.TokenId + cutoffSeparator + strconv.FormatUint(ledgerMask, 16), ExpiresAtMs: revocation.ExpiresAtMs,

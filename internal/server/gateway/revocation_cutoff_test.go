@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/auth"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
@@ -38,7 +39,7 @@ func TestCutoffCoversOnlyEarlierTokensOfFastClock(t *testing.T) {
 			p.registryFilter.isBlocked.Store(nil)
 			laterClients := []serviceClient{p.newPostdatedClient(ctx, t), p.issueMemberClient(ctx, t)}
 
-			g.pollLedgers(ctx, g.ledgers, time.Minute)
+			g.pollLedgers(ctx, g.groups.Ledgers, time.Minute)
 			for !isVerified && len(g.tokens.listCutoffs()) > 0 && ctx.Err() == nil {
 				g.completeRevocations(ctx)
 			}
@@ -80,7 +81,7 @@ func TestCheckedRevocationCoversUnrecordedTokenOfAnotherGateway(t *testing.T) {
 				_, err = p.operators[1].RevokeToken(ctx, &pb.RevokeTokenRequest{Participant: "alice"})
 			}
 			require.NoError(t, err)
-			g.pollLedgers(ctx, g.ledgers, time.Minute)
+			g.pollLedgers(ctx, g.groups.Ledgers, time.Minute)
 			_, err = alice.GetIdentity(ctx, &pb.GetIdentityRequest{})
 			expectCode(t, err, connect.CodeUnauthenticated)
 		})
@@ -93,7 +94,7 @@ func TestKnownIssueMemberRevocationCoversUsedTokenWithoutAnObservation(t *testin
 	g, alice := p.gateways[0], p.usePostdatedToken(ctx, t)
 	_, err := p.operators[1].RevokeToken(ctx, &pb.RevokeTokenRequest{Participant: "alice"})
 	require.NoError(t, err)
-	g.pollLedgers(ctx, g.ledgers, time.Minute)
+	g.pollLedgers(ctx, g.groups.Ledgers, time.Minute)
 	if _, err = alice.GetIdentity(ctx, &pb.GetIdentityRequest{}); err == nil {
 		err = errors.New("the token is still valid")
 	} else if connect.CodeOf(err) == connect.CodeUnauthenticated {
@@ -141,8 +142,8 @@ func (s slowRegistryStream) RecvMsg(message any) error {
 func TestMemberRevocationReadsTheTokenListOverASlowLink(t *testing.T) {
 	link := slowRegistryLink{slowLink{roundTrip: registryTimeout - 100*time.Millisecond}}
 	require.NoError(t, runOnSlowLink(t, link, func(ctx context.Context, g *Gateway) *pb.Error {
-		g.members = &memberDirectory{host: &g.ledgers[0].group}
-		ctx = context.WithValue(ctx, callerKey{}, &caller{claims: auth.Claims{Scope: auth.ScopeOperator}})
+		g.members = &memberDirectory{host: &g.groups.Ledgers[0].Group}
+		ctx = access.WithCaller(ctx, &access.Caller{Claims: auth.Claims{Scope: auth.ScopeOperator}})
 		if _, isListed := g.buildRevocations(ctx, getMemberRevocationID("alice"), "alice", tokenListTimeout); !isListed {
 			return newUnlistedTokensError("alice")
 		}

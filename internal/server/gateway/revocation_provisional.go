@@ -3,7 +3,9 @@ package gateway
 import (
 	"context"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/auth"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -26,12 +28,12 @@ type revocationRequest struct {
 func (g *Gateway) revokeProvisionally(
 	ctx context.Context, revocations []*pb.RevokedToken, participant, finishedCallID string,
 ) *pb.Error {
-	request := revocationRequest{callerClaims: getCaller(ctx).claims, revocations: revocations, finishedCallID: finishedCallID}
+	request := revocationRequest{callerClaims: access.GetCaller(ctx).Claims, revocations: revocations, finishedCallID: finishedCallID}
 	if !g.tokens.addProvisionalRequest(request) {
 		return errRevocationsUnknown
 	}
 	g.logAction(ctx, "token revoked provisionally", "revocation_id", revocations[0].TokenId, "participant", participant)
-	return pb.NewError(codeUnavailable, "only this gateway has the revocation: %s", errRevocationsUnknown.Message)
+	return pb.NewError(apierror.Unavailable, "only this gateway has the revocation: %s", errRevocationsUnknown.Message)
 }
 
 // addProvisionalRequest returns false if there are maxProvisionalRequests already.

@@ -12,9 +12,13 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -189,17 +193,17 @@ func (g *Gateway) pollRevocations(ctx context.Context) {
 	var slowPolls sync.WaitGroup
 	defer slowPolls.Wait()
 	// A ledger is polled only after markAllMissing.
-	var polledLedgers atomic.Pointer[[]*ledgerGroup]
-	polledLedgers.Store(new([]*ledgerGroup))
+	var polledLedgers atomic.Pointer[[]*groupclient.Ledger]
+	polledLedgers.Store(new([]*groupclient.Ledger))
 	slowPolls.Go(func() { g.runSlowPolls(ctx, &polledLedgers) })
 	for knownCount := 0; ; {
-		ledgers := g.listLedgers()
+		ledgers := g.groups.ListLedgers()
 		for ; knownCount < len(ledgers); knownCount++ {
-			g.tokens.markAllMissing(ledgers[knownCount].number)
+			g.tokens.markAllMissing(ledgers[knownCount].Number)
 		}
 		polledLedgers.Store(&ledgers)
 		startedAt := time.Now()
-		g.pollLedgers(ctx, ledgers, probeTimeout)
+		g.pollLedgers(ctx, ledgers, groupclient.ProbeTimeout)
 		g.tokens.lastPoll.setStart(startedAt)
 		if !wait.SleepUntilMultiple(ctx, revocationPollInterval) {
 			return
@@ -207,17 +211,17 @@ func (g *Gateway) pollRevocations(ctx context.Context) {
 	}
 }
 
-// runSlowPolls polls with a timeout of revocationDelay while no answer is newer than probeTimeout. These polls overlap,
+// runSlowPolls polls with a timeout of revocationDelay while no answer is newer than ProbeTimeout. These polls overlap,
 // because the last answer would otherwise become two round trips old. After a failure only one runs, so that they do
 // not compete for a saturated link.
-func (g *Gateway) runSlowPolls(ctx context.Context, ledgers *atomic.Pointer[[]*ledgerGroup]) {
+func (g *Gateway) runSlowPolls(ctx context.Context, ledgers *atomic.Pointer[[]*groupclient.Ledger]) {
 	var polls sync.WaitGroup
 	defer polls.Wait()
 	var runningCount atomic.Int64
 	var wasAnswered atomic.Bool
 	for wait.SleepUntilMultiple(ctx, revocationPollInterval) {
 		count := runningCount.Load()
-		if g.tokens.lastAnswer.isWithin(probeTimeout) || count == maxSlowPolls || count > 0 && !wasAnswered.Load() {
+		if g.tokens.lastAnswer.isWithin(groupclient.ProbeTimeout) || count == maxSlowPolls || count > 0 && !wasAnswered.Load() {
 			continue
 		}
 		runningCount.Add(1)
@@ -230,9 +234,9 @@ func (g *Gateway) runSlowPolls(ctx context.Context, ledgers *atomic.Pointer[[]*l
 
 // pollLedgers reads the revocations of ledgers, copies the missing ones to those that have answered, and reports
 // whether any has. timeout applies to each page.
-func (g *Gateway) pollLedgers(ctx context.Context, ledgers []*ledgerGroup, timeout time.Duration) bool {
+func (g *Gateway) pollLedgers(ctx context.Context, ledgers []*groupclient.Ledger, timeout time.Duration) bool {
 	startedAt := time.Now()
-	isRead := mapConcurrently(ledgers, func(ledger *ledgerGroup) bool {
+	isRead := concurrent.MapItems(ledgers, func(ledger *groupclient.Ledger) bool {
 		isAnswered := g.readRevocations(ctx, ledger, timeout)
 		if isAnswered {
 			g.tokens.lastAnswer.advanceStart(startedAt)
@@ -247,9 +251,9 @@ func (g *Gateway) pollLedgers(ctx context.Context, ledgers []*ledgerGroup, timeo
 		if !isRead[index] {
 			continue
 		}
-		if commands := g.tokens.buildCopyCommands(ledger.number); len(commands) > 0 {
+		if commands := g.tokens.buildCopyCommands(ledger.Number); len(commands) > 0 {
 			// The next poll shows whether they applied.
-			ledger.submitCommands(commands, replica.PriorityNormal, func(*pb.LedgerResponse) {})
+			ledger.SubmitCommands(commands, replica.PriorityNormal, func(*pb.LedgerResponse) {})
 		}
 	}
 	return true
@@ -257,25 +261,25 @@ func (g *Gateway) pollLedgers(ctx context.Context, ledgers []*ledgerGroup, timeo
 
 // refreshRevocations reads the revocations of every ledger that answers within a poll's timeouts, and fails if none does.
 func (g *Gateway) refreshRevocations(ctx context.Context) *pb.Error {
-	for _, timeout := range []time.Duration{probeTimeout, revocationDelay} {
-		isRead := mapConcurrently(g.listLedgers(), func(ledger *ledgerGroup) bool {
+	for _, timeout := range []time.Duration{groupclient.ProbeTimeout, revocationDelay} {
+		isRead := concurrent.MapItems(g.groups.ListLedgers(), func(ledger *groupclient.Ledger) bool {
 			return g.readRevocations(ctx, ledger, timeout)
 		})
 		if slices.Contains(isRead, true) {
-			return getTokenEnd(ctx)
+			return access.GetTokenEnd(ctx)
 		}
 	}
-	return getFirstError(getTokenEnd(ctx), errRevocationsUnknown)
+	return apierror.GetFirst(access.GetTokenEnd(ctx), errRevocationsUnknown)
 }
 
 // readRevocations reads the revocations that ledger has added, and reports whether it has reached their end.
-func (g *Gateway) readRevocations(ctx context.Context, ledger *ledgerGroup, timeout time.Duration) bool {
+func (g *Gateway) readRevocations(ctx context.Context, ledger *groupclient.Ledger, timeout time.Duration) bool {
 	for {
-		readSequence := ledger.revocationSequence.Load()
+		readSequence := g.tokens.ledgers[ledger.Number-1].revocationSequence.Load()
 		pageCtx, cancel := context.WithTimeout(ctx, timeout)
-		// executeQuery would call recheckReader, and so this function.
+		// executeQuery would call RecheckReader, and so this function.
 		result := &pb.LedgerQueryResult{}
-		err := ledger.runLimitedQuery(pageCtx, pageCtx, newStatusQuery(readSequence), result)
+		err := ledger.RunLimitedQuery(pageCtx, pageCtx, groupclient.NewStatusQuery(readSequence), result)
 		cancel()
 		status := result.Status
 		if err != nil || status == nil {
@@ -283,18 +287,18 @@ func (g *Gateway) readRevocations(ctx context.Context, ledger *ledgerGroup, time
 		}
 		if status.RevocationSequence < readSequence {
 			// The ledger has been restored to an earlier state.
-			ledger.revocationSequence.Store(0)
-			g.tokens.markAllMissing(ledger.number)
+			g.tokens.ledgers[ledger.Number-1].revocationSequence.Store(0)
+			g.tokens.markAllMissing(ledger.Number)
 			continue
 		}
 		page := status.RevokedTokens
-		g.addRevocations(ledger.number, page...)
+		g.addRevocations(ledger.Number, page...)
 		// Before version 4, the page is the whole list, and has no sequence of this ledger.
 		if len(page) == 0 || page[len(page)-1].Sequence >= status.RevocationSequence {
-			ledger.revocationSequence.Store(status.RevocationSequence)
-			ledger.revocationCursor.Store(result.Cursor)
+			g.tokens.ledgers[ledger.Number-1].revocationSequence.Store(status.RevocationSequence)
+			g.tokens.ledgers[ledger.Number-1].revocationCursor.Store(result.Cursor)
 			return true
 		}
-		ledger.revocationSequence.Store(page[len(page)-1].Sequence)
+		g.tokens.ledgers[ledger.Number-1].revocationSequence.Store(page[len(page)-1].Sequence)
 	}
 }

@@ -16,8 +16,10 @@ import (
 	"connectrpc.com/grpchealth"
 	"connectrpc.com/grpcreflect"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/version"
+	"github.com/cervane/cervane/internal/server/gateway/httpio"
 	"github.com/cervane/cervane/internal/server/gateway/openapi"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
@@ -35,8 +37,6 @@ const (
 	pingTimeout  = 15 * time.Second
 	// receiveWindowBytes lets one stream carry 100,000 items/s at a round trip of 100 ms.
 	receiveWindowBytes = 4<<20 - 1
-	// shutdownTimeout is the time that calls get to report the shutdown to their clients.
-	shutdownTimeout = 2 * time.Second
 )
 
 // Serve serves the API on listener until ctx ends. Calls in progress then fail
@@ -72,8 +72,8 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener, tlsConfig *t
 		return err
 	case <-ctx.Done():
 	}
-	cancelCalls(pb.NewError(codeUnavailable, "the gateway is shutting down"))
-	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	cancelCalls(pb.NewError(apierror.Unavailable, "the gateway is shutting down"))
+	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), httpio.ShutdownTimeout)
 	defer cancel()
 	if err := server.Shutdown(shutdownCtx); !errors.Is(err, context.DeadlineExceeded) {
 		return err
@@ -85,9 +85,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener, tlsConfig *t
 // paths serve the schema, the gateway's readiness and the console's static files.
 func (g *Gateway) newHandler() http.Handler {
 	options := connect.WithHandlerOptions(
-		connect.WithCodec(binaryCodec{}),
-		connect.WithCodec(jsonCodec{name: "json"}),
-		connect.WithCodec(jsonCodec{name: "json; charset=utf-8"}),
+		httpio.WithCodecs(),
 		// Compressing a response costs more CPU time than all its other handling.
 		connect.WithCompressMinBytes(math.MaxInt32),
 	)
@@ -97,22 +95,22 @@ func (g *Gateway) newHandler() http.Handler {
 			connect.WithConditionalHandlerOptions(getSizeLimit),
 			connect.WithInterceptors(resultInterceptor{metrics: g.metrics, tokens: g.tokens}),
 			connect.WithHandlerOptions(extraOptions...))
-		return explainMediaType(service)
+		return httpio.ExplainMediaType(service)
 	}
 	service, errorWriter := newService(), connect.NewErrorWriter(options)
-	bulkService := offerCompression(service, newService)
+	bulkService := httpio.OfferCompression(service, newService, maxSingleRequestBytes)
 	mux.Handle("/"+cervanev1connect.ClearingServiceName+"/", g.requireToken(service, errorWriter))
 	mux.Handle(cervanev1connect.ClearingServiceStreamCyclesProcedure, g.requireToken(bulkService, errorWriter))
 	mux.Handle(cervanev1connect.ClearingServiceStreamLedgerEventsProcedure,
-		g.requireToken(coalesceWrites(bulkService, ledgerFlushDelay), errorWriter))
+		g.requireToken(httpio.CoalesceWrites(bulkService, httpio.LedgerFlushDelay), errorWriter))
 	mux.Handle(cervanev1connect.ClearingServiceStreamParticipantEventsProcedure,
-		g.requireToken(coalesceWrites(service, participantFlushDelay), errorWriter))
-	mux.Handle("/", limitAnonymousResponse(g.newAnonymousHandler(options)))
-	return limitBody(mux, getBodyLimits)
+		g.requireToken(httpio.CoalesceWrites(service, httpio.ParticipantFlushDelay), errorWriter))
+	mux.Handle("/", httpio.LimitAnonymousResponse(g.newAnonymousHandler(options)))
+	return httpio.LimitBody(mux, getBodyLimits)
 }
 
 func (g *Gateway) newAnonymousHandler(options connect.HandlerOption) http.Handler {
-	options = connect.WithHandlerOptions(options, limitMessages(maxAnonymousMessageBytes))
+	options = connect.WithHandlerOptions(options, httpio.LimitMessages(maxAnonymousMessageBytes))
 	mux := http.NewServeMux()
 	reflector := grpcreflect.NewStaticReflector(cervanev1connect.ClearingServiceName, grpchealth.HealthV1ServiceName)
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
@@ -140,7 +138,7 @@ type healthChecker struct{ gateway *Gateway }
 
 func (c healthChecker) Check(_ context.Context, request *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
 	if request.Service != "" && request.Service != cervanev1connect.ClearingServiceName {
-		return nil, contract.EncodeError(pb.NewError(codeNotFound, "service=%.128q is unknown", request.Service))
+		return nil, contract.EncodeError(pb.NewError(apierror.NotFound, "service=%.128q is unknown", request.Service))
 	}
 	status := grpchealth.StatusNotServing
 	if c.gateway.CheckReadiness() == nil {

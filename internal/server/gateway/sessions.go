@@ -3,9 +3,14 @@ package gateway
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -13,10 +18,10 @@ import (
 const maxCachedTokens = 500_000
 
 var (
-	errTokenExpired       = pb.NewError(codeUnauthenticated, "the token has expired")
-	errTokenRevoked       = pb.NewError(codeUnauthenticated, "the token is revoked")
-	errTokenKeyReplaced   = pb.NewError(codeUnauthenticated, "the key that signed the token has been replaced")
-	errRevocationsUnknown = pb.NewError(codeUnavailable, "the gateway cannot read the revoked tokens from any ledger")
+	errTokenExpired       = pb.NewError(apierror.Unauthenticated, "the token has expired")
+	errTokenRevoked       = pb.NewError(apierror.Unauthenticated, "the token is revoked")
+	errTokenKeyReplaced   = pb.NewError(apierror.Unauthenticated, "the key that signed the token has been replaced")
+	errRevocationsUnknown = pb.NewError(apierror.Unavailable, "the gateway cannot read the revoked tokens from any ledger")
 )
 
 // tokenRegistry verifies each token once, and ends the calls of a token that
@@ -30,6 +35,8 @@ type tokenRegistry struct {
 	lastPoll, lastAnswer pollTime
 	// createdAt is the origin of the intervals of readSharedRevocations on the monotonic clock.
 	createdAt time.Time
+	// ledgers is indexed by number - 1.
+	ledgers [wire.MaxLedgers]ledgerPosition
 
 	mutex    sync.Mutex
 	verified map[string]verifiedToken
@@ -127,7 +134,7 @@ func (r *tokenRegistry) verifyToken(token string) (verifiedToken, *pb.Error) {
 	var err error
 	verified.claims, err = r.verifier.VerifyToken(token)
 	if err != nil {
-		return verified, pb.NewError(codeUnauthenticated, "verify the token: %v", err)
+		return verified, pb.NewError(apierror.Unauthenticated, "verify the token: %v", err)
 	}
 	r.noteToken(verified.claims)
 	r.mutex.Lock()
@@ -137,4 +144,14 @@ func (r *tokenRegistry) verifyToken(token string) (verifiedToken, *pb.Error) {
 	}
 	r.verified[token] = verified
 	return verified, nil
+}
+
+// ledgerPosition is how far the revocations of one ledger have been read.
+type ledgerPosition struct {
+	// revocationSequence is that of the last revocation read, whose removal the member cache reflects.
+	revocationSequence atomic.Uint64
+	// revocationCursor is a cursor up to which every revocation of this ledger has been read.
+	revocationCursor atomic.Uint64
+	// revocationReads holds the running reads of readSharedRevocations.
+	revocationReads singleflight.Group
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
 )
@@ -74,10 +75,8 @@ func runOnSlowLink(
 	synctest.Test(t, func(t *testing.T) {
 		client := replica.NewClient(replica.ClientConfig{Group: "ledger", Members: []grpc.ClientConnInterface{link}})
 		defer client.Close()
-		ledgers := []*ledgerGroup{{group: newGroup("ledger", 0, client)}}
-		g := &Gateway{ledgers: ledgers, knownLedgers: ledgers, tokens: newTokenRegistry(nil), config: Config{
-			ReadLedgerCount: func() int { return len(ledgers) },
-			GetSettings:     func() *config.Settings { return &config.Settings{} },
+		g := &Gateway{groups: newTestCluster([]*replica.Client{client}), tokens: newTokenRegistry(nil), config: Config{
+			GetSettings: func() *config.Settings { return &config.Settings{} },
 		}}
 		if rejection := run(t.Context(), g); rejection != nil {
 			err = rejection
@@ -112,12 +111,19 @@ func TestKnownIssueWritesAreAdmittedWithARoundTripAboveTheRevocationDelay(t *tes
 		runOnSlowLink(t, slowLink{roundTrip: revocationDelay + 100*time.Millisecond}, admitWritesForAMinute))
 }
 
-// The link delays the answer's header and every probe by more than queryTimeout.
+// The link delays the answer's header and every probe by more than QueryTimeout.
 func TestKnownIssueStatementCrossesAVerySlowLink(t *testing.T) {
-	link := slowLink{roundTrip: queryTimeout + time.Second, transferTime: time.Minute}
+	link := slowLink{roundTrip: groupclient.QueryTimeout + time.Second, transferTime: time.Minute}
 	knownissue.ExpectFailure(t, "did not answer", runOnSlowLink(t, link, func(ctx context.Context, g *Gateway) *pb.Error {
 		query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Statement{Statement: &pb.StatementQuery{}}}
-		_, err := g.ledgers[0].executeQuery(ctx, query)
+		_, err := g.groups.Ledgers[0].ExecuteQuery(ctx, query)
 		return err
 	}))
+}
+
+func newTestCluster(ledgers []*replica.Client, shards ...*replica.Client) *groupclient.Cluster {
+	return groupclient.NewCluster(groupclient.Config{
+		Ledgers: ledgers, Shards: shards, ReadLedgerCount: func() int { return len(ledgers) },
+		GetSettings: func() *config.Settings { return new(config.NewStandardSettings()) },
+	})
 }

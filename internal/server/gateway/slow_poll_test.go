@@ -5,13 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 func TestRevocationsAreLoadedWithARoundTripAboveTheProbeTimeout(t *testing.T) {
 	waitUntilLoaded := func(ctx context.Context, g *Gateway) *pb.Error {
 		go g.pollRevocations(ctx)
-		time.Sleep(probeTimeout + revocationDelay)
+		time.Sleep(groupclient.ProbeTimeout + revocationDelay)
 		select {
 		case <-g.tokens.loaded:
 			return nil

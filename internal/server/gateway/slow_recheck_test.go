@@ -9,7 +9,11 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/grpc"
 
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -17,7 +21,7 @@ func TestRevokedTokenGetsNoHistoryFromBeforeTheLastPoll(t *testing.T) {
 	t.Parallel()
 	ctx, p := startGatewayPair(t)
 	p.depositFunds(ctx, t, "first")
-	if g := p.gateways[1]; !g.pollLedgers(ctx, g.ledgers, time.Minute) {
+	if g := p.gateways[1]; !g.pollLedgers(ctx, g.groups.Ledgers, time.Minute) {
 		t.Fatal("pollLedgers returned false, expected true")
 	}
 	reader := p.newListedReader(ctx, t)
@@ -67,37 +71,39 @@ func (l *queryCountingLink) NewStream(
 }
 
 func TestConcurrentListsShareOneRecheckWithItsOwnTimeout(t *testing.T) {
-	link := &queryCountingLink{slowLink: slowLink{roundTrip: queryTimeout - time.Second}}
+	link := &queryCountingLink{slowLink: slowLink{roundTrip: groupclient.QueryTimeout - time.Second}}
 	require.NoError(t, runOnSlowLink(t, link, func(ctx context.Context, g *Gateway) *pb.Error {
-		ctx = context.WithValue(ctx, callerKey{}, &caller{readGateway: g})
-		sources := newLedgerSources(g.ledgers,
-			func([]byte) *pb.LedgerQuery { return newAccountsQuery(&pb.AccountsQuery{Participant: "alice"}) },
+		ctx = access.WithCaller(ctx, &access.Caller{RecheckRead: g.recheckRead})
+		sources := newLedgerSources(g.groups.Ledgers,
+			func([]byte) *pb.LedgerQuery {
+				return groupclient.NewAccountsQuery(&pb.AccountsQuery{Participant: "alice"})
+			},
 			(*pb.LedgerQueryResult).GetAccounts)
-		return getFirstError(mapConcurrently(make([]pagePosition, maxConcurrentLookups), func(start pagePosition) *pb.Error {
+		return apierror.GetFirst(concurrent.MapItems(make([]pagePosition, groupclient.MaxConcurrentLookups), func(start pagePosition) *pb.Error {
 			_, err := readPage(ctx, sources, start, 1, false)
 			return err
 		})...)
 	}))
-	if queryCount := link.queryCount.Load(); queryCount != maxConcurrentLookups+1 {
-		t.Errorf("query_count=%d, expected %d", queryCount, maxConcurrentLookups+1)
+	if queryCount := link.queryCount.Load(); queryCount != groupclient.MaxConcurrentLookups+1 {
+		t.Errorf("query_count=%d, expected %d", queryCount, groupclient.MaxConcurrentLookups+1)
 	}
 }
 
 func TestRecheckNeedsNoSlotAndJoinsNoOldRead(t *testing.T) {
-	link := slowLink{roundTrip: queryTimeout - time.Second}
+	link := slowLink{roundTrip: groupclient.QueryTimeout - time.Second}
 	require.NoError(t, runOnSlowLink(t, link, func(ctx context.Context, g *Gateway) *pb.Error {
-		ctx, ledger := context.WithValue(ctx, callerKey{}, &caller{readGateway: g}), g.ledgers[0]
-		for range maxConcurrentLookups {
-			if _, err := ledger.limits.admitQuery(ctx, newStatusQuery(0)); err != nil {
-				return ledger.convertError(err)
+		ctx, ledger := access.WithCaller(ctx, &access.Caller{RecheckRead: g.recheckRead}), g.groups.Ledgers[0]
+		for range groupclient.MaxConcurrentLookups {
+			if _, err := ledger.Limits.AdmitQuery(ctx, groupclient.NewStatusQuery(0)); err != nil {
+				return ledger.ConvertError(err)
 			}
 		}
-		return getFirstError(mapConcurrently([]time.Duration{0, revocationDelay}, func(delay time.Duration) *pb.Error {
+		return apierror.GetFirst(concurrent.MapItems([]time.Duration{0, revocationDelay}, func(delay time.Duration) *pb.Error {
 			time.Sleep(delay)
 			startedAt := time.Now()
-			err := ledger.recheckReader(ctx, queryTimeout)
+			err := ledger.RecheckReader(ctx, groupclient.QueryTimeout)
 			if duration := time.Since(startedAt); duration < link.roundTrip {
-				return pb.NewError(codeInternal, "recheckReader has duration=%s, expected %s", duration, link.roundTrip)
+				return pb.NewError(apierror.Internal, "recheckReader has duration=%s, expected %s", duration, link.roundTrip)
 			}
 			return err
 		})...)
@@ -111,7 +117,7 @@ func TestRemovalWaitsForATokenListAboveTheProbeTimeout(t *testing.T) {
 	p.registryFilter.isBlocked.Store(new(func(payload []byte) bool {
 		var query pb.RegistryQuery
 		if query.UnmarshalVT(payload[1:]) == nil && query.GetTokens() != nil {
-			time.Sleep(probeTimeout + 10*time.Millisecond)
+			time.Sleep(groupclient.ProbeTimeout + 10*time.Millisecond)
 		}
 		return false
 	}))
@@ -123,9 +129,9 @@ func TestRemovalWaitsForATokenListAboveTheProbeTimeout(t *testing.T) {
 
 func TestCheckedBacklogExpiresAfterTheRevocationDelay(t *testing.T) {
 	require.NoError(t, runOnSlowLink(t, slowLink{}, func(ctx context.Context, g *Gateway) *pb.Error {
-		ctx = context.WithValue(ctx, callerKey{}, &caller{readGateway: g})
+		ctx = access.WithCaller(ctx, &access.Caller{RecheckRead: g.recheckRead})
 		var backlog checkedBacklog
-		err := g.ledgers[0].recheckBacklogReader(ctx, queryTimeout, &backlog)
+		err := g.recheckBacklogReader(ctx, g.groups.Ledgers[0], groupclient.QueryTimeout, &backlog)
 		if !backlog.containsCursor(0) || backlog.containsCursor(1) {
 			t.Errorf("backlog=%v, expected it to contain only cursor=0", backlog)
 		}

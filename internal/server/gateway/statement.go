@@ -4,7 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -22,9 +25,9 @@ const (
 // GetStatement implements ClearingService.
 func (g *Gateway) GetStatement(ctx context.Context, request *pb.GetStatementRequest) (*pb.GetStatementResponse, error) {
 	position, tokenError := g.openPageToken(request)
-	ledger, err := g.getLedger(request.Ledger)
-	if err := getFirstError(tokenError, err,
-		getCaller(ctx).resolveOwner("participant", &request.Participant)); err != nil {
+	ledger, err := g.groups.GetLedger(request.Ledger)
+	if err := apierror.GetFirst(tokenError, err,
+		access.GetCaller(ctx).ResolveOwner("participant", &request.Participant)); err != nil {
 		return nil, err
 	}
 	query := &pb.StatementQuery{
@@ -34,12 +37,12 @@ func (g *Gateway) GetStatement(ctx context.Context, request *pb.GetStatementRequ
 	deadline := time.Now().Add(statementTimeout)
 	startsAtHorizon := query.FromMs == 0 && len(query.PageToken) == 0
 	for {
-		result, err := ledger.readEndedPeriod(ctx, query, deadline)
+		result, err := readEndedPeriod(ctx, ledger, query, deadline)
 		if err != nil {
 			return nil, err
 		}
 		hadEntries := len(result.Statement.Entries) > 0
-		if err := ledger.completeEntries(ctx, request.Participant, result.Statement, startsAtHorizon); err != nil {
+		if err := completeEntries(ctx, ledger, request.Participant, result.Statement, startsAtHorizon); err != nil {
 			return nil, err
 		}
 		// A page's balances are known only once an entry, or the end of the history, has been found.
@@ -50,7 +53,7 @@ func (g *Gateway) GetStatement(ctx context.Context, request *pb.GetStatementRequ
 				query.PageToken = nil
 			}
 			if time.Now().After(deadline) {
-				return nil, ledger.convertError(context.DeadlineExceeded)
+				return nil, ledger.ConvertError(context.DeadlineExceeded)
 			}
 			continue
 		}
@@ -65,15 +68,15 @@ func (g *Gateway) GetStatement(ctx context.Context, request *pb.GetStatementRequ
 
 // readEndedPeriod executes query once the ledger's clock has passed its period.
 // It replaces an UntilMs of 0 with the time that it stands for.
-func (l *ledgerGroup) readEndedPeriod(
-	ctx context.Context,
+func readEndedPeriod(
+	ctx context.Context, l *groupclient.Ledger,
 	query *pb.StatementQuery,
 	deadline time.Time,
 ) (*pb.LedgerQueryResult, *pb.Error) {
 	for {
-		result, err := l.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Statement{Statement: query}})
+		result, err := l.ExecuteQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Statement{Statement: query}})
 		// A result without a time is not the ledger's own answer.
-		if hasNotEnded := err.GetCode() == codeUnavailable && result.TimeMs != 0; !hasNotEnded {
+		if hasNotEnded := err.GetCode() == apierror.Unavailable && result.TimeMs != 0; !hasNotEnded {
 			if query.UntilMs == 0 {
 				query.UntilMs = result.TimeMs
 			}
@@ -84,10 +87,10 @@ func (l *ledgerGroup) readEndedPeriod(
 		}
 		remainingMS := query.UntilMs - result.TimeMs
 		if remainingMS > maxPeriodWait.Milliseconds() {
-			return nil, pb.NewError(codeInvalidArgument,
+			return nil, pb.NewError(apierror.InvalidArgument,
 				"the period has not ended: it reaches %s, and the clock of %s reads %s; "+
 					"omit its end for a statement up to now",
-				formatTime(query.UntilMs), l.name, formatTime(result.TimeMs))
+				formatTime(query.UntilMs), l.Name, formatTime(result.TimeMs))
 		}
 		if time.Now().After(deadline) ||
 			!wait.SleepUnlessDone(ctx, max(time.Duration(remainingMS)*time.Millisecond, clockPollInterval)) {

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/grpc"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/replica"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -37,7 +38,7 @@ func (l *expiringLedger) answerQuery(query *pb.LedgerQuery) *pb.LedgerQueryResul
 		fromMS = int64(token[0])
 	}
 	if fromMS != 0 && fromMS < l.horizonMS {
-		return &pb.LedgerQueryResult{Error: pb.NewError(codeCursorExpired, "from_ms=%d has expired", fromMS)}
+		return &pb.LedgerQueryResult{Error: pb.NewError(apierror.CursorExpired, "from_ms=%d has expired", fromMS)}
 	}
 	fromMS = max(fromMS, l.horizonMS)
 	statement := &pb.Statement{OpeningBalance: fromMS - 1}
@@ -86,7 +87,7 @@ func TestStatementHasNoEntryWhoseObligationExpiresDuringTheRead(t *testing.T) {
 	readStatement := func(ledger *expiringLedger, fromMS int64, pageToken string) (*pb.GetStatementResponse, error) {
 		client := replica.NewClient(replica.ClientConfig{Group: "ledger", Members: []grpc.ClientConnInterface{ledger}})
 		defer client.Close()
-		p.gateways[0].ledgers[0].client = client
+		p.gateways[0].groups.Ledgers[0].Client = client
 		return p.operators[0].GetStatement(ctx,
 			&pb.GetStatementRequest{Ledger: 1, Participant: "alice", FromMs: fromMS, UntilMs: 5, PageToken: pageToken})
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -15,8 +17,8 @@ type obligationKey struct{ debtor, id string }
 // addReferences sets the reference and the counterparty ID of each of participant's entries that has an
 // obligation. The journal stores them only in the records that post, change or close the obligation.
 // It returns the time of the last entry whose obligation was not found, or 0.
-func (l *ledgerGroup) addReferences(
-	ctx context.Context, participant string, entries []*pb.StatementEntry,
+func addReferences(
+	ctx context.Context, l *groupclient.Ledger, participant string, entries []*pb.StatementEntry,
 ) (int64, *pb.Error) {
 	entriesByKey := map[obligationKey][]*pb.StatementEntry{}
 	var keys []*pb.ObligationKey
@@ -32,7 +34,7 @@ func (l *ledgerGroup) addReferences(
 	}
 	for part := range slices.Chunk(keys, maxKeysPerQuery) {
 		query := &pb.ObligationKeysQuery{Keys: part}
-		result, err := l.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_ObligationKeys{ObligationKeys: query}})
+		result, err := l.ExecuteQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_ObligationKeys{ObligationKeys: query}})
 		if err != nil {
 			return 0, err
 		}
@@ -53,17 +55,17 @@ func (l *ledgerGroup) addReferences(
 
 // completeEntries adds the references to a page of participant's statement. If entries have expired with their
 // obligation since the page was read, it fails with CURSOR_EXPIRED, or, if startsAtHorizon, starts the page after them.
-func (l *ledgerGroup) completeEntries(
-	ctx context.Context, participant string, page *pb.Statement, startsAtHorizon bool,
+func completeEntries(
+	ctx context.Context, l *groupclient.Ledger, participant string, page *pb.Statement, startsAtHorizon bool,
 ) *pb.Error {
-	lastMissingMS, err := l.addReferences(ctx, participant, page.Entries)
+	lastMissingMS, err := addReferences(ctx, l, participant, page.Entries)
 	if err != nil || lastMissingMS == 0 {
 		return err
 	}
 	// An entry is omitted only if the ledger confirms its expiry.
 	query := &pb.StatementQuery{Participant: participant, FromMs: lastMissingMS, UntilMs: lastMissingMS, Limit: 1}
-	_, err = l.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Statement{Statement: query}})
-	if err.GetCode() != codeCursorExpired || !startsAtHorizon {
+	_, err = l.ExecuteQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Statement{Statement: query}})
+	if err.GetCode() != apierror.CursorExpired || !startsAtHorizon {
 		return err
 	}
 	for len(page.Entries) > 0 && page.Entries[0].TimeMs <= lastMissingMS {

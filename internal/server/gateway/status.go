@@ -5,7 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -17,52 +19,42 @@ func (g *Gateway) hasRefundGuard() bool {
 func (g *Gateway) GetNetwork(context.Context, *pb.GetNetworkRequest) (*pb.Network, error) {
 	settings := g.config.GetSettings()
 	network := &pb.Network{
-		ShardCount:     uint32(len(g.shards)),
+		ShardCount:     uint32(len(g.groups.Shards)),
 		FirstTimeoutMs: settings.FirstTimeout.Milliseconds(),
 		MinStaggerMs:   settings.Stagger.Milliseconds(),
 		RefundGuard:    g.hasRefundGuard(),
 		RetentionMs:    settings.HistoryRetention.Milliseconds(),
 		FaultInjection: g.config.FaultInjector != nil,
 	}
-	for _, ledger := range g.listLedgers() {
-		network.Ledgers = append(network.Ledgers, g.describeLedger(ledger))
+	for _, ledger := range g.groups.ListLedgers() {
+		network.Ledgers = append(network.Ledgers, g.groups.DescribeLedger(ledger))
 	}
 	return network, nil
-}
-
-func (g *Gateway) describeLedger(ledger *ledgerGroup) *pb.LedgerDescription {
-	settings := g.config.GetSettings().GetLedger(ledger.number)
-	return &pb.LedgerDescription{
-		Ledger:        ledger.number,
-		Currency:      settings.Currency,
-		DecimalPlaces: uint32(settings.Decimals),
-		CommitDelayMs: settings.CommitDelay.Milliseconds(),
-	}
 }
 
 // GetClusterStatus implements ClearingService. It asks every part at once, and
 // leaves out what a part that does not answer in time would have said.
 func (g *Gateway) GetClusterStatus(ctx context.Context, _ *pb.GetClusterStatusRequest) (*pb.ClusterStatus, error) {
-	ledgers := g.listLedgers()
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ledgers := g.groups.ListLedgers()
+	ctx, cancel := context.WithTimeout(ctx, groupclient.ProbeTimeout)
 	defer cancel()
 	status := &pb.ClusterStatus{TimeMs: time.Now().UnixMilli()}
 	var probes sync.WaitGroup
 	for _, ledger := range ledgers {
-		info := &pb.LedgerInfo{Description: g.describeLedger(ledger)}
+		info := &pb.LedgerInfo{Description: g.groups.DescribeLedger(ledger)}
 		status.Ledgers = append(status.Ledgers, info)
-		probes.Go(func() { info.Replicas = g.describeReplicas(ctx, config.RoleLedger, &ledger.group) })
+		probes.Go(func() { info.Replicas = g.describeReplicas(ctx, config.RoleLedger, &ledger.Group) })
 	}
 	probes.Go(func() {
-		for index, ledgerStatus := range probeLedgers(ctx, ledgers) {
+		for index, ledgerStatus := range groupclient.ProbeLedgers(ctx, ledgers) {
 			status.Ledgers[index].Status = ledgerStatus
 		}
 	})
-	for _, shard := range g.shards {
-		info := &pb.ShardInfo{Shard: shard.number}
+	for _, shard := range g.groups.Shards {
+		info := &pb.ShardInfo{Shard: shard.Number}
 		status.Shards = append(status.Shards, info)
-		probes.Go(func() { info.Replicas = g.describeReplicas(ctx, config.RoleCoordinator, &shard.group) })
-		probes.Go(func() { info.Status = shard.probeStatus(ctx) })
+		probes.Go(func() { info.Replicas = g.describeReplicas(ctx, config.RoleCoordinator, &shard.Group) })
+		probes.Go(func() { info.Status = shard.ProbeStatus(ctx) })
 	}
 	finderStatuses := g.getFinderStatuses(ctx)
 	for index, node := range g.config.Cluster.ListNodes(config.RoleFinder, 0) {
@@ -82,9 +74,9 @@ func (g *Gateway) GetClusterStatus(ctx context.Context, _ *pb.GetClusterStatusRe
 	return status, nil
 }
 
-func (g *Gateway) describeReplicas(ctx context.Context, role config.Role, target *group) []*pb.ReplicaInfo {
-	nodes := g.config.GetCluster().ListNodes(role, target.number)
-	members := target.client.GetStatus(ctx)
+func (g *Gateway) describeReplicas(ctx context.Context, role config.Role, target *groupclient.Group) []*pb.ReplicaInfo {
+	nodes := g.config.GetCluster().ListNodes(role, target.Number)
+	members := target.Client.GetStatus(ctx)
 	// A deposed leader that is cut off from its group may still claim the role.
 	var newestTerm uint64
 	for _, member := range members {
@@ -109,9 +101,9 @@ func (g *Gateway) describeReplicas(ctx context.Context, role config.Role, target
 
 // getFinderStatuses returns nil for each finder that does not answer.
 func (g *Gateway) getFinderStatuses(ctx context.Context) []*pb.FinderStatus {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, groupclient.ProbeTimeout)
 	defer cancel()
-	return mapConcurrently(g.config.Finders, func(finder pb.FinderServiceClient) *pb.FinderStatus {
+	return concurrent.MapItems(g.config.Finders, func(finder pb.FinderServiceClient) *pb.FinderStatus {
 		status, _ := finder.GetStatus(ctx, &pb.GetFinderStatusRequest{})
 		return status
 	})

@@ -7,6 +7,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/server/gateway/httpio"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -39,14 +41,14 @@ func sendRecord[T any, Message interface {
 ) error {
 	maxPartBytes := getMaxPartBytes(stream.Conn())
 	if len(record) <= maxPartBytes && position.GetSentCount(*cursor) == 0 {
-		return stream.Send(attachEncodedFields(message, record))
+		return stream.Send(httpio.AttachEncodedFields(message, record))
 	}
 	items, otherFields, err := splitItems(record, itemField)
 	if err == nil {
 		err = message.UnmarshalVT(otherFields)
 	}
 	if err != nil {
-		return pb.NewError(codeInternal, "decode the record at cursor=%d: %v", *cursor, err)
+		return pb.NewError(apierror.Internal, "decode the record at cursor=%d: %v", *cursor, err)
 	}
 	fields := make([]byte, 0, min(len(record), maxPartBytes))
 	for binaryPart, binaryCursor := range pb.SplitBatch(position, *cursor, items) {
@@ -55,7 +57,7 @@ func sendRecord[T any, Message interface {
 			for _, item := range part {
 				fields = protowire.AppendBytes(protowire.AppendTag(fields, itemField, protowire.BytesType), item)
 			}
-			if err := stream.Send(attachEncodedFields(message, fields)); err != nil {
+			if err := stream.Send(httpio.AttachEncodedFields(message, fields)); err != nil {
 				return err
 			}
 		}

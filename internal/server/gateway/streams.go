@@ -5,8 +5,10 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -17,20 +19,20 @@ func (g *Gateway) StreamCycles(
 	stream *connect.ServerStream[pb.StreamCyclesResponse],
 ) error {
 	if request.Shard < 1 || int64(request.Shard) > int64(g.config.GetFileSettings().ShardCount) {
-		return pb.NewError(codeInvalidArgument, "shard=%d, expected 1 to %d", request.Shard, len(g.shards))
+		return pb.NewError(apierror.InvalidArgument, "shard=%d, expected 1 to %d", request.Shard, len(g.groups.Shards))
 	}
-	if int(request.Shard) > len(g.shards) {
+	if int(request.Shard) > len(g.groups.Shards) {
 		// A gateway that has restarted may already have told the client of this shard.
-		return pb.NewError(codeUnavailable,
+		return pb.NewError(apierror.Unavailable,
 			"shard=%d is being added, and this gateway serves it after its restart", request.Shard)
 	}
-	shard, renderer := g.shards[request.Shard-1], &cycleRenderer{}
-	return shard.forwardRecords(ctx, request,
+	shard, renderer := g.groups.Shards[request.Shard-1], &cycleRenderer{}
+	return forwardRecords(ctx, &shard.Group, request,
 		func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) error {
 			batch := &pb.StreamCyclesResponse{Shard: request.Shard, Cursor: cursor, TimeMs: timeMS}
 			fields, err := renderer.renderRecord(record)
 			if err != nil {
-				return pb.NewError(codeInternal, "decode the record at cursor=%d: %v", cursor, err)
+				return pb.NewError(apierror.Internal, "decode the record at cursor=%d: %v", cursor, err)
 			}
 			return sendRecord(stream, batch, &batch.Cursor, cyclesField, position, fields)
 		})
@@ -44,8 +46,8 @@ type streamStart interface {
 // forwardRecords gives one client its own subscription, so a slow client slows
 // only that subscription, which then reads from the group's disk.
 // send also gets the position at which the stream started.
-func (g *group) forwardRecords(
-	ctx context.Context,
+func forwardRecords(
+	ctx context.Context, g *groupclient.Group,
 	start streamStart,
 	send func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) error,
 ) error {
@@ -54,7 +56,7 @@ func (g *group) forwardRecords(
 		position = pb.StreamPosition{AfterCursor: replica.CursorTip}
 	}
 	var sendError error
-	err := g.client.Subscribe(ctx, machine.StreamEvents, position.AfterCursor,
+	err := g.Client.Subscribe(ctx, machine.StreamEvents, position.AfterCursor,
 		func(cursor uint64, timeMS int64, record []byte) error {
 			// A heartbeat before a partly sent batch would move the client's cursor back.
 			if position.ItemCount == 0 || cursor > position.AfterCursor {
@@ -65,5 +67,5 @@ func (g *group) forwardRecords(
 	if sendError != nil {
 		return sendError
 	}
-	return g.convertError(err)
+	return g.ConvertError(err)
 }

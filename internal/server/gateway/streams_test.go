@@ -169,5 +169,5 @@ func testFinalStatement(t *testing.T, f *fixture) {
 		t.Errorf("statements are {%v} and {%v}, expected 100 at the cut and 125 at the end", earlier, later)
 	}
 	future := &pb.GetStatementRequest{Ledger: 1, Participant: "saver", UntilMs: cutMS + time.Hour.Milliseconds()}
-	expectError(t, getError(f.operator.GetStatement(ctx, future)), codeInvalidArgument, "has not ended")
+	expectError(t, getError(f.operator.GetStatement(ctx, future)), InvalidArgument, "has not ended")
 }

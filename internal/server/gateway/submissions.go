@@ -7,7 +7,9 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/api/contract"
+	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/settlement/outcome"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -18,7 +20,7 @@ const fieldSubmissions = 1
 
 // SubmitCycle implements ClearingService.
 func (g *Gateway) SubmitCycle(ctx context.Context, submission *pb.CycleSubmission) (*pb.Cycle, error) {
-	plan := g.newSubmissionPlan(describeOperator(ctx), newResultQueue[*pb.SubmitResult]())
+	plan := g.newSubmissionPlan(access.DescribeOperator(ctx), newResultQueue[*pb.SubmitResult]())
 	if err := plan.addSubmission(0, submission); err != nil {
 		return nil, err
 	}
@@ -28,13 +30,13 @@ func (g *Gateway) SubmitCycle(ctx context.Context, submission *pb.CycleSubmissio
 
 // SubmitCycles implements ClearingService.
 func (g *Gateway) SubmitCycles(ctx context.Context, request *pb.SubmitCyclesRequest) (*pb.SubmitCyclesResponse, error) {
-	plan := g.newSubmissionPlan(describeOperator(ctx), newResultQueue[*pb.SubmitResult]())
+	plan := g.newSubmissionPlan(access.DescribeOperator(ctx), newResultQueue[*pb.SubmitResult]())
 	count, rejections, refusal := plan.addRequest(request, 0)
 	if refusal != nil {
 		return nil, refusal
 	}
 	if len(rejections) > 0 {
-		return nil, addItemContext(rejections[0].Error, "submissions", int(rejections[0].Index))
+		return nil, apierror.AddItemContext(rejections[0].Error, "submissions", int(rejections[0].Index))
 	}
 	results, err := plan.executeCycles(ctx, count)
 	if err != nil {
@@ -47,7 +49,7 @@ func (g *Gateway) SubmitCycles(ctx context.Context, request *pb.SubmitCyclesRequ
 func (g *Gateway) SubmitCycleStream(
 	ctx context.Context, stream *connect.BidiStream[pb.SubmitCyclesRequest, pb.SubmitCyclesResponse],
 ) error {
-	actor := describeOperator(ctx)
+	actor := access.DescribeOperator(ctx)
 	start := func(
 		request *pb.SubmitCyclesRequest, firstIndex uint64, gateError *pb.Error, queue *resultQueue[*pb.SubmitResult],
 	) (int, *pb.Error) {
@@ -88,7 +90,7 @@ type submissionPlan struct {
 func (g *Gateway) newSubmissionPlan(actor *pb.Actor, queue *resultQueue[*pb.SubmitResult]) submissionPlan {
 	return submissionPlan{
 		gateway: g, actor: actor, queue: queue, shards: g.config.Cluster.Settings.GetShards(),
-		batches: make([]outcome.Batch, len(g.shards)),
+		batches: make([]outcome.Batch, len(g.groups.Shards)),
 	}
 }
 
@@ -123,26 +125,26 @@ func (p submissionPlan) addRequest(
 		return nil
 	})
 	if err != nil {
-		return 0, nil, pb.NewError(codeInvalidArgument, "decode submissions[%d]: %v", count, err)
+		return 0, nil, pb.NewError(apierror.InvalidArgument, "decode submissions[%d]: %v", count, err)
 	}
-	return count, rejections, validateBatchSize("submissions", count)
+	return count, rejections, apierror.ValidateBatchSize("submissions", count)
 }
 
 func (p submissionPlan) addSubmission(index uint64, submission *pb.CycleSubmission) *pb.Error {
 	if err := swap.ValidateSubmission(submission, p.gateway.currencies); err != nil {
 		for _, leg := range submission.Legs {
-			if additionError := p.gateway.checkWritable(leg.Ledger); additionError.GetRetryable() {
+			if additionError := p.gateway.groups.CheckWritable(leg.Ledger); additionError.GetRetryable() {
 				return additionError
 			}
 		}
 		return err
 	}
-	currencyError := p.gateway.checkCurrency(submission.Legs[0].Ledger, submission.Currency)
-	if err := getFirstError(currencyError, swap.ValidateNewID("submission_id", submission.SubmissionId)); err != nil {
+	currencyError := p.gateway.groups.CheckCurrency(submission.Legs[0].Ledger, submission.Currency)
+	if err := apierror.GetFirst(currencyError, swap.ValidateNewID("submission_id", submission.SubmissionId)); err != nil {
 		return err
 	}
 	if strings.HasPrefix(submission.SubmissionId, swap.FinderPrefix) {
-		return pb.NewError(codeInvalidArgument, "submission_id=%q has the reserved prefix %q",
+		return pb.NewError(apierror.InvalidArgument, "submission_id=%q has the reserved prefix %q",
 			submission.SubmissionId, swap.FinderPrefix)
 	}
 	if p.gateError != nil {

@@ -13,7 +13,7 @@ func TestIssuedTokenOutlastsAnUnpolledRevocationByAFastClock(t *testing.T) {
 	t.Parallel()
 	ctx, p := startGatewayPair(t)
 	// The first gateway stores what RevokeToken would with a clock that is an hour ahead.
-	if err := p.gateways[0].ledgers[0].storeRevocations([]*pb.RevokedToken{{
+	if err := storeRevocations(p.gateways[0].groups.Ledgers[0], []*pb.RevokedToken{{
 		TokenId: getMemberRevocationID("alice"), ExpiresAtMs: time.Now().Add(time.Hour + auth.MaxTokenLifetime).UnixMilli(),
 	}}); err != nil {
 		t.Fatal(err)
@@ -22,7 +22,7 @@ func TestIssuedTokenOutlastsAnUnpolledRevocationByAFastClock(t *testing.T) {
 		&pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: "alice"})
 	require.NoError(t, err)
 
-	if g := p.gateways[1]; !g.pollLedgers(ctx, g.ledgers, time.Minute) {
+	if g := p.gateways[1]; !g.pollLedgers(ctx, g.groups.Ledgers, time.Minute) {
 		t.Fatal("pollLedgers returned false, expected true")
 	}
 	_, err = p.newTokenClient(1, issued.Token).GetIdentity(ctx, &pb.GetIdentityRequest{})

@@ -1,12 +1,12 @@
 package gateway
 
 import (
-	"context"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/auth"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -26,7 +26,7 @@ func TestTokenOfReplacedKeyGetsNoNewToken(t *testing.T) {
 	newIssuer, newVerifier := createTokenKeys(t)
 	_, claims, err := oldIssuer.IssueToken(auth.ScopeOperator, "olga", time.Hour)
 	require.NoError(t, err)
-	ctx := context.WithValue(t.Context(), callerKey{}, &caller{claims: claims, keyContext: oldVerifier.GetKeyContext()})
+	ctx := access.WithCaller(t.Context(), &access.Caller{Claims: claims, KeyContext: oldVerifier.GetKeyContext()})
 	for name, verifier := range map[string]*auth.TokenVerifier{"during": oldVerifier, "after": newVerifier} {
 		g := &Gateway{tokens: newTokenRegistry(verifier)}
 		g.config = Config{TokenIssuer: newIssuer, TokenVerifier: verifier}

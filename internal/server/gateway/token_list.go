@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/auth"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -59,7 +60,7 @@ func (g *Gateway) recordIssue(ctx context.Context, claims auth.Claims) *pb.Error
 	defer cancel()
 	records := &pb.TokenRecords{Tokens: observed, SentAtMs: time.Now().UnixMilli()}
 	_, err := g.members.executeCommand(ctx, &pb.RegistryCommand{
-		Kind: &pb.RegistryCommand_RecordTokens{RecordTokens: records}, Action: newActionTemplate(ctx),
+		Kind: &pb.RegistryCommand_RecordTokens{RecordTokens: records}, Action: access.NewActionTemplate(ctx),
 	})
 	return err
 }
@@ -105,9 +106,9 @@ func (g *Gateway) recordTokensPeriodically(ctx context.Context) {
 
 // findTokens includes every token that this gateway has seen.
 func (g *Gateway) findTokens(ctx context.Context, query *pb.TokensQuery) ([]*pb.TokenRecord, *pb.Error) {
-	release, admissionError := g.members.host.limits.admitQuery(ctx, query)
+	release, admissionError := g.members.host.Limits.AdmitQuery(ctx, query)
 	if admissionError != nil {
-		return nil, g.members.host.convertError(admissionError)
+		return nil, g.members.host.ConvertError(admissionError)
 	}
 	defer release()
 	if err := g.recordTokens(ctx); err != nil {
@@ -133,7 +134,7 @@ func (g *Gateway) visitTokenRecords(ctx context.Context, query *pb.TokensQuery, 
 
 // ListTokens implements ClearingService.
 func (g *Gateway) ListTokens(ctx context.Context, request *pb.ListTokensRequest) (*pb.ListTokensResponse, error) {
-	if err := getCaller(ctx).resolveFilter("subject", &request.Subject); err != nil {
+	if err := access.GetCaller(ctx).ResolveFilter("subject", &request.Subject); err != nil {
 		return nil, err
 	}
 	records, err := g.findTokens(ctx, &pb.TokensQuery{
@@ -147,7 +148,7 @@ func (g *Gateway) ListTokens(ctx context.Context, request *pb.ListTokensRequest)
 	for _, record := range records {
 		claims := convertTokenRecord(record)
 		// An operator may have the name of a participant.
-		if getCaller(ctx).seesEverything() || claims.Scope == auth.ScopeParticipant {
+		if access.GetCaller(ctx).SeesEverything() || claims.Scope == auth.ScopeParticipant {
 			response.Tokens = append(response.Tokens,
 				&pb.ListedToken{Identity: describeClaims(claims), Revoked: g.tokens.isRevoked(claims)})
 		}

@@ -5,8 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -33,7 +37,7 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 		// Unless this read shows that another attempt has finished the call, revocations predates the call's end.
 		gateError = g.refreshRevocations(ctx)
 	}
-	if tokenEnd := getTokenEnd(ctx); tokenEnd != nil {
+	if tokenEnd := access.GetTokenEnd(ctx); tokenEnd != nil {
 		return nil, tokenEnd
 	}
 	if g.tokens.getRevocation(finishedCallID) != nil {
@@ -63,9 +67,9 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 	if !isListed {
 		// A token that the registry lists only now may follow this call's first step, so only a repetition may revoke it.
 		var further []*pb.RevokedToken
-		further, isListed = g.listFurtherRevocations(ctx, revocations[0], request.Participant, probeTimeout)
+		further, isListed = g.listFurtherRevocations(ctx, revocations[0], request.Participant, groupclient.ProbeTimeout)
 		if slices.ContainsFunc(further, func(r *pb.RevokedToken) bool { return g.tokens.getRevocation(r.TokenId) == nil }) {
-			return nil, pb.NewError(codeUnavailable, "the revocation is in effect, but not for the tokens of "+
+			return nil, pb.NewError(apierror.Unavailable, "the revocation is in effect, but not for the tokens of "+
 				"participant=%q with a later date, which the registry has listed too late", request.Participant)
 		}
 	}
@@ -80,7 +84,7 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 		}
 	}
 	if lookupError != nil && !auth.HasTokenIDChecksum(revokedID) {
-		return nil, pb.NewError(codeUnavailable,
+		return nil, pb.NewError(apierror.Unavailable,
 			"the revocation is in effect, but the ID or name may be mistyped, which only the registry can tell: %s",
 			lookupError.Message)
 	}
@@ -93,17 +97,17 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 	return response, nil
 }
 
-func (g *Gateway) listReachableLedgers(unreachableLedgers []uint32) []*ledgerGroup {
-	return slices.DeleteFunc(slices.Clone(g.ledgers), func(ledger *ledgerGroup) bool {
-		return slices.Contains(unreachableLedgers, ledger.number)
+func (g *Gateway) listReachableLedgers(unreachableLedgers []uint32) []*groupclient.Ledger {
+	return slices.DeleteFunc(slices.Clone(g.groups.Ledgers), func(ledger *groupclient.Ledger) bool {
+		return slices.Contains(unreachableLedgers, ledger.Number)
 	})
 }
 
 // storeOnReachableLedgers sends entry to the ledgers that are not in unreachableLedgers, of which there must be one.
 // It fails if none stores it.
 func (g *Gateway) storeOnReachableLedgers(entry *pb.RevokedToken, unreachableLedgers []uint32) *pb.Error {
-	errs := mapConcurrently(g.listReachableLedgers(unreachableLedgers), func(ledger *ledgerGroup) *pb.Error {
-		return ledger.storeRevocations([]*pb.RevokedToken{entry})
+	errs := concurrent.MapItems(g.listReachableLedgers(unreachableLedgers), func(ledger *groupclient.Ledger) *pb.Error {
+		return storeRevocations(ledger, []*pb.RevokedToken{entry})
 	})
 	if slices.Contains(errs, nil) {
 		return nil
@@ -133,17 +137,17 @@ func (g *Gateway) revokeTokens(
 	if participant == "" {
 		response.TokenId = revocation.TokenId
 	}
-	errs := mapConcurrently(g.ledgers, func(ledger *ledgerGroup) *pb.Error {
-		return ledger.storeRevocations(revocations)
+	errs := concurrent.MapItems(g.groups.Ledgers, func(ledger *groupclient.Ledger) *pb.Error {
+		return storeRevocations(ledger, revocations)
 	})
 	for index, err := range errs {
 		if err != nil {
-			response.UnreachableLedgers = append(response.UnreachableLedgers, g.ledgers[index].number)
+			response.UnreachableLedgers = append(response.UnreachableLedgers, g.groups.Ledgers[index].Number)
 		}
 	}
 	g.logAction(ctx, "token revoked", "token_id", response.TokenId, "participant", participant)
-	if len(response.UnreachableLedgers) == len(g.ledgers) {
-		return nil, pb.NewError(codeUnavailable,
+	if len(response.UnreachableLedgers) == len(g.groups.Ledgers) {
+		return nil, pb.NewError(apierror.Unavailable,
 			"only this gateway is known to have the revocation: %s", errs[0].Message)
 	}
 	return response, nil
@@ -157,13 +161,13 @@ func (g *Gateway) sendRevocationAction(ctx context.Context, revocation *pb.Revok
 }
 
 // storeRevocations stops at the first batch that fails.
-func (l *ledgerGroup) storeRevocations(revocations []*pb.RevokedToken) *pb.Error {
+func storeRevocations(l *groupclient.Ledger, revocations []*pb.RevokedToken) *pb.Error {
 	for batch := range slices.Chunk(revocations, maxCopiedRevocations) {
 		commands, responses := make([]*pb.LedgerCommand, len(batch)), make(chan *pb.LedgerResponse, 1)
 		for index, revocation := range batch {
 			commands[index] = newRevokeCommand(revocation)
 		}
-		l.submitCommands(commands, replica.PriorityHigh, func(response *pb.LedgerResponse) { responses <- response })
+		l.SubmitCommands(commands, replica.PriorityHigh, func(response *pb.LedgerResponse) { responses <- response })
 		if err := (<-responses).Results[0].Error; err != nil {
 			return err
 		}
@@ -209,7 +213,7 @@ func newFurtherRevocation(claims auth.Claims, revocation *pb.RevokedToken) *pb.R
 
 func (g *Gateway) buildRevocation(ctx context.Context, id, participant string) *pb.RevokedToken {
 	previous := g.tokens.getRevocation(id)
-	action := newActionTemplate(ctx)
+	action := access.NewActionTemplate(ctx)
 	action.Kind, action.Participant, action.Details = pb.ActionKind_ACTION_KIND_REVOKE_TOKEN, participant, "all tokens"
 	if participant == "" {
 		if previous != nil && !isRevocationExpired(previous, time.Now()) {
@@ -229,12 +233,12 @@ func (g *Gateway) findRevokedID(ctx context.Context, request *pb.RevokeTokenRequ
 	case request.Token:
 		claims, err := g.config.TokenVerifier.VerifySignature(given)
 		if err != nil {
-			return "", pb.NewError(codeInvalidArgument, "token: %v", err)
+			return "", pb.NewError(apierror.InvalidArgument, "token: %v", err)
 		}
 		return claims.TokenID, nil
 	case request.TokenId:
 		if err := auth.ValidateTokenID(given); err != nil {
-			return "", pb.NewError(codeInvalidArgument, "%v", err)
+			return "", pb.NewError(apierror.InvalidArgument, "%v", err)
 		}
 		records, err := g.findTokens(ctx, &pb.TokensQuery{TokenId: given})
 		if err == nil && len(records) == 0 {
@@ -242,7 +246,7 @@ func (g *Gateway) findRevokedID(ctx context.Context, request *pb.RevokeTokenRequ
 			records, err = g.findTokens(ctx, &pb.TokensQuery{AncestorId: given, Limit: 1})
 		}
 		if err == nil && len(records) == 0 {
-			err = pb.NewError(codeNotFound,
+			err = pb.NewError(apierror.NotFound,
 				"token_id=%q has expired, or no gateway has issued or seen it; "+
 					"revoke an unused token by its text or its participant", given)
 		}
@@ -254,5 +258,5 @@ func (g *Gateway) findRevokedID(ctx context.Context, request *pb.RevokeTokenRequ
 		reference := memberReference{field: "participant", name: given}
 		return getMemberRevocationID(given), g.members.resolveMember(ctx, reference)
 	}
-	return "", pb.NewError(codeInvalidArgument, "expected exactly one of token, token_id and participant")
+	return "", pb.NewError(apierror.InvalidArgument, "expected exactly one of token, token_id and participant")
 }

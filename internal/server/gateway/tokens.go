@@ -5,6 +5,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -33,14 +35,14 @@ func describeClaims(claims auth.Claims) *pb.Identity {
 
 // GetIdentity implements ClearingService.
 func (g *Gateway) GetIdentity(ctx context.Context, _ *pb.GetIdentityRequest) (*pb.Identity, error) {
-	return describeClaims(getCaller(ctx).claims), nil
+	return describeClaims(access.GetCaller(ctx).Claims), nil
 }
 
 // IssueToken implements ClearingService.
 func (g *Gateway) IssueToken(ctx context.Context, request *pb.IssueTokenRequest) (*pb.IssueTokenResponse, error) {
 	scope, isKnown := tokenScopes[request.Role]
 	if !isKnown {
-		return nil, pb.NewError(codeInvalidArgument,
+		return nil, pb.NewError(apierror.InvalidArgument,
 			"role=%s, expected TOKEN_ROLE_PARTICIPANT, TOKEN_ROLE_OPERATOR or TOKEN_ROLE_AUDITOR", request.Role)
 	}
 	if err := swap.ValidateParticipant("subject", request.Subject); err != nil {
@@ -49,17 +51,17 @@ func (g *Gateway) IssueToken(ctx context.Context, request *pb.IssueTokenRequest)
 	lifetimeMS := cmp.Or(request.LifetimeMs, defaultTokenLifetime.Milliseconds())
 	maxLifetimeMS := auth.MaxTokenLifetime.Milliseconds()
 	if lifetimeMS < 1000 || lifetimeMS > maxLifetimeMS {
-		return nil, pb.NewError(codeInvalidArgument, "lifetime_ms=%d, expected 1000 to %d", lifetimeMS, maxLifetimeMS)
+		return nil, pb.NewError(apierror.InvalidArgument, "lifetime_ms=%d, expected 1000 to %d", lifetimeMS, maxLifetimeMS)
 	}
 	renewalPeriod := auth.GetDefaultRenewalPeriod(scope)
 	if renewableMS := request.GetRenewableMs(); renewableMS < 0 || renewableMS > maxLifetimeMS {
-		return nil, pb.NewError(codeInvalidArgument, "renewable_ms=%d, expected 0 to %d", renewableMS, maxLifetimeMS)
+		return nil, pb.NewError(apierror.InvalidArgument, "renewable_ms=%d, expected 0 to %d", renewableMS, maxLifetimeMS)
 	} else if request.RenewableMs != nil {
 		renewalPeriod = time.Duration(renewableMS) * time.Millisecond
 	}
-	client := getCaller(ctx)
-	if count := len(client.claims.AncestorIDs); count >= auth.MaxAncestorCount {
-		return nil, pb.NewError(codePermissionDenied,
+	client := access.GetCaller(ctx)
+	if count := len(client.Claims.AncestorIDs); count >= auth.MaxAncestorCount {
+		return nil, pb.NewError(apierror.PermissionDenied,
 			"the caller's token has ancestor_count=%d, the maximum; use one that is signed with the cluster's key",
 			count)
 	}
@@ -77,7 +79,7 @@ func (g *Gateway) IssueToken(ctx context.Context, request *pb.IssueTokenRequest)
 		minIssuedAtMS = getLastRevokedIssueMS(g.tokens.getRevocation(getMemberRevocationID(request.Subject))) + 1
 	}
 	token, claims, err := g.config.TokenIssuer.IssueDerivedToken(
-		client.claims, scope, request.Subject, time.Duration(lifetimeMS)*time.Millisecond, renewalPeriod, minIssuedAtMS)
+		client.Claims, scope, request.Subject, time.Duration(lifetimeMS)*time.Millisecond, renewalPeriod, minIssuedAtMS)
 	if err := g.checkSignature(client, token, err); err != nil {
 		return nil, err
 	}
@@ -90,21 +92,21 @@ func (g *Gateway) IssueToken(ctx context.Context, request *pb.IssueTokenRequest)
 
 // checkSignature refuses a token that was signed for client with another key than verified client. It would let the
 // holder of a token outlast the rotation of its key.
-func (g *Gateway) checkSignature(client *caller, token string, signingError error) *pb.Error {
+func (g *Gateway) checkSignature(client *access.Caller, token string, signingError error) *pb.Error {
 	if signingError != nil {
-		return pb.NewError(codeInternal, "sign the token: %v", signingError)
+		return pb.NewError(apierror.Internal, "sign the token: %v", signingError)
 	}
-	if !g.config.TokenVerifier.IsSignedWithKey(client.keyContext, token) {
-		return pb.NewError(codeUnavailable, "the key that signs the tokens is being replaced")
+	if !g.config.TokenVerifier.IsSignedWithKey(client.KeyContext, token) {
+		return pb.NewError(apierror.Unavailable, "the key that signs the tokens is being replaced")
 	}
 	return nil
 }
 
 // RenewToken implements ClearingService.
 func (g *Gateway) RenewToken(ctx context.Context, _ *pb.RenewTokenRequest) (*pb.IssueTokenResponse, error) {
-	previous := getCaller(ctx).claims
+	previous := access.GetCaller(ctx).Claims
 	token, claims, err := g.config.TokenIssuer.RenewToken(previous)
-	if err := g.checkSignature(getCaller(ctx), token, err); err != nil {
+	if err := g.checkSignature(access.GetCaller(ctx), token, err); err != nil {
 		return nil, err
 	}
 	if claims.ExpiresAt.After(previous.ExpiresAt) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/outcome"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -15,18 +16,18 @@ import (
 type outcomeTracker struct {
 	*outcome.Tracker
 	gateway *Gateway
-	shard   *shardGroup
+	shard   *groupclient.Shard
 	demand  *outcomeDemand
 }
 
-func (g *Gateway) newResolver(ledgers []*ledgerGroup) *outcome.Resolver {
+func (g *Gateway) newResolver(ledgers []*groupclient.Ledger) *outcome.Resolver {
 	return outcome.NewResolver(outcomeEnvironment{gateway: g}, len(ledgers), g.config.Cluster.Settings.GetShards())
 }
 
-func newOutcomeTracker(g *Gateway, shard *shardGroup) *outcomeTracker {
+func newOutcomeTracker(g *Gateway, shard *groupclient.Shard) *outcomeTracker {
 	demand := newOutcomeDemand()
-	tracker := g.newResolver(g.ledgers).NewTracker(outcome.TrackerConfig{
-		Shard:       int(shard.number),
+	tracker := g.newResolver(g.groups.Ledgers).NewTracker(outcome.TrackerConfig{
+		Shard:       int(shard.Number),
 		GetSettings: func() outcome.Settings { return g.config.GetSettings().BuildOutcomeSettings() },
 		GetTracker:  func(shard int) *outcome.Tracker { return g.trackers[shard-1].Tracker },
 		OnRegistered: func(waiterCount int) {
@@ -65,13 +66,13 @@ type outcomeEnvironment struct {
 func (e outcomeEnvironment) QueryLedger(
 	ctx context.Context, ledger uint32, query *pb.LedgerQuery, timeout time.Duration,
 ) *pb.LedgerQueryResult {
-	target, err := e.gateway.getLedger(ledger)
+	target, err := e.gateway.groups.GetLedger(ledger)
 	if err != nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if result, err := target.executeQuery(ctx, query); err == nil {
+	if result, err := target.ExecuteQuery(ctx, query); err == nil {
 		return result
 	}
 	return nil
@@ -82,7 +83,7 @@ func (e outcomeEnvironment) QueryShard(
 ) *pb.CoordinatorQueryResult {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if result, err := e.gateway.shards[shard-1].executeQuery(ctx, query); err == nil {
+	if result, err := e.gateway.groups.Shards[shard-1].ExecuteQuery(ctx, query); err == nil {
 		return result
 	}
 	return nil
@@ -91,26 +92,26 @@ func (e outcomeEnvironment) QueryShard(
 func (e outcomeEnvironment) ExecuteOnLedger(
 	ctx context.Context, ledger uint32, commands []*pb.LedgerCommand, timeout time.Duration,
 ) {
-	target, err := e.gateway.getLedger(ledger)
+	target, err := e.gateway.groups.GetLedger(ledger)
 	if err != nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	target.submitCommands(commands, replica.PriorityHigh, func(*pb.LedgerResponse) { cancel() })
+	target.SubmitCommands(commands, replica.PriorityHigh, func(*pb.LedgerResponse) { cancel() })
 	<-ctx.Done()
 }
 
 func (e outcomeEnvironment) SubmitToShard(
 	shard int, request *pb.CoordinatorRequest, done func(*pb.CoordinatorResponse, bool),
 ) {
-	target := e.gateway.shards[shard-1]
+	target := e.gateway.groups.Shards[shard-1]
 	finish := func(reply []byte, isResent bool, replyError error) {
 		response := &pb.CoordinatorResponse{}
-		if err := target.decodeReply(reply, replyError, response); err != nil {
+		if err := target.DecodeReply(reply, replyError, response); err != nil {
 			response.Error = err
 		}
 		done(response, isResent)
 	}
-	target.client.SubmitReportingResend(pb.Encode(request), replica.PriorityNormal, finish)
+	target.Client.SubmitReportingResend(pb.Encode(request), replica.PriorityNormal, finish)
 }

@@ -50,14 +50,14 @@ func (t *outcomeTracker) followOutcomes(ctx context.Context) {
 	for {
 		t.RestartStream()
 		reader := outcomeReader{
-			subscribe: t.shard.client.Subscribe, handleRecord: t.HandleRecord,
+			subscribe: t.shard.Client.Subscribe, handleRecord: t.HandleRecord,
 			demand: t.demand, idleTimeout: outcomeIdleTimeout, cursor: replica.CursorTip,
 		}
 		err := reader.readStreams(ctx)
 		if !wait.SleepUnlessDone(ctx, outcome.CheckInterval) {
 			return
 		}
-		t.gateway.config.Logger.Warn("the outcome stream restarts", "shard", t.shard.number, "error", err)
+		t.gateway.config.Logger.Warn("the outcome stream restarts", "shard", t.shard.Number, "error", err)
 	}
 }
 

@@ -7,8 +7,13 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/gateway/quota"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -65,15 +70,15 @@ func (g *Gateway) WriteBatch(ctx context.Context, request *pb.WriteBatchRequest)
 func (g *Gateway) WriteStream(
 	ctx context.Context, stream *connect.BidiStream[pb.WriteBatchRequest, pb.WriteBatchResponse],
 ) error {
-	client, deferredWrites := getCaller(ctx), semaphore.NewWeighted(maxDeferredWrites)
+	deferredWrites := semaphore.NewWeighted(maxDeferredWrites)
 	start := func(
 		request *pb.WriteBatchRequest, firstIndex uint64, gateError *pb.Error, queue *resultQueue[*pb.WriteResult],
 	) (int, *pb.Error) {
-		if err := validateBatchSize("writes", len(request.Writes)); err != nil {
+		if err := apierror.ValidateBatchSize("writes", len(request.Writes)); err != nil {
 			return 0, err
 		}
-		refusal := getFirstError(g.quotas.chargeItems(client.quota, len(request.Writes)), gateError)
-		plan := g.newWritePlan(client)
+		refusal := apierror.GetFirst(g.quotas.ChargeItems(quota.GetUsage(ctx), len(request.Writes)), gateError)
+		plan := g.newWritePlan(ctx)
 		plan.prepareWrites(request.Writes)
 		for offset, write := range request.Writes {
 			index, err := firstIndex+uint64(offset), refusal
@@ -94,7 +99,7 @@ func (g *Gateway) WriteStream(
 }
 
 func (g *Gateway) executeWrite(ctx context.Context, write *pb.Write) (*pb.WriteResult, error) {
-	plan := g.newWritePlan(getCaller(ctx))
+	plan := g.newWritePlan(ctx)
 	if err := plan.addWrite(0, write); err != nil {
 		return nil, err
 	}
@@ -102,15 +107,15 @@ func (g *Gateway) executeWrite(ctx context.Context, write *pb.Write) (*pb.WriteR
 }
 
 func (g *Gateway) executeBatch(ctx context.Context, field string, writes []*pb.Write) (*pb.WriteBatchResponse, error) {
-	plan := g.newWritePlan(getCaller(ctx))
+	plan := g.newWritePlan(ctx)
 	plan.isOrdered = true
-	if err := g.admitBatch(plan.client, field, len(writes)); err != nil {
+	if err := g.admitBatch(ctx, field, len(writes)); err != nil {
 		return nil, err
 	}
 	plan.prepareWrites(writes)
 	for index, write := range writes {
 		if err := plan.addWrite(uint64(index), write); err != nil {
-			return nil, addItemContext(err, field, index)
+			return nil, apierror.AddItemContext(err, field, index)
 		}
 	}
 	results, err := plan.executeWrites(ctx, len(writes))
@@ -121,16 +126,18 @@ func (g *Gateway) executeBatch(ctx context.Context, field string, writes []*pb.W
 }
 
 // admitBatch charges a batch to the rate limit, also one that is too large, which has cost as much to decode.
-func (g *Gateway) admitBatch(client *caller, field string, itemCount int) *pb.Error {
-	quotaError := g.quotas.chargeItems(client.quota, min(itemCount, contract.MaxBatchItems))
-	return getFirstError(validateBatchSize(field, itemCount), quotaError)
+func (g *Gateway) admitBatch(ctx context.Context, field string, itemCount int) *pb.Error {
+	quotaError := g.quotas.ChargeItems(quota.GetUsage(ctx), min(itemCount, contract.MaxBatchItems))
+	return apierror.GetFirst(apierror.ValidateBatchSize(field, itemCount), quotaError)
 }
 
 // writePlan splits the writes of one message by ledger. Each part is one request,
 // answered by itself, so a slow or dead ledger delays no other ledger's results.
 type writePlan struct {
 	gateway *Gateway
-	client  *caller
+	client  *access.Caller
+	// usage is nil for an operator.
+	usage *quota.Usage
 	// parts is indexed by ledger - 1.
 	parts []writePart
 	// deferred holds the writes that wait for the member registry.
@@ -145,7 +152,7 @@ type writePart struct {
 	// indexes holds each write's position in its message or stream.
 	indexes []uint64
 	// idClasses holds each write's class, unless the client has no quota.
-	idClasses []idClass
+	idClasses []quota.IDClass
 	// deposits holds the deposits that have been added to the batch of the same message.
 	deposits []*pb.TransferCommand
 	// revocationSequence is wire.BatchHeader.RevocationSequence.
@@ -154,10 +161,10 @@ type writePart struct {
 	expectedCount int
 }
 
-func (g *Gateway) newWritePlan(client *caller) *writePlan {
-	plan := &writePlan{gateway: g, client: client, parts: make([]writePart, len(g.ledgers))}
-	for index, ledger := range g.ledgers {
-		plan.parts[index].revocationSequence = ledger.revocationSequence.Load()
+func (g *Gateway) newWritePlan(ctx context.Context) *writePlan {
+	plan := &writePlan{gateway: g, client: access.GetCaller(ctx), usage: quota.GetUsage(ctx), parts: make([]writePart, len(g.groups.Ledgers))}
+	for index, ledger := range g.groups.Ledgers {
+		plan.parts[index].revocationSequence = g.tokens.ledgers[ledger.Number-1].revocationSequence.Load()
 	}
 	return plan
 }
@@ -197,10 +204,10 @@ func (p *writePlan) addCommand(index uint64, routed *routedCommand) {
 	if part.batch == nil {
 		header := wire.BatchHeader{IsOrdered: p.isOrdered, RevocationSequence: part.revocationSequence}
 		buffer := make([]byte, usualPostBytes*(part.expectedCount+2))
-		part.batch = wire.StartClientWrites(buffer, header, p.client.getActor())
+		part.batch = wire.StartClientWrites(buffer, header, p.client.GetActor())
 		part.indexes = make([]uint64, 0, part.expectedCount)
 	}
-	if p.client.quota != nil {
+	if p.usage != nil {
 		part.idClasses = append(part.idClasses, classifyID(routed))
 	}
 	part.indexes = append(part.indexes, index)
@@ -222,14 +229,14 @@ func (p *writePlan) submitWrites(queue *resultQueue[*pb.WriteResult]) {
 		if len(indexes) == 0 {
 			continue
 		}
-		ledger := p.gateway.ledgers[ledgerIndex]
+		ledger := p.gateway.groups.Ledgers[ledgerIndex]
 		p.submitPart(ledger, part, func(response *pb.LedgerResponse) {
 			storage, results := make([]pb.WriteResult, len(indexes)), make([]*pb.WriteResult, len(indexes))
 			for offset, source := range response.Results {
 				result := &storage[offset]
 				result.Index, result.Cursor, result.TimeMs = indexes[offset], response.Cursor, response.TimeMs
 				results[offset] = result
-				if source != emptyResult {
+				if source != groupclient.EmptyResult {
 					result.Error, result.Duplicate, result.Account = source.Error, source.Duplicate, source.Account
 					result.Obligation, result.ObligationState = source.Obligation, source.ObligationState
 					result.Resent = source.Resent
@@ -249,4 +256,21 @@ func (p *writePlan) executeWrites(ctx context.Context, writeCount int) ([]*pb.Wr
 	}
 	p.submitWrites(queue)
 	return collectResults(ctx, queue, writeCount)
+}
+
+func classifyID(write *routedCommand) quota.IDClass {
+	switch write.command.GetKind().(type) {
+	case nil, *pb.LedgerCommand_Post, *pb.LedgerCommand_PayObligation, *pb.LedgerCommand_CancelObligation:
+		return quota.IDClassDebt
+	}
+	return quota.IDClassRequest
+}
+
+// submitPart sends part to ledger. handle gets one result for each write.
+func (p *writePlan) submitPart(ledger *groupclient.Ledger, part writePart, handle func(*pb.LedgerResponse)) {
+	settle := p.gateway.quotas.ChargeBatch(p.usage, part.batch, part.idClasses)
+	ledger.SubmitBatch(part.batch, len(part.indexes), replica.PriorityNormal, func(response *pb.LedgerResponse) {
+		settle(response.Results)
+		handle(response)
+	})
 }

@@ -7,6 +7,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/base/concurrent"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -27,9 +31,9 @@ type deferredWrite struct {
 }
 
 // getMemberReferences returns the names that write can give an account or funds. Unused elements are zero.
-func getMemberReferences(client *caller, write *routedCommand) (references [2]memberReference) {
+func getMemberReferences(client *access.Caller, write *routedCommand) (references [2]memberReference) {
 	transfer := write.command.GetTransfer()
-	switch post, isOperator := &write.post, client.isOperator(); {
+	switch post, isOperator := &write.post, client.IsOperator(); {
 	case write.command == nil:
 		references[0] = memberReference{
 			field: "debtor", name: post.Debtor, mayRegister: !isOperator, isOperatorPost: isOperator,
@@ -66,10 +70,10 @@ func (p *writePlan) resolveDeferredWrites(ctx context.Context, queue *resultQueu
 	// refusals holds, by ledger - 1, the error of each further write of an ordered plan.
 	refusals := make([]*pb.Error, len(p.parts))
 	for _, write := range p.deferred {
-		err := getFirstError(refusals[write.ledger-1], write.rejection,
+		err := apierror.GetFirst(refusals[write.ledger-1], write.rejection,
 			write.earlyErrors[0], checkMember(write.references[0]), write.earlyErrors[1], checkMember(write.references[1]))
 		if ctx.Err() != nil {
-			err = pb.NewError(codeUnavailable, "the call has ended before the write was sent")
+			err = pb.NewError(apierror.Unavailable, "the call has ended before the write was sent")
 		}
 		if !err.GetRetryable() {
 			write.setRejection(shortenRejection(err, len(p.deferred)))
@@ -106,18 +110,18 @@ func (p *writePlan) checkRemovedParties(ctx context.Context) {
 		return members.mayRegister(reference) && members.cache.hasRemoval(reference.name) &&
 			!members.cache.hasNames(reference.name)
 	}
-	mapConcurrently(p.gateway.ledgers, func(ledger *ledgerGroup) (none struct{}) {
+	concurrent.MapItems(p.gateway.groups.Ledgers, func(ledger *groupclient.Ledger) (none struct{}) {
 		var writes []*deferredWrite
 		query := &pb.PostsQuery{}
 		for index := range p.deferred {
 			write := &p.deferred[index]
-			if write.ledger == ledger.number && write.command == nil &&
+			if write.ledger == ledger.Number && write.command == nil &&
 				slices.ContainsFunc(write.references[:], isReadded) {
 				writes, query.Posts = append(writes, write), append(query.Posts, write.post.BuildMessage())
 			}
 		}
 		if len(writes) > 0 {
-			results := ledger.runChecks(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Posts{Posts: query}}, len(writes))
+			results := ledger.RunChecks(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Posts{Posts: query}}, len(writes))
 			for index, write := range writes {
 				write.applyCheck(results[index])
 			}
@@ -150,7 +154,7 @@ func (p *writePlan) submitDeferredWrites(
 	}
 	// The stream answers these writes also if its token ends. The earlier ones then release their capacity at once.
 	_ = capacity.Acquire(context.WithoutCancel(ctx), writeCount)
-	background := p.gateway.newWritePlan(p.client)
+	background := p.gateway.newWritePlan(ctx)
 	background.deferred = p.deferred
 	for index := range p.parts {
 		background.parts[index].deposits = p.parts[index].deposits

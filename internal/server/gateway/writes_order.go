@@ -5,6 +5,8 @@ import (
 	"context"
 	"maps"
 	"slices"
+
+	"github.com/cervane/cervane/internal/api/apierror"
 )
 
 // checkEarlyReferences resolves the early references before the plan adds any name.
@@ -42,7 +44,7 @@ type additionOrder struct {
 func (o additionOrder) explainLookalikes(ctx context.Context, members *memberDirectory) {
 	referencesByName := map[string][]earlyReference{}
 	for _, early := range o.earlyReferences {
-		if early.additionCount > 0 && early.write.earlyErrors[early.index].GetCode() == codeNotFound {
+		if early.additionCount > 0 && early.write.earlyErrors[early.index].GetCode() == apierror.NotFound {
 			referencesByName[early.reference.name] = append(referencesByName[early.reference.name], early)
 		}
 	}

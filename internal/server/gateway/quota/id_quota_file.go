@@ -1,10 +1,11 @@
-package gateway
+package quota
 
 import (
 	"context"
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -28,14 +29,14 @@ type savedQuotas struct {
 	SpentCounts map[string]idCounts `json:"spent_counts"`
 }
 
-func (t *quotaTable) captureSpentIDs(now time.Time) savedQuotas {
+func (t *Table) captureSpentIDs(now time.Time) savedQuotas {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	saved := savedQuotas{SavedAt: now, SpentCounts: map[string]idCounts{}}
 	for participant, used := range t.quotas {
 		var counts idCounts
-		for class, paidUntil := range used.idsPaidUntil {
-			if debt := paidUntil.Sub(now); debt > minSavedDebt {
+		for class, arrivalTime := range used.idArrivalTimes {
+			if debt := arrivalTime.Sub(now); debt > minSavedDebt {
 				cost := t.computeIDCost(class, 1)
 				counts[class] = int((debt + cost - 1) / cost)
 			}
@@ -48,54 +49,54 @@ func (t *quotaTable) captureSpentIDs(now time.Time) savedQuotas {
 }
 
 // restoreSpentIDs charges at most a whole burst, also after the limit was lowered or the clock was set back.
-func (t *quotaTable) restoreSpentIDs(saved savedQuotas, now time.Time) {
+func (t *Table) restoreSpentIDs(saved savedQuotas, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	chargedAt := now.Add(-max(now.Sub(saved.SavedAt), 0))
 	for participant, counts := range saved.SpentCounts {
-		used := &quota{participant: participant}
+		used := &Usage{participant: participant}
 		for class, count := range counts {
 			burstCount := int(idClasses[class].burst / t.computeIDCost(class, 1))
-			used.idsPaidUntil[class] = chargedAt.Add(t.computeIDCost(class, min(count, burstCount)))
+			used.idArrivalTimes[class] = chargedAt.Add(t.computeIDCost(class, min(count, burstCount)))
 		}
 		t.quotas[participant] = used
 	}
 }
 
-func (g *Gateway) getQuotaPath() string { return filepath.Join(g.config.DataDirectory, quotaFileName) }
-
-// loadQuotas logs an error and continues, because whole quotas are better than no gateway.
-func (g *Gateway) loadQuotas() {
+// LoadFile logs an error and continues, because whole quotas are better than no gateway.
+func (t *Table) LoadFile(dataDirectory string, logger *slog.Logger) {
+	path := filepath.Join(dataDirectory, quotaFileName)
 	var saved savedQuotas
-	content, err := os.ReadFile(g.getQuotaPath())
-	if g.quotas.idLimit == 0 || errors.Is(err, fs.ErrNotExist) {
+	content, err := os.ReadFile(path)
+	if t.idLimit == 0 || errors.Is(err, fs.ErrNotExist) {
 		return
 	}
 	if err == nil {
 		err = json.Unmarshal(content, &saved)
 	}
 	if err != nil {
-		g.config.Logger.Warn("the quotas of stored IDs start whole", "path", g.getQuotaPath(), "error", err)
+		logger.Warn("the quotas of stored IDs start whole", "path", path, "error", err)
 		return
 	}
-	g.quotas.restoreSpentIDs(saved, time.Now())
+	t.restoreSpentIDs(saved, time.Now())
 }
 
-// saveQuotasPeriodically saves once more when ctx ends.
-func (g *Gateway) saveQuotasPeriodically(ctx context.Context) {
+// SavePeriodically saves once more when ctx ends.
+func (t *Table) SavePeriodically(ctx context.Context, dataDirectory string, logger *slog.Logger) {
+	path := filepath.Join(dataDirectory, quotaFileName)
 	var previous savedQuotas
 	for isRunning, hasFailed := true, false; isRunning; {
 		isRunning = wait.SleepUnlessDone(ctx, quotaSaveInterval)
-		saved := g.quotas.captureSpentIDs(time.Now())
+		saved := t.captureSpentIDs(time.Now())
 		if len(saved.SpentCounts) == 0 && len(previous.SpentCounts) == 0 {
 			continue
 		}
 		content, err := json.Marshal(saved)
 		if err == nil {
-			err = atomicfile.Write(g.getQuotaPath(), content)
+			err = atomicfile.Write(path, content)
 		}
 		if err != nil && !hasFailed {
-			g.config.Logger.Warn("a restart would renew the quotas of stored IDs", "error", err)
+			logger.Warn("a restart would renew the quotas of stored IDs", "error", err)
 		}
 		previous, hasFailed = saved, err != nil
 	}

@@ -1,4 +1,4 @@
-package gateway
+package httpio
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -32,7 +33,7 @@ func detectResponseStall(
 ) (context.Context, http.ResponseWriter) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(timeout, func() {
-		cancel(pb.NewError(codeUnavailable, "the client has not read the response for %s", timeout))
+		cancel(pb.NewError(apierror.Unavailable, "the client has not read the response for %s", timeout))
 	})
 	timer.Stop()
 	return ctx, &stallDetectingWriter{ResponseWriter: writer, timeout: timeout, timer: timer}
@@ -58,8 +59,8 @@ func (w *stallDetectingWriter) Flush() {
 	_ = http.NewResponseController(w.ResponseWriter).Flush()
 }
 
-// limitAnonymousResponse bounds the duration of a call that needs no token.
-func limitAnonymousResponse(handler http.Handler) http.Handler {
+// LimitAnonymousResponse bounds the duration of a call that needs no token.
+func LimitAnonymousResponse(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// It fails only if the connection is closed.
 		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(responseStallTimeout))

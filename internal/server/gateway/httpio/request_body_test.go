@@ -1,4 +1,4 @@
-package gateway
+package httpio
 
 import (
 	"bytes"
@@ -26,11 +26,11 @@ func startTestServer(t *testing.T, handler http.Handler, usesHTTP2 bool) *httpte
 
 // readLimitedBody returns how much the server read of a body that send writes and never closes, and why it stopped.
 func readLimitedBody(t *testing.T, isStream, usesHTTP2 bool, send func(io.Writer)) (count int64, err error) {
-	limits, done := bodyLimits{maxBytes: 1000, isStream: isStream, stallTimeout: testStallTimeout}, make(chan struct{})
-	server := startTestServer(t, limitBody(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+	limits, done := BodyLimits{MaxBytes: 1000, IsStream: isStream, StallTimeout: testStallTimeout}, make(chan struct{})
+	server := startTestServer(t, LimitBody(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		defer close(done)
 		count, err = io.Copy(io.Discard, request.Body)
-	}), func(*http.Request) bodyLimits { return limits }), usesHTTP2)
+	}), func(*http.Request) BodyLimits { return limits }), usesHTTP2)
 	reader, writer := io.Pipe()
 	defer writer.Close()
 	go send(writer)

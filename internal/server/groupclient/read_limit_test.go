@@ -1,4 +1,4 @@
-package gateway
+package groupclient
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/auth"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -23,14 +24,14 @@ func TestScansWaitOnlyForTheSameCaller(t *testing.T) {
 		&pb.FinderExplainRequest{},
 	}
 	synctest.Test(t, func(t *testing.T) {
-		limits := newReadLimits()
+		limits := NewReadLimits()
 		var releases []func()
 		expectAdmission := func(scope auth.Scope, subject string, query pb.Marshaler, expected error) {
 			t.Helper()
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			ctx = context.WithValue(ctx, callerKey{}, &caller{claims: auth.Claims{Scope: scope, Subject: subject}})
-			release, err := limits.admitQuery(ctx, query)
+			ctx = access.WithCaller(ctx, &access.Caller{Claims: auth.Claims{Scope: scope, Subject: subject}})
+			release, err := limits.AdmitQuery(ctx, query)
 			if !errors.Is(err, expected) {
 				t.Fatalf("query={%v} of %s=%q returned %v, expected %v", query, scope, subject, err, expected)
 			}
@@ -45,18 +46,14 @@ func TestScansWaitOnlyForTheSameCaller(t *testing.T) {
 			for _, scan := range scans {
 				expectAdmission(scope, "alice", scan, context.DeadlineExceeded)
 			}
-			expectAdmission(scope, "alice", newAccountsQuery(&pb.AccountsQuery{Participant: "alice"}), nil)
+			expectAdmission(scope, "alice", NewAccountsQuery(&pb.AccountsQuery{Participant: "alice"}), nil)
 			expectAdmission(scope, "bob", scans[0], nil)
 		}
 		for _, release := range releases {
 			release()
 		}
-		for _, semaphore := range []*keyedSemaphore{
-			limits.scans, limits.lookups, limits.networkScans, limits.networkLookups,
-		} {
-			if len(semaphore.entries) != 0 {
-				t.Errorf("%d keys remain after every release, expected 0", len(semaphore.entries))
-			}
+		for scope := range scanLimits {
+			expectAdmission(scope, "alice", scans[0], nil)
 		}
 	})
 }

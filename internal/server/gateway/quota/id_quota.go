@@ -1,22 +1,22 @@
-package gateway
+package quota
 
 import (
 	"time"
 
-	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// idClass groups the writes that share a participant's quota of stored IDs. The quotas
+// IDClass groups the writes that share a participant's quota of stored IDs. The quotas
 // are separate, so that a member that has spent one can still use the other.
-type idClass uint8
+type IDClass uint8
 
 const (
-	// idClassRequest has every write that is not in idClassDebt, a newly added one included.
-	idClassRequest idClass = iota
-	// idClassDebt has the writes that open and close obligations.
-	idClassDebt
+	// IDClassRequest has every write that is not in IDClassDebt, a newly added one included.
+	IDClassRequest IDClass = iota
+	// IDClassDebt has the writes that open and close obligations.
+	IDClassDebt
 	idClassCount
 )
 
@@ -30,24 +30,16 @@ var idClasses = [idClassCount]struct {
 	// burst is how much of its limit a participant can spend at once.
 	burst time.Duration
 }{
-	idClassRequest: {
+	IDClassRequest: {
 		description: "writes other than posts, payments and cancellations", limitFactor: 1, burst: idLimitPeriod,
 	},
 	// By default, one firm can post a third of the network's 3,000,000 daily obligations. The burst
 	// covers posting and cancelling a debtor's maximum of open obligations on a ledger.
-	idClassDebt: {description: "posts, payments and cancellations", limitFactor: 5, burst: 2 * idLimitPeriod},
+	IDClassDebt: {description: "posts, payments and cancellations", limitFactor: 5, burst: 2 * idLimitPeriod},
 }
 
-// idCounts is indexed by idClass.
+// idCounts is indexed by IDClass.
 type idCounts [idClassCount]int
-
-func classifyID(write *routedCommand) idClass {
-	switch write.command.GetKind().(type) {
-	case nil, *pb.LedgerCommand_Post, *pb.LedgerCommand_PayObligation, *pb.LedgerCommand_CancelObligation:
-		return idClassDebt
-	}
-	return idClassRequest
-}
 
 // hasStoredID is false for a repetition, and for a failure that its client will repeat.
 func hasStoredID(result *pb.LedgerResult) bool {
@@ -55,46 +47,46 @@ func hasStoredID(result *pb.LedgerResult) bool {
 		result.Error.GetCode() != pb.ErrorCode_ERROR_CODE_ID_CONFLICT
 }
 
-func (t *quotaTable) computeIDCost(class, idCount int) time.Duration {
+func (t *Table) computeIDCost(class, idCount int) time.Duration {
 	return time.Duration(idCount) * (idLimitPeriod / time.Duration(t.idLimit*idClasses[class].limitFactor))
 }
 
 // chargeIDs spends all of counts or none. Like chargeLocked, it lets the last batch overdraw.
-func (t *quotaTable) chargeIDs(used *quota, counts idCounts) *pb.Error {
+func (t *Table) chargeIDs(used *Usage, counts idCounts) *pb.Error {
 	if used == nil || t.idLimit == 0 {
 		return nil
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	now, paidUntil := time.Now(), used.idsPaidUntil
+	now, arrivalTimes := time.Now(), used.idArrivalTimes
 	for class, count := range counts {
-		debt := max(paidUntil[class].Sub(now), 0)
+		debt := max(arrivalTimes[class].Sub(now), 0)
 		if excess := debt + t.computeIDCost(class, 1) - idClasses[class].burst; count > 0 && excess > 0 {
-			return pb.NewError(codeRateLimited,
+			return pb.NewError(apierror.RateLimited,
 				"participant %q exceeds %d %s a day (participant_id_limit=%d); retry in %s",
 				used.participant, t.idLimit*idClasses[class].limitFactor, idClasses[class].description,
 				t.idLimit, excess.Round(time.Millisecond))
 		}
-		paidUntil[class] = now.Add(debt + t.computeIDCost(class, count))
+		arrivalTimes[class] = now.Add(debt + t.computeIDCost(class, count))
 	}
-	used.idsPaidUntil = paidUntil
+	used.idArrivalTimes = arrivalTimes
 	return nil
 }
 
-func (t *quotaTable) refundIDs(used *quota, counts idCounts) {
+func (t *Table) refundIDs(used *Usage, counts idCounts) {
 	if used == nil || t.idLimit == 0 || counts == (idCounts{}) {
 		return
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for class, count := range counts {
-		used.idsPaidUntil[class] = used.idsPaidUntil[class].Add(-t.computeIDCost(class, count))
+		used.idArrivalTimes[class] = used.idArrivalTimes[class].Add(-t.computeIDCost(class, count))
 	}
 }
 
-// chargeBatch charges the IDs of batch, whose writes have classes. Beyond the quota, it limits batch to repetitions.
+// ChargeBatch charges the IDs of batch, whose writes have classes. Beyond the quota, it limits batch to repetitions.
 // settle takes the result of each write, and refunds the IDs that the ledger has not stored.
-func (t *quotaTable) chargeBatch(used *quota, batch []byte, classes []idClass) (settle func([]*pb.LedgerResult)) {
+func (t *Table) ChargeBatch(used *Usage, batch []byte, classes []IDClass) (settle func([]*pb.LedgerResult)) {
 	var counts idCounts
 	for _, class := range classes {
 		counts[class]++
@@ -103,7 +95,7 @@ func (t *quotaTable) chargeBatch(used *quota, batch []byte, classes []idClass) (
 		wire.MarkOverQuota(batch)
 		return func(results []*pb.LedgerResult) {
 			for _, result := range results {
-				if result.Error.GetCode() == codeRateLimited {
+				if result.Error.GetCode() == apierror.RateLimited {
 					result.Error = err
 				}
 			}
@@ -118,13 +110,4 @@ func (t *quotaTable) chargeBatch(used *quota, batch []byte, classes []idClass) (
 		}
 		t.refundIDs(used, unusedCounts)
 	}
-}
-
-// submitPart sends part to ledger. handle gets one result for each write.
-func (p *writePlan) submitPart(ledger *ledgerGroup, part writePart, handle func(*pb.LedgerResponse)) {
-	settle := p.gateway.quotas.chargeBatch(p.client.quota, part.batch, part.idClasses)
-	ledger.submitBatch(part.batch, len(part.indexes), replica.PriorityNormal, func(response *pb.LedgerResponse) {
-		settle(response.Results)
-		handle(response)
-	})
 }

@@ -1,44 +1,34 @@
-package gateway
+package groupclient
 
 import (
 	"context"
 	"slices"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// emptyResult stands for each result that a ledger leaves out. It is never modified.
-var emptyResult = &pb.LedgerResult{}
+// EmptyResult stands for each result that a ledger leaves out. It is never modified.
+var EmptyResult = &pb.LedgerResult{}
 
-// getActor returns the zero value for a nil caller.
-func (c *caller) getActor() wire.Actor {
-	if c == nil {
-		return wire.Actor{}
-	}
-	role := pb.ActorRole_ACTOR_ROLE_PARTICIPANT
-	if c.isOperator() {
-		role = pb.ActorRole_ACTOR_ROLE_OPERATOR
-	}
-	return wire.NewActor(role, c.claims.Subject, c.claims.TokenID)
-}
-
-// submitBatch sends a batch of writeCount writes without blocking. handle gets one
+// SubmitBatch sends a batch of writeCount writes without blocking. handle gets one
 // result for each, whether or not the ledger answers, and must not block.
-func (l *ledgerGroup) submitBatch(
+func (l *Ledger) SubmitBatch(
 	batch []byte, writeCount int, priority replica.Priority, handle func(*pb.LedgerResponse),
 ) {
 	finish := func(reply []byte, isResent bool, replyError error) {
 		l.inFlightCount.Add(-int64(writeCount))
 		response := &pb.LedgerResponse{}
-		err := l.decodeReply(reply, replyError, response)
+		err := l.DecodeReply(reply, replyError, response)
 		if err == nil {
 			err = l.expandResults(response, writeCount)
 		}
 		if err != nil && replyError == nil {
 			// The batch has applied.
-			err = ensureRetryable(err)
+			err = apierror.EnsureRetryable(err)
 		}
 		if err != nil {
 			response = newFailedResponse(err, writeCount)
@@ -51,7 +41,7 @@ func (l *ledgerGroup) submitBatch(
 		finish(nil, false, replica.ErrOverloaded)
 		return
 	}
-	l.client.SubmitReportingResend(batch, priority, finish)
+	l.Client.SubmitReportingResend(batch, priority, finish)
 }
 
 // markResent adapts the results of a batch of which another copy may have applied before, or may yet.
@@ -60,7 +50,7 @@ func markResent(results []*pb.LedgerResult) {
 		if result.Duplicate {
 			result.Resent = true
 		} else if result.Error.GetRetryable() {
-			result.Error = pb.NewError(codeUnavailable, "%s; another copy of the write may apply", result.Error.Message)
+			result.Error = pb.NewError(apierror.Unavailable, "%s; another copy of the write may apply", result.Error.Message)
 		}
 	}
 }
@@ -70,13 +60,13 @@ func newFailedResponse(err *pb.Error, writeCount int) *pb.LedgerResponse {
 }
 
 // expandResults gives response one result for each write.
-func (l *ledgerGroup) expandResults(response *pb.LedgerResponse, writeCount int) *pb.Error {
+func (l *Ledger) expandResults(response *pb.LedgerResponse, writeCount int) *pb.Error {
 	if int(response.WriteCount) != writeCount || len(response.ResultIndexes) != len(response.Results) ||
 		slices.ContainsFunc(response.ResultIndexes, func(index uint32) bool { return index >= response.WriteCount }) {
-		return pb.NewError(codeInternal, "%s answered %d writes with %d results at %d indexes, expected %d writes",
-			l.name, response.WriteCount, len(response.Results), len(response.ResultIndexes), writeCount)
+		return pb.NewError(apierror.Internal, "%s answered %d writes with %d results at %d indexes, expected %d writes",
+			l.Name, response.WriteCount, len(response.Results), len(response.ResultIndexes), writeCount)
 	}
-	expanded := slices.Repeat([]*pb.LedgerResult{emptyResult}, writeCount)
+	expanded := slices.Repeat([]*pb.LedgerResult{EmptyResult}, writeCount)
 	for position, index := range response.ResultIndexes {
 		expanded[index] = response.Results[position]
 	}
@@ -84,7 +74,7 @@ func (l *ledgerGroup) expandResults(response *pb.LedgerResponse, writeCount int)
 	return nil
 }
 
-func encodeCommands(actor wire.Actor, commands ...*pb.LedgerCommand) []byte {
+func EncodeCommands(actor wire.Actor, commands ...*pb.LedgerCommand) []byte {
 	batch := wire.StartWrites(nil, actor)
 	for _, command := range commands {
 		batch = wire.AppendLedgerCommand(batch, command)
@@ -92,32 +82,31 @@ func encodeCommands(actor wire.Actor, commands ...*pb.LedgerCommand) []byte {
 	return batch
 }
 
-// submitCommands is submitBatch for commands of the gateway itself.
-func (l *ledgerGroup) submitCommands(
+// SubmitCommands is SubmitBatch for commands of the gateway itself.
+func (l *Ledger) SubmitCommands(
 	commands []*pb.LedgerCommand, priority replica.Priority, handle func(*pb.LedgerResponse),
 ) {
-	l.submitBatch(encodeCommands(wire.Actor{}, commands...), len(commands), priority, handle)
+	l.SubmitBatch(EncodeCommands(wire.Actor{}, commands...), len(commands), priority, handle)
 }
 
-// executeCommand sends one command that must not wait behind new work, and returns its result.
-func (l *ledgerGroup) executeCommand(ctx context.Context, command *pb.LedgerCommand) *pb.LedgerResult {
-	client, _ := ctx.Value(callerKey{}).(*caller)
-	return l.executeBatch(ctx, encodeCommands(client.getActor(), command))
+// ExecuteCommand sends one command that must not wait behind new work, and returns its result.
+func (l *Ledger) ExecuteCommand(ctx context.Context, command *pb.LedgerCommand) *pb.LedgerResult {
+	return l.ExecuteBatch(ctx, EncodeCommands(access.GetCaller(ctx).GetActor(), command))
 }
 
-// executeBatch is executeCommand for the batch of one command.
-func (l *ledgerGroup) executeBatch(ctx context.Context, batch []byte) *pb.LedgerResult {
+// ExecuteBatch is executeCommand for the batch of one command.
+func (l *Ledger) ExecuteBatch(ctx context.Context, batch []byte) *pb.LedgerResult {
 	if ctx.Err() != nil {
-		return &pb.LedgerResult{Error: l.convertError(ctx.Err())}
+		return &pb.LedgerResult{Error: l.ConvertError(ctx.Err())}
 	}
-	ctx, cancel := newVerdictContext(ctx)
+	ctx, cancel := access.NewResponseGraceContext(ctx)
 	defer cancel()
 	results := make(chan *pb.LedgerResult, 1)
-	l.submitBatch(batch, 1, replica.PriorityHigh, func(response *pb.LedgerResponse) { results <- response.Results[0] })
+	l.SubmitBatch(batch, 1, replica.PriorityHigh, func(response *pb.LedgerResponse) { results <- response.Results[0] })
 	select {
 	case result := <-results:
 		return result
 	case <-ctx.Done():
-		return &pb.LedgerResult{Error: l.convertError(ctx.Err())}
+		return &pb.LedgerResult{Error: l.ConvertError(ctx.Err())}
 	}
 }

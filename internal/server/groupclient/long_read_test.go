@@ -1,4 +1,4 @@
-package gateway
+package groupclient
 
 import (
 	"context"
@@ -12,7 +12,7 @@ import (
 
 func TestLongReadLastsWhileItsLedgerAnswers(t *testing.T) {
 	for answerCount, expected := range map[int]time.Duration{
-		0: queryTimeout, 2: 3 * queryTimeout, 100: maxLongReadDuration,
+		0: QueryTimeout, 2: 3 * QueryTimeout, 100: MaxLongReadDuration,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			startedAt, probeCount := time.Now(), 0
@@ -31,7 +31,7 @@ func TestLongReadLastsWhileItsLedgerAnswers(t *testing.T) {
 
 func TestLongReadLastsWhileItsAnswerIsTransferred(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const expected = 2 * maxLongReadDuration
+		const expected = 2 * MaxLongReadDuration
 		var isTransferring atomic.Bool
 		isTransferring.Store(true)
 		startedAt := time.Now()

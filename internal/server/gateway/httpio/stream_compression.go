@@ -1,4 +1,4 @@
-package gateway
+package httpio
 
 import (
 	"net/http"
@@ -12,11 +12,13 @@ import (
 // minCompressedBytes leaves heartbeats and the batches of a quiet ledger as they are.
 const minCompressedBytes = 4 << 10
 
-// offerCompression serves a client that accepts contract.StreamCompression with a handler that uses it. Most
+// OfferCompression serves a client that accepts contract.StreamCompression with a handler that uses it. Most
 // clients accept gzip unasked, which costs more than all other handling, so that must not select compression.
-func offerCompression(plain http.Handler, newHandler func(...connect.HandlerOption) http.Handler) http.Handler {
+func OfferCompression(
+	plain http.Handler, newHandler func(...connect.HandlerOption) http.Handler, maxRequestBytes int,
+) http.Handler {
 	newDecompressor := func() connect.Decompressor {
-		return limitDecompressor(contract.NewStreamDecompressor(), maxSingleRequestBytes)
+		return limitDecompressor(contract.NewStreamDecompressor(), maxRequestBytes)
 	}
 	compressing := newHandler(connect.WithCompressMinBytes(minCompressedBytes),
 		connect.WithCompression(contract.StreamCompression, newDecompressor, contract.NewStreamCompressor))

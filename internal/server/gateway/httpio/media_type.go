@@ -1,4 +1,4 @@
-package gateway
+package httpio
 
 import (
 	"fmt"
@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// explainMediaType adds a body to the empty HTTP 415 with which service refuses a Content-Type.
-func explainMediaType(service http.Handler) http.Handler {
+// ExplainMediaType adds a body to the empty HTTP 415 with which service refuses a Content-Type.
+func ExplainMediaType(service http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		service.ServeHTTP(writer, request)
 		// Only that response has this header.

@@ -1,4 +1,4 @@
-package gateway
+package httpio
 
 import (
 	"compress/gzip"
@@ -14,23 +14,23 @@ import (
 // Connect refuses a message above its limit, but first reads or decompresses all
 // of it, and it waits for a message indefinitely. This file bounds both.
 const (
-	// A message must advance within bodyStallTimeout, and after that time average minBodyBytesPerSecond.
-	bodyStallTimeout      = 10 * time.Second
+	// A message must advance within BodyStallTimeout, and after that time average minBodyBytesPerSecond.
+	BodyStallTimeout      = 10 * time.Second
 	minBodyBytesPerSecond = 1 << 10
 	// envelopeBytes is the size of the flags and length before a gRPC or streamed message.
 	envelopeBytes = 5
 )
 
-// bodyLimits bounds the body of one kind of request.
-type bodyLimits struct {
-	maxBytes int64
-	// isStream applies the limits to each message, and lets the body be idle between messages.
-	isStream     bool
-	stallTimeout time.Duration
+// BodyLimits bounds the body of one kind of request.
+type BodyLimits struct {
+	MaxBytes int64
+	// IsStream applies the limits to each message, and lets the body be idle between messages.
+	IsStream     bool
+	StallTimeout time.Duration
 }
 
-// limitBody bounds the size and the duration of the bodies that handler, or the server after it, reads.
-func limitBody(handler http.Handler, getLimits func(*http.Request) bodyLimits) http.Handler {
+// LimitBody bounds the size and the duration of the bodies that handler, or the server after it, reads.
+func LimitBody(handler http.Handler, getLimits func(*http.Request) BodyLimits) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Body == http.NoBody {
 			handler.ServeHTTP(writer, request)
@@ -41,8 +41,8 @@ func limitBody(handler http.Handler, getLimits func(*http.Request) bodyLimits) h
 			limits:     getLimits(request),
 			controller: http.NewResponseController(writer),
 		}
-		if !body.limits.isStream {
-			body.ReadCloser = http.MaxBytesReader(writer, request.Body, body.limits.maxBytes+envelopeBytes)
+		if !body.limits.IsStream {
+			body.ReadCloser = http.MaxBytesReader(writer, request.Body, body.limits.MaxBytes+envelopeBytes)
 			body.extendDeadline()
 		}
 		limited := *request
@@ -54,7 +54,7 @@ func limitBody(handler http.Handler, getLimits func(*http.Request) bodyLimits) h
 // limitedBody keeps a read deadline while a message is incomplete.
 type limitedBody struct {
 	io.ReadCloser
-	limits     bodyLimits
+	limits     BodyLimits
 	controller *http.ResponseController
 
 	// The remaining fields describe the current message. deadline is zero before it begins.
@@ -64,7 +64,7 @@ type limitedBody struct {
 }
 
 func (b *limitedBody) Read(buffer []byte) (int, error) {
-	if !b.limits.isStream {
+	if !b.limits.IsStream {
 		count, err := b.ReadCloser.Read(buffer)
 		b.receivedBytes += int64(count)
 		if err == nil {
@@ -72,8 +72,8 @@ func (b *limitedBody) Read(buffer []byte) (int, error) {
 		}
 		return count, err
 	}
-	if size := b.getMessageEnd() - envelopeBytes; size > b.limits.maxBytes {
-		return 0, fmt.Errorf("the message has %d bytes, expected at most %d", size, b.limits.maxBytes)
+	if size := b.getMessageEnd() - envelopeBytes; size > b.limits.MaxBytes {
+		return 0, fmt.Errorf("the message has %d bytes, expected at most %d", size, b.limits.MaxBytes)
 	}
 	count, err := b.ReadCloser.Read(buffer[:min(int64(len(buffer)), b.getMessageEnd()-b.receivedBytes)])
 	copy(b.envelope[min(b.receivedBytes, envelopeBytes):], buffer[:count])
@@ -101,9 +101,9 @@ func (b *limitedBody) extendDeadline() {
 		b.startedAt = now
 	}
 	earned := time.Duration(b.receivedBytes) * time.Second / minBodyBytesPerSecond
-	deadline := b.startedAt.Add(min(now.Sub(b.startedAt), earned) + b.limits.stallTimeout)
+	deadline := b.startedAt.Add(min(now.Sub(b.startedAt), earned) + b.limits.StallTimeout)
 	// Each change is a message to the connection's goroutine, so small ones are skipped.
-	if deadline.Sub(b.deadline) > b.limits.stallTimeout/10 {
+	if deadline.Sub(b.deadline) > b.limits.StallTimeout/10 {
 		b.setDeadline(deadline)
 	}
 }
@@ -114,8 +114,8 @@ func (b *limitedBody) setDeadline(deadline time.Time) {
 	_ = b.controller.SetReadDeadline(deadline)
 }
 
-// limitMessages bounds a request message to maxBytes, before and after decompression.
-func limitMessages(maxBytes int) connect.HandlerOption {
+// LimitMessages bounds a request message to maxBytes, before and after decompression.
+func LimitMessages(maxBytes int) connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxBytes),
 		connect.WithCompression("gzip",

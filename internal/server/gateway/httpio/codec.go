@@ -1,9 +1,12 @@
-package gateway
+// Package httpio encodes the gateway's messages, and bounds the size and the duration of its HTTP requests and
+// responses.
+package httpio
 
 import (
 	"bytes"
 	"fmt"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -24,6 +27,15 @@ const (
 
 var errTooManyItems = fmt.Errorf("the message has far more than the maximum of %d items", contract.MaxBatchItems)
 
+// WithCodecs returns the option that installs the binary and the JSON codec.
+func WithCodecs() connect.HandlerOption {
+	return connect.WithHandlerOptions(
+		connect.WithCodec(binaryCodec{}),
+		connect.WithCodec(JSONCodec{name: "json"}),
+		connect.WithCodec(JSONCodec{name: "json; charset=utf-8"}),
+	)
+}
+
 type binaryCodec struct{ contract.BinaryCodec }
 
 func (c binaryCodec) Unmarshal(data []byte, message any) error {
@@ -39,29 +51,29 @@ func (c binaryCodec) Unmarshal(data []byte, message any) error {
 	}
 	if request, isSubmissions := message.(*pb.SubmitCyclesRequest); isSubmissions {
 		// submissionPlan.addRequest decodes them one at a time, which keeps its message in the cache.
-		attachEncodedFields(request, bytes.Clone(data))
+		AttachEncodedFields(request, bytes.Clone(data))
 		return nil
 	}
 	return c.BinaryCodec.Unmarshal(data, message)
 }
 
-// attachEncodedFields adds already encoded fields to message, as unknown
+// AttachEncodedFields adds already encoded fields to message, as unknown
 // fields. A binary response then copies them, with no decoding and encoding.
-func attachEncodedFields[Message proto.Message](message Message, encoded []byte) Message {
+func AttachEncodedFields[Message proto.Message](message Message, encoded []byte) Message {
 	message.ProtoReflect().SetUnknown(encoded)
 	return message
 }
 
-// jsonCodec differs from Connect's in four ways: it refuses unknown fields, so
+// JSONCodec differs from Connect's in four ways: it refuses unknown fields, so
 // that a misspelled filter is not ignored; it refuses decimal amounts; it writes
-// zero values; and it expands what attachEncodedFields has added.
-type jsonCodec struct{ name string }
+// zero values; and it expands what AttachEncodedFields has added.
+type JSONCodec struct{ name string }
 
 var jsonOptions = protojson.MarshalOptions{EmitDefaultValues: true}
 
-func (c jsonCodec) Name() string { return c.name }
+func (c JSONCodec) Name() string { return c.name }
 
-func (jsonCodec) Marshal(value any) ([]byte, error) {
+func (JSONCodec) Marshal(value any) ([]byte, error) {
 	message, isMessage := value.(proto.Message)
 	if !isMessage {
 		return nil, fmt.Errorf("encode %T: expected a protobuf message", value)
@@ -81,7 +93,7 @@ func (jsonCodec) Marshal(value any) ([]byte, error) {
 	return jsonOptions.Marshal(message)
 }
 
-func (jsonCodec) Unmarshal(data []byte, value any) error {
+func (JSONCodec) Unmarshal(data []byte, value any) error {
 	message, isMessage := value.(proto.Message)
 	if !isMessage {
 		return fmt.Errorf("decode %T: expected a protobuf message", value)

@@ -1,4 +1,4 @@
-package gateway
+package httpio
 
 import (
 	"bufio"
@@ -8,18 +8,18 @@ import (
 )
 
 const (
-	ledgerFlushDelay = 40 * time.Millisecond
+	LedgerFlushDelay = 40 * time.Millisecond
 	// On an agent's connection, each flush waits for the replies to its locks. See journal/decisions/lock-window.md.
-	participantFlushDelay = 5 * time.Millisecond
+	ParticipantFlushDelay = 5 * time.Millisecond
 	coalesceBufferBytes   = 128 << 10
 )
 
 // coalesceBuffers lets a stream hold a buffer only while it has something to flush.
 var coalesceBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, coalesceBufferBytes) }}
 
-// coalesceWrites lets each message of a stream wait flushDelay for others, so that they share frames
+// CoalesceWrites lets each message of a stream wait flushDelay for others, so that they share frames
 // and system calls; Connect flushes after each one. See journal/decisions/gateway-data-path.md.
-func coalesceWrites(handler http.Handler, flushDelay time.Duration) http.Handler {
+func CoalesceWrites(handler http.Handler, flushDelay time.Duration) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		coalescing := &coalescingWriter{ResponseWriter: writer, flushDelay: flushDelay}
 		defer coalescing.close()

@@ -1,16 +1,21 @@
-package gateway
+package httpio
 
 import (
 	"context"
 	"errors"
 	"io"
 	"net/http"
+	"path"
 	"sync/atomic"
 	"time"
 
 	"github.com/cervane/cervane/internal/api/contract"
+	"github.com/cervane/cervane/internal/server/access"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// ShutdownTimeout is the time that calls get to report the shutdown to their clients.
+const ShutdownTimeout = 2 * time.Second
 
 // interruptibleBody reports why the gateway has ended a call whose request is still arriving. Connect answers a
 // failed read by itself, before any interceptor runs.
@@ -57,9 +62,9 @@ func interruptIOWhenDone(body *interruptibleBody, writer http.ResponseWriter, me
 	unregister := context.AfterFunc(ctx, func() {
 		defer close(done)
 		if _, isEndedByGateway := errors.AsType[*pb.Error](context.Cause(ctx)); isEndedByGateway {
-			controller, timeout := http.NewResponseController(writer), shutdownTimeout
-			if getTokenEnd(ctx) != nil && !isReadOnly(method) {
-				timeout += verdictTimeout
+			controller, timeout := http.NewResponseController(writer), ShutdownTimeout
+			if access.GetTokenEnd(ctx) != nil && !access.IsReadOnly(method) {
+				timeout += access.ResponseGracePeriod
 			}
 			// After the body, net/http takes a failed read in HTTP/1 for the end of the connection's context, and
 			// cancels every later call on it. Both calls fail only if the connection is closed, which unblocks too.
@@ -74,4 +79,18 @@ func interruptIOWhenDone(body *interruptibleBody, writer http.ResponseWriter, me
 			<-done
 		}
 	}
+}
+
+// ServeInterruptibly serves request so that the end of its context unblocks service's reads and writes. With
+// detectsStall, a client that stops reading the response ends that context.
+func ServeInterruptibly(service http.Handler, writer http.ResponseWriter, request *http.Request, detectsStall bool) {
+	ctx, responseWriter := request.Context(), writer
+	if detectsStall {
+		ctx, responseWriter = detectResponseStall(ctx, writer, responseStallTimeout)
+	}
+	body := newInterruptibleBody(ctx, writer, request)
+	defer interruptIOWhenDone(body, writer, path.Base(request.URL.Path))()
+	request = request.WithContext(ctx)
+	request.Body = body
+	service.ServeHTTP(responseWriter, request)
 }

@@ -1,10 +1,10 @@
-package gateway
+package httpio
 
 import (
 	"encoding/json"
 	"slices"
 
-	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/api/contract"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -17,7 +17,7 @@ var hiddenJSONFields = map[any][]string{
 // marshalEventsJSON sets the cycle ID of each leg event in batch, and leaves out hidden fields instead of writing 0.
 func marshalEventsJSON(batch *pb.LedgerEventBatch) ([]byte, error) {
 	for _, event := range batch.Events {
-		setCycleID(event.GetLeg())
+		contract.SetCycleID(event.GetLeg())
 	}
 	encoded, err := jsonOptions.Marshal(batch)
 	if err != nil || !slices.ContainsFunc(batch.Events, hasHiddenParty) {
@@ -41,11 +41,4 @@ func marshalEventsJSON(batch *pb.LedgerEventBatch) ([]byte, error) {
 
 func hasHiddenParty(event *pb.LedgerEvent) bool {
 	return event.GetTransfer().GetHiddenParty() != 0 || event.GetLeg().GetHiddenParty() != 0
-}
-
-// setCycleID ignores a nil event.
-func setCycleID(event *pb.LegEvent) {
-	if event != nil {
-		event.CycleId = swap.FormatCycleID(event.GetTerms().GetHashlock())
-	}
 }

@@ -1,0 +1,41 @@
+package access
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/server/auth"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// participantMethods lists what a participant's token may call. Any other
+// method, a newly added one included, is for operators.
+var participantMethods = map[string]bool{
+	"PostObligation": true, "PostObligations": true, "AmendObligation": true, "CancelObligation": true,
+	"PayObligation": true, "HoldObligation": true, "ListPayments": true, "ListPositions": true,
+	"CheckObligations": true, "Transfer": true, "Withdraw": true, "WriteBatch": true, "WriteStream": true,
+	"GetCycle": true, "ListCycles": true, "WatchCycle": true,
+	"GetObligation": true, "ListObligations": true, "WatchObligation": true, "ExplainObligation": true,
+	"GetAccount": true, "ListAccounts": true, "WatchAccount": true, "GetStatement": true,
+	"ListOpenLegs": true, "LockLeg": true, "ClaimLeg": true, "StreamParticipantEvents": true,
+	"GetIdentity": true, "GetNetwork": true, "ConfigureParticipant": true, "RenewToken": true, "ListTokens": true,
+	"ListDays": true, "GetDayStatement": true, "ListOperatorActions": true, "GetFundingAdvice": true,
+}
+
+// IsReadOnly reports whether an auditor's token may call method.
+func IsReadOnly(method string) bool {
+	return method == "RenewToken" || slices.ContainsFunc([]string{"Get", "List", "Watch", "Stream", "Explain"},
+		func(verb string) bool { return strings.HasPrefix(method, verb) })
+}
+
+// AuthorizeMethod is the only check of which methods a token may call. Its handler then checks the request's fields
+// with the methods of Caller.
+func (c *Caller) AuthorizeMethod(method string) *pb.Error {
+	scope := c.Claims.Scope
+	if scope == auth.ScopeOperator || scope == auth.ScopeAuditor && IsReadOnly(method) ||
+		scope == auth.ScopeParticipant && participantMethods[method] {
+		return nil
+	}
+	return pb.NewError(apierror.PermissionDenied, "method=%.64q needs an operator's token, not one with scope=%s", method, scope)
+}
