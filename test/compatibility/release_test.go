@@ -1,12 +1,14 @@
 package compatibility_test
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -16,12 +18,16 @@ import (
 func TestReleaseKilledUnderLoadOpensWhole(t *testing.T) {
 	for _, path := range listArchives(t, "testdata/releases/*-crash-*.zip") {
 		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
 			directory := extractArchive(t, path)
 			recorded := loadRecording(t, directory)
 			writeFixedTokenKeys(t, directory)
 			running := clustertest.StartInDirectory(t, directory, releaseSettings...)
 			operator := running.NewOperatorClient()
 			recorded.requireSameAnswers(t, operator)
+			recorded.requireTokenVerdicts(t, operator)
+			recorded.repeatWrites(t, operator)
+			finishUpgrade(t, running)
 			recorded.requireTokenVerdicts(t, operator)
 			recorded.repeatWrites(t, operator)
 			requireValue(postLoadCycles(t.Context(), operator, recorded.LoadCount+1))(t)
@@ -41,9 +47,24 @@ func TestReleaseKilledUnderLoadOpensWhole(t *testing.T) {
 	}
 }
 
+// finishUpgrade requires that the groups have stayed below the newest version until the call.
+func finishUpgrade(t *testing.T, running *clustertest.Cluster) {
+	t.Helper()
+	if running.GetUpgradeState(t.Context()).CheckFinished() == nil {
+		t.Fatal("the upgrade has finished by itself, expected pending replicas")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
+	defer cancel()
+	require.NoError(t, running.FinishUpgrade(ctx))
+	require.NoError(t, running.GetUpgradeState(ctx).CheckFinished())
+}
+
 func TestReleaseBackupRestoresWhole(t *testing.T) {
 	for _, path := range listArchives(t, "testdata/releases/*-backup.zip") {
-		t.Run(filepath.Base(path), func(t *testing.T) { checkBackup(t, path) })
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			checkBackup(t, path)
+		})
 	}
 }
 
@@ -52,13 +73,16 @@ func checkBackup(t *testing.T, path string) {
 	recorded := loadRecording(t, archived)
 	backup := requireValue(cluster.OpenBackup(filepath.Join(archived, "backup")))(t)
 	requireValue(backup.Restore(t.Context(), directory, cluster.Deployment{}))(t)
-	operator := clustertest.StartInDirectory(t, directory, releaseSettings...).NewOperatorClient()
+	running := clustertest.StartInDirectory(t, directory, releaseSettings...)
+	operator := running.NewOperatorClient()
 	for ledger := range uint32(loadLedgerCount) {
 		request := &pb.PauseLedgerRequest{RequestId: "resume", Ledger: ledger + 1}
 		requireValue(operator.PauseLedger(t.Context(), request))(t)
 	}
 	recorded.repeatWrites(t, operator)
 	recorded.requireSameAnswers(t, operator)
+	finishUpgrade(t, running)
+	recorded.repeatWrites(t, operator)
 	requireValue(postLoadCycles(t.Context(), operator, 0))(t)
 	clustertest.WaitUntil(t, func() error {
 		request := &pb.GetObligationRequest{Ledger: 1, Debtor: formatLoadMember(0), Id: "load-0"}

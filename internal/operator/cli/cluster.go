@@ -10,6 +10,7 @@ func newClusterCommand(extension Extension) *cobra.Command {
 		newClusterSetCommand(),
 		newClusterAddCommand(),
 		newClusterRestartCommand(),
+		newClusterFinishUpgradeCommand(),
 		newClusterRotateCommand(),
 		newClusterBackupCommand(),
 		newClusterRestoreCommand(),

@@ -23,7 +23,8 @@ logged in every group, and take effect at that moment. Every node must already
 have the new file.
 
 Each node is asked to exit only while its whole group is ready. systemd, or
-"cluster up", starts it again. The command stops at a node that does not return.`,
+"cluster up", starts it again. The command stops at a node that does not return.
+It fails at its end if some node still runs an earlier release.`,
 		Args: cobra.NoArgs,
 	}
 	flag := addClusterFlag(command)
@@ -38,9 +39,13 @@ Each node is asked to exit only while its whole group is ready. systemd, or
 		if err != nil {
 			return err
 		}
-		return printResult(command, restarted, func(writer io.Writer) {
+		err = printResult(command, restarted, func(writer io.Writer) {
 			fmt.Fprintf(writer, "Restarted %d nodes.\n", len(restarted))
 		})
+		if err != nil {
+			return err
+		}
+		return reportUpgrade(command, access.GetUpgradeState(command.Context()))
 	})
 	return command
 }

@@ -36,7 +36,7 @@ func newClusterStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show each node's readiness, leadership and resource use",
-		Long: "Ask each node directly. The exit status is 0 only if every node is ready.\n" +
+		Long: "Ask each node directly. The exit status is 0 only if every node is ready and runs this release.\n" +
 			"A replica that its group keeps out of every quorum is shown as excluded.",
 		Args: cobra.NoArgs,
 	}
@@ -56,7 +56,7 @@ func newClusterStatusCommand() *cobra.Command {
 		if notReadyCount > 0 {
 			return fmt.Errorf("%d of %d nodes are not ready", notReadyCount, len(rows))
 		}
-		return nil
+		return reportUpgrade(command, access.GetUpgradeState(command.Context()))
 	})
 	return command
 }

@@ -72,6 +72,9 @@ func runLocalCluster(command *cobra.Command, options cluster.Options) error {
 	if err != nil {
 		return err
 	}
+	if err := reportUpgrade(command, local.GetUpgradeState(command.Context())); err != nil {
+		return err
+	}
 	<-command.Context().Done()
 	return nil
 }

@@ -48,6 +48,10 @@ func (a *Access) AddNodes(ctx context.Context, addition Addition) ([]config.Node
 	if err := a.checkAllReady(ctx); err != nil {
 		return nil, err
 	}
+	// A new group starts at the newest version, which the previous release could not open.
+	if err := a.GetUpgradeState(ctx).CheckFinished(); err != nil {
+		return nil, err
+	}
 	// In a local cluster, the reservations keep the ports until the supervisor has its own.
 	var ports portReservations
 	defer ports.releaseAll()

@@ -49,9 +49,8 @@ func (a *Access) restartInOrder(
 	return nil
 }
 
-// orderRestarts goes role by role, from the ledgers to the gateways, because a group refuses the commands of a newer
-// version until all its members support it. Within a role the leaders are last, so that a group usually hands over
-// its leadership only once.
+// orderRestarts goes role by role, from the ledgers to the gateways, so that a node's queries reach only builds that
+// are at least as new. Within a role the leaders are last, so that a group usually hands over its leadership only once.
 func (a *Access) orderRestarts(ctx context.Context) []config.NodeID {
 	roles := []config.Role{config.RoleLedger, config.RoleCoordinator, config.RoleFinder, config.RoleGateway}
 	ids := a.Config.Settings.ListNodeIDs()

@@ -8,6 +8,9 @@ import "io"
 const (
 	// OldestVersion is the first version that the state machines implement. A Migration covers the earlier one.
 	OldestVersion = 2
+	// PreviousVersion is that of the previous release, the only one whose nodes can run beside this build's.
+	// A group reaches it by itself, and leaves it only when the operator finishes the upgrade.
+	PreviousVersion = 6
 	// NewestVersion is the last version that they implement.
 	NewestVersion = 7
 )

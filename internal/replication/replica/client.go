@@ -8,7 +8,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -36,8 +35,6 @@ type Client struct {
 	// commands holds the submitted commands that have no reply yet.
 	commands     *commandTable
 	startSending sync.Once
-	// versionRefusedAt is the time of the last refusal of a batch's version, or nil.
-	versionRefusedAt atomic.Pointer[time.Time]
 }
 
 // NewClient returns a client that connects on first use.

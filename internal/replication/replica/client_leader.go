@@ -29,6 +29,7 @@ type leaderTracker struct {
 	ctx           context.Context
 	members       []pb.GroupServiceClient
 	startWatching sync.Once
+	versions      *versionTracker
 
 	mutex sync.Mutex
 	// claims is nil for a member that is not connected.
@@ -39,6 +40,7 @@ type leaderTracker struct {
 
 func newLeaderTracker(ctx context.Context, members []pb.GroupServiceClient) *leaderTracker {
 	t := &leaderTracker{ctx: ctx, members: members, claims: make([]*pb.GroupLeadership, len(members))}
+	t.versions = newVersionTracker()
 	t.choice.ctx, t.choice.cancel = context.WithCancel(ctx)
 	return t
 }
@@ -97,6 +99,7 @@ func (t *leaderTracker) recordClaim(index int, claim *pb.GroupLeadership, err er
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.claims[index], t.lastErr = claim, err
+	t.versions.observeClaim(claim)
 	var leader pb.GroupServiceClient
 	var highestTerm uint64
 	for index, claim := range t.claims {

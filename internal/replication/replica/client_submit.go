@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cervane/cervane/internal/base/wait"
-	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -62,12 +61,6 @@ func (c *Client) Execute(ctx context.Context, payload []byte, priority Priority)
 	}
 }
 
-// IsVersionRefusedSince reports whether the group has refused machine.NewestVersion after startTime.
-func (c *Client) IsVersionRefusedSince(startTime time.Time) bool {
-	refusedAt := c.versionRefusedAt.Load()
-	return refusedAt != nil && refusedAt.After(startTime)
-}
-
 // sendCommands keeps one Submit stream open to the leader.
 func (c *Client) sendCommands() {
 	for c.ctx.Err() == nil {
@@ -106,7 +99,7 @@ func (c *Client) writeCommands(ctx context.Context, stream pb.GroupService_Submi
 			}
 			continue
 		}
-		batch := &pb.GroupCommandBatch{Commands: commands, Version: machine.NewestVersion}
+		batch := &pb.GroupCommandBatch{Commands: commands, Version: c.getPayloadVersion()}
 		if c.config.GetSenderTimeMS != nil {
 			batch.SenderTimeMs = c.config.GetSenderTimeMS()
 		}
@@ -124,9 +117,6 @@ func (c *Client) receiveReplies(stream pb.GroupService_SubmitClient) error {
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
-			if status.Code(err) == codes.FailedPrecondition {
-				c.versionRefusedAt.Store(new(time.Now()))
-			}
 			return err
 		}
 		if c.config.OnTermID != nil && batch.GetTermId() != 0 {

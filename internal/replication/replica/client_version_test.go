@@ -2,8 +2,8 @@ package replica
 
 import (
 	"context"
+	"strings"
 	"testing"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -11,7 +11,6 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // newerConnection makes its client send the commands of a build that is one version ahead of the group.
@@ -34,7 +33,7 @@ func (s newerStream) SendMsg(message any) error {
 }
 
 // submitWithNewerVersion returns nil once a command is applied, or an error after 20 refusals of its version.
-func (g *testGroup) submitWithNewerVersion() (*Client, error) {
+func (g *testGroup) submitWithNewerVersion() error {
 	const maxRefusalCount = 20
 	connections := g.dialMembers(Caller{Role: machine.RoleGateway})
 	for index, connection := range connections {
@@ -64,25 +63,50 @@ func (g *testGroup) submitWithNewerVersion() (*Client, error) {
 	if len(replies) > 0 {
 		err = <-replies
 	}
-	return client, err
+	return err
 }
 
-func TestKnownIssueNewerNodeWritesToAGroupBeforeItsUpgrade(t *testing.T) {
+func TestCommandOfANewerVersionIsRefused(t *testing.T) {
 	t.Parallel()
-	_, err := startGroup(t, nil).submitWithNewerVersion()
-	knownissue.ExpectFailure(t, "until every member supports more", err)
-}
-
-func TestClientReportsAVersionRefusal(t *testing.T) {
-	t.Parallel()
-	g, startTime := startGroup(t, nil), time.Now()
-	g.addKey("current")
-	newer, _ := g.submitWithNewerVersion()
-	actual := [3]bool{
-		g.client.IsVersionRefusedSince(startTime), newer.IsVersionRefusedSince(startTime),
-		newer.IsVersionRefusedSince(time.Now().Add(testTimeout)),
+	const expected = "until the upgrade is finished"
+	if err := startGroup(t, nil).submitWithNewerVersion(); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error=%v, expected one with %q", err, expected)
 	}
-	if expected := [3]bool{false, true, false}; actual != expected {
-		t.Errorf("IsVersionRefusedSince = %v, expected %v", actual, expected)
+}
+
+func TestClientLearnsTheVersionOfANewGroup(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	if version, err := startGroup(t, nil).client.WaitForVersion(ctx); version != machine.NewestVersion {
+		t.Errorf("WaitForVersion = %d, %v, expected %d", version, err, machine.NewestVersion)
+	}
+}
+
+func TestVersionFollowsTheLatestLeader(t *testing.T) {
+	const previous, newest = machine.PreviousVersion, machine.NewestVersion
+	newClaim := func(term uint64, version uint32) *pb.GroupLeadership {
+		return &pb.GroupLeadership{Term: term, IsLeader: true, Version: &version}
+	}
+	steps := []struct {
+		name     string
+		claim    *pb.GroupLeadership
+		expected uint8
+	}{
+		{name: "follower", claim: &pb.GroupLeadership{Term: 1}, expected: 0},
+		{name: "replaying leader", claim: newClaim(1, 0), expected: 0},
+		{name: "leader of release 0.4.0", claim: &pb.GroupLeadership{Term: 2, IsLeader: true}, expected: previous},
+		{name: "raised version", claim: newClaim(3, newest), expected: newest},
+		{name: "lost connection", expected: newest},
+		{name: "replaying successor", claim: newClaim(4, 0), expected: newest},
+		{name: "deposed leader", claim: newClaim(2, previous), expected: newest},
+		{name: "successor without the raise", claim: newClaim(5, previous), expected: previous},
+	}
+	tracker := newVersionTracker()
+	for _, step := range steps {
+		tracker.observeClaim(step.claim)
+		if actual := tracker.getVersion(); actual != step.expected {
+			t.Fatalf("version=%d after step %q, expected %d", actual, step.name, step.expected)
+		}
 	}
 }

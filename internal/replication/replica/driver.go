@@ -62,11 +62,12 @@ func (n *Node) driveCore(input func(now core.Instant)) bool {
 		n.timer.Reset(deadline - now.Monotonic)
 	}
 	term, isLeader := n.core.GetLeadership()
-	if term != n.leadership.GetTerm() || isLeader != n.leadership.GetIsLeader() {
+	version := uint32(n.core.GetLeaderVersion())
+	if term != n.leadership.GetTerm() || isLeader != n.leadership.GetIsLeader() || version != n.leadership.GetVersion() {
 		if isLeader && !n.leadership.GetIsLeader() && n.config.Hooks.OnElected != nil {
 			n.config.Hooks.OnElected()
 		}
-		n.leadership = &pb.GroupLeadership{Term: term, IsLeader: isLeader}
+		n.leadership = &pb.GroupLeadership{Term: term, IsLeader: isLeader, Version: new(version)}
 		close(n.leadershipChanged)
 		n.leadershipChanged = make(chan struct{})
 	}

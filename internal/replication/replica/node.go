@@ -241,12 +241,6 @@ func (n *Node) Stop() error {
 	return n.err
 }
 
-// HandOverToOlderPeer reports whether it has started a transfer of leadership to a member of an earlier version.
-func (n *Node) HandOverToOlderPeer() (isStarted bool) {
-	n.driveCore(func(now core.Instant) { isStarted = n.core.HandOverToOlderPeer(now) })
-	return isStarted
-}
-
 // Done is closed when the member has stopped, by Stop or by a storage failure.
 func (n *Node) Done() <-chan struct{} { return n.done }
 
@@ -329,12 +323,6 @@ func (n *Node) GetStatus() *pb.MemberStatus {
 	n.coreMutex.Lock()
 	defer n.coreMutex.Unlock()
 	return n.core.GetStatus(n.readClocks())
-}
-
-func (n *Node) getLoggedVersion() uint32 {
-	n.coreMutex.Lock()
-	defer n.coreMutex.Unlock()
-	return uint32(n.core.GetLoggedVersion())
 }
 
 // GetTimeMS estimates the group's clock now.

@@ -59,7 +59,7 @@ func (s *submitSession) receiveCommands(ctx context.Context) error {
 		// A command that some member would not understand is never logged.
 		if version, logged := batch.GetVersion(), s.node.getLoggedVersion(); version > logged {
 			return status.Errorf(codes.FailedPrecondition,
-				"commands have version=%d, but the group runs version=%d until every member supports more",
+				"commands have version=%d, but the group runs version=%d until the upgrade is finished",
 				version, logged)
 		}
 		if observe := s.node.config.OnSenderTime; observe != nil && batch.GetSenderTimeMs() != 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/cervane/cervane/internal/base/version"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -88,6 +89,7 @@ func (s *adminServer) GetNodeStatus(ctx context.Context, _ *pb.GetNodeStatusRequ
 		StartedAtMs:            e.startTime.UnixMilli(),
 		ResidentBytes:          getResidentBytes(),
 		CredentialsFingerprint: e.Credentials.GetFingerprint(),
+		SupportedVersion:       machine.NewestVersion,
 		FileSettings:           e.settings.listFileValues(),
 	}
 	if err := e.getReadiness(); err != nil {
@@ -96,6 +98,7 @@ func (s *adminServer) GetNodeStatus(ctx context.Context, _ *pb.GetNodeStatusRequ
 	if e.replica != nil {
 		member := e.replica.GetStatus()
 		status.Leader = member.Role == pb.MemberRole_MEMBER_ROLE_LEADER
+		status.AppliedVersion = member.Version
 		status.Term, status.CommitIndex, status.AppliedIndex = member.Term, member.CommitIndex, member.AppliedIndex
 		status.BlockedMemberIds = member.BlockedMemberIds
 	}

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
@@ -19,8 +18,6 @@ const (
 	resubscribeDelay = 200 * time.Millisecond
 	// quorumProbeInterval is the period, and the timeout, of the probes of a ledger that has no leader.
 	quorumProbeInterval = 100 * time.Millisecond
-	// versionCheckInterval separates the attempts at a handover, each of which can block proposals for an election timeout.
-	versionCheckInterval = time.Second
 )
 
 // driverTerm is the driver of one term of leadership.
@@ -46,7 +43,6 @@ func (t *driverTerm) startDriver() {
 		go t.followNotices(ledger + 1)
 		go t.probeQuorum(ledger + 1)
 	}
-	go t.handOverOnVersionRefusal()
 	t.driver, t.inherited = coordinator.NewDriver(driverConfig, t.inherited, t.role.getNowMS()), coordinator.Changes{}
 	output := t.driver.Advance(t.role.getNowMS())
 	t.mutex.Unlock()
@@ -153,19 +149,6 @@ func (t *driverTerm) probeQuorum(ledger uint32) {
 			t.mutex.Lock()
 			t.driver.HandleQuorumLoss(ledger)
 			t.mutex.Unlock()
-		}
-	}
-}
-
-// handOverOnVersionRefusal transfers leadership to a member of an earlier version while a ledger refuses this build's commands.
-func (t *driverTerm) handOverOnVersionRefusal() {
-	for startTime := time.Now(); wait.SleepUnlessDone(t.ctx, versionCheckInterval); startTime = time.Now() {
-		isRefused := slices.ContainsFunc(t.role.environment.GetLedgerClients(), func(client *replica.Client) bool {
-			return client.IsVersionRefusedSince(startTime)
-		})
-		if isRefused && t.role.member.HandOverToOlderPeer() {
-			t.role.environment.Logger.Warn("a ledger refuses this version, so leadership goes to a member of an earlier one",
-				"version", machine.NewestVersion)
 		}
 	}
 }

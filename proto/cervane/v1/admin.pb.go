@@ -220,6 +220,78 @@ func (*ProposeSettingsResponse) Descriptor() ([]byte, []int) {
 	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
+type RaiseVersionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseVersionRequest) Reset() {
+	*x = RaiseVersionRequest{}
+	mi := &file_cervane_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseVersionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseVersionRequest) ProtoMessage() {}
+
+func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
+func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+type RaiseVersionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseVersionResponse) Reset() {
+	*x = RaiseVersionResponse{}
+	mi := &file_cervane_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseVersionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseVersionResponse) ProtoMessage() {}
+
+func (x *RaiseVersionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseVersionResponse.ProtoReflect.Descriptor instead.
+func (*RaiseVersionResponse) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
 type NodeStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -242,14 +314,18 @@ type NodeStatus struct {
 	// The members of the node's group that its log keeps out of every quorum.
 	BlockedMemberIds []uint64 `protobuf:"varint,17,rep,packed,name=blocked_member_ids,json=blockedMemberIds,proto3" json:"blocked_member_ids,omitempty"`
 	// The KEY=VALUE pairs that the node's cluster file has for the stored settings.
-	FileSettings  []string `protobuf:"bytes,20,rep,name=file_settings,json=fileSettings,proto3" json:"file_settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FileSettings []string `protobuf:"bytes,20,rep,name=file_settings,json=fileSettings,proto3" json:"file_settings,omitempty"`
+	// The newest state-machine version of the node's build. Release 0.4.0, whose newest is 6, omits it and applied_version.
+	SupportedVersion uint32 `protobuf:"varint,70,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	// The state-machine version of a replica's last applied entry.
+	AppliedVersion uint32 `protobuf:"varint,71,opt,name=applied_version,json=appliedVersion,proto3" json:"applied_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[5]
+	mi := &file_cervane_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +337,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[5]
+	mi := &file_cervane_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +350,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -375,6 +451,20 @@ func (x *NodeStatus) GetFileSettings() []string {
 	return nil
 }
 
+func (x *NodeStatus) GetSupportedVersion() uint32 {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetAppliedVersion() uint32 {
+	if x != nil {
+		return x.AppliedVersion
+	}
+	return 0
+}
+
 // FaultState is the combined effect of the faults that are injected into one node.
 type FaultState struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -394,7 +484,7 @@ type FaultState struct {
 
 func (x *FaultState) Reset() {
 	*x = FaultState{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[6]
+	mi := &file_cervane_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +496,7 @@ func (x *FaultState) String() string {
 func (*FaultState) ProtoMessage() {}
 
 func (x *FaultState) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[6]
+	mi := &file_cervane_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +509,7 @@ func (x *FaultState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultState.ProtoReflect.Descriptor instead.
 func (*FaultState) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FaultState) GetLinkBlocks() []*LinkBlock {
@@ -490,7 +580,7 @@ type LinkBlock struct {
 
 func (x *LinkBlock) Reset() {
 	*x = LinkBlock{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[7]
+	mi := &file_cervane_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +592,7 @@ func (x *LinkBlock) String() string {
 func (*LinkBlock) ProtoMessage() {}
 
 func (x *LinkBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[7]
+	mi := &file_cervane_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +605,7 @@ func (x *LinkBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkBlock.ProtoReflect.Descriptor instead.
 func (*LinkBlock) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LinkBlock) GetInbound() bool {
@@ -547,7 +637,7 @@ type SetFaultStateResponse struct {
 
 func (x *SetFaultStateResponse) Reset() {
 	*x = SetFaultStateResponse{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[8]
+	mi := &file_cervane_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +649,7 @@ func (x *SetFaultStateResponse) String() string {
 func (*SetFaultStateResponse) ProtoMessage() {}
 
 func (x *SetFaultStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[8]
+	mi := &file_cervane_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +662,7 @@ func (x *SetFaultStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultStateResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultStateResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 // StartFaultRequest has the fields of an element of faults.json.
@@ -592,7 +682,7 @@ type StartFaultRequest struct {
 
 func (x *StartFaultRequest) Reset() {
 	*x = StartFaultRequest{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[9]
+	mi := &file_cervane_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +694,7 @@ func (x *StartFaultRequest) String() string {
 func (*StartFaultRequest) ProtoMessage() {}
 
 func (x *StartFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[9]
+	mi := &file_cervane_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +707,7 @@ func (x *StartFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartFaultRequest.ProtoReflect.Descriptor instead.
 func (*StartFaultRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StartFaultRequest) GetAction() string {
@@ -673,7 +763,7 @@ type StartFaultResponse struct {
 
 func (x *StartFaultResponse) Reset() {
 	*x = StartFaultResponse{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[10]
+	mi := &file_cervane_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +775,7 @@ func (x *StartFaultResponse) String() string {
 func (*StartFaultResponse) ProtoMessage() {}
 
 func (x *StartFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[10]
+	mi := &file_cervane_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +788,7 @@ func (x *StartFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartFaultResponse.ProtoReflect.Descriptor instead.
 func (*StartFaultResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StartFaultResponse) GetFaultId() uint64 {
@@ -724,7 +814,7 @@ type EndFaultRequest struct {
 
 func (x *EndFaultRequest) Reset() {
 	*x = EndFaultRequest{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[11]
+	mi := &file_cervane_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +826,7 @@ func (x *EndFaultRequest) String() string {
 func (*EndFaultRequest) ProtoMessage() {}
 
 func (x *EndFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[11]
+	mi := &file_cervane_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +839,7 @@ func (x *EndFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndFaultRequest.ProtoReflect.Descriptor instead.
 func (*EndFaultRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EndFaultRequest) GetFaultId() uint64 {
@@ -767,7 +857,7 @@ type EndFaultResponse struct {
 
 func (x *EndFaultResponse) Reset() {
 	*x = EndFaultResponse{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[12]
+	mi := &file_cervane_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +869,7 @@ func (x *EndFaultResponse) String() string {
 func (*EndFaultResponse) ProtoMessage() {}
 
 func (x *EndFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[12]
+	mi := &file_cervane_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +882,7 @@ func (x *EndFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndFaultResponse.ProtoReflect.Descriptor instead.
 func (*EndFaultResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 var File_cervane_v1_admin_proto protoreflect.FileDescriptor
@@ -807,7 +897,9 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\x16ProposeSettingsRequest\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\tR\x06values\"\x19\n" +
-	"\x17ProposeSettingsResponse\"\xef\x03\n" +
+	"\x17ProposeSettingsResponse\"\x15\n" +
+	"\x13RaiseVersionRequest\"\x16\n" +
+	"\x14RaiseVersionResponse\"\xc5\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -826,7 +918,9 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\x0eresident_bytes\x18\v \x01(\x03R\rresidentBytes\x127\n" +
 	"\x17credentials_fingerprint\x18\f \x01(\tR\x16credentialsFingerprint\x12,\n" +
 	"\x12blocked_member_ids\x18\x11 \x03(\x04R\x10blockedMemberIds\x12#\n" +
-	"\rfile_settings\x18\x14 \x03(\tR\ffileSettings\"\xbb\x02\n" +
+	"\rfile_settings\x18\x14 \x03(\tR\ffileSettings\x12+\n" +
+	"\x11supported_version\x18F \x01(\rR\x10supportedVersion\x12'\n" +
+	"\x0fapplied_version\x18G \x01(\rR\x0eappliedVersion\"\xbb\x02\n" +
 	"\n" +
 	"FaultState\x126\n" +
 	"\vlink_blocks\x18\x01 \x03(\v2\x15.cervane.v1.LinkBlockR\n" +
@@ -858,11 +952,12 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\",\n" +
 	"\x0fEndFaultRequest\x12\x19\n" +
 	"\bfault_id\x18\x01 \x01(\x04R\afaultId\"\x12\n" +
-	"\x10EndFaultResponse2\xfc\x01\n" +
+	"\x10EndFaultResponse2\xcf\x02\n" +
 	"\fAdminService\x12I\n" +
 	"\rGetNodeStatus\x12 .cervane.v1.GetNodeStatusRequest\x1a\x16.cervane.v1.NodeStatus\x12E\n" +
 	"\bStopNode\x12\x1b.cervane.v1.StopNodeRequest\x1a\x1c.cervane.v1.StopNodeResponse\x12Z\n" +
-	"\x0fProposeSettings\x12\".cervane.v1.ProposeSettingsRequest\x1a#.cervane.v1.ProposeSettingsResponse2Z\n" +
+	"\x0fProposeSettings\x12\".cervane.v1.ProposeSettingsRequest\x1a#.cervane.v1.ProposeSettingsResponse\x12Q\n" +
+	"\fRaiseVersion\x12\x1f.cervane.v1.RaiseVersionRequest\x1a .cervane.v1.RaiseVersionResponse2Z\n" +
 	"\fFaultService\x12J\n" +
 	"\rSetFaultState\x12\x16.cervane.v1.FaultState\x1a!.cervane.v1.SetFaultStateResponse2\xa7\x01\n" +
 	"\x11SupervisorService\x12K\n" +
@@ -886,38 +981,42 @@ func file_cervane_v1_admin_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_admin_proto_rawDescData
 }
 
-var file_cervane_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_cervane_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_cervane_v1_admin_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),    // 0: cervane.v1.GetNodeStatusRequest
 	(*StopNodeRequest)(nil),         // 1: cervane.v1.StopNodeRequest
 	(*StopNodeResponse)(nil),        // 2: cervane.v1.StopNodeResponse
 	(*ProposeSettingsRequest)(nil),  // 3: cervane.v1.ProposeSettingsRequest
 	(*ProposeSettingsResponse)(nil), // 4: cervane.v1.ProposeSettingsResponse
-	(*NodeStatus)(nil),              // 5: cervane.v1.NodeStatus
-	(*FaultState)(nil),              // 6: cervane.v1.FaultState
-	(*LinkBlock)(nil),               // 7: cervane.v1.LinkBlock
-	(*SetFaultStateResponse)(nil),   // 8: cervane.v1.SetFaultStateResponse
-	(*StartFaultRequest)(nil),       // 9: cervane.v1.StartFaultRequest
-	(*StartFaultResponse)(nil),      // 10: cervane.v1.StartFaultResponse
-	(*EndFaultRequest)(nil),         // 11: cervane.v1.EndFaultRequest
-	(*EndFaultResponse)(nil),        // 12: cervane.v1.EndFaultResponse
+	(*RaiseVersionRequest)(nil),     // 5: cervane.v1.RaiseVersionRequest
+	(*RaiseVersionResponse)(nil),    // 6: cervane.v1.RaiseVersionResponse
+	(*NodeStatus)(nil),              // 7: cervane.v1.NodeStatus
+	(*FaultState)(nil),              // 8: cervane.v1.FaultState
+	(*LinkBlock)(nil),               // 9: cervane.v1.LinkBlock
+	(*SetFaultStateResponse)(nil),   // 10: cervane.v1.SetFaultStateResponse
+	(*StartFaultRequest)(nil),       // 11: cervane.v1.StartFaultRequest
+	(*StartFaultResponse)(nil),      // 12: cervane.v1.StartFaultResponse
+	(*EndFaultRequest)(nil),         // 13: cervane.v1.EndFaultRequest
+	(*EndFaultResponse)(nil),        // 14: cervane.v1.EndFaultResponse
 }
 var file_cervane_v1_admin_proto_depIdxs = []int32{
-	7,  // 0: cervane.v1.FaultState.link_blocks:type_name -> cervane.v1.LinkBlock
+	9,  // 0: cervane.v1.FaultState.link_blocks:type_name -> cervane.v1.LinkBlock
 	0,  // 1: cervane.v1.AdminService.GetNodeStatus:input_type -> cervane.v1.GetNodeStatusRequest
 	1,  // 2: cervane.v1.AdminService.StopNode:input_type -> cervane.v1.StopNodeRequest
 	3,  // 3: cervane.v1.AdminService.ProposeSettings:input_type -> cervane.v1.ProposeSettingsRequest
-	6,  // 4: cervane.v1.FaultService.SetFaultState:input_type -> cervane.v1.FaultState
-	9,  // 5: cervane.v1.SupervisorService.StartFault:input_type -> cervane.v1.StartFaultRequest
-	11, // 6: cervane.v1.SupervisorService.EndFault:input_type -> cervane.v1.EndFaultRequest
-	5,  // 7: cervane.v1.AdminService.GetNodeStatus:output_type -> cervane.v1.NodeStatus
-	2,  // 8: cervane.v1.AdminService.StopNode:output_type -> cervane.v1.StopNodeResponse
-	4,  // 9: cervane.v1.AdminService.ProposeSettings:output_type -> cervane.v1.ProposeSettingsResponse
-	8,  // 10: cervane.v1.FaultService.SetFaultState:output_type -> cervane.v1.SetFaultStateResponse
-	10, // 11: cervane.v1.SupervisorService.StartFault:output_type -> cervane.v1.StartFaultResponse
-	12, // 12: cervane.v1.SupervisorService.EndFault:output_type -> cervane.v1.EndFaultResponse
-	7,  // [7:13] is the sub-list for method output_type
-	1,  // [1:7] is the sub-list for method input_type
+	5,  // 4: cervane.v1.AdminService.RaiseVersion:input_type -> cervane.v1.RaiseVersionRequest
+	8,  // 5: cervane.v1.FaultService.SetFaultState:input_type -> cervane.v1.FaultState
+	11, // 6: cervane.v1.SupervisorService.StartFault:input_type -> cervane.v1.StartFaultRequest
+	13, // 7: cervane.v1.SupervisorService.EndFault:input_type -> cervane.v1.EndFaultRequest
+	7,  // 8: cervane.v1.AdminService.GetNodeStatus:output_type -> cervane.v1.NodeStatus
+	2,  // 9: cervane.v1.AdminService.StopNode:output_type -> cervane.v1.StopNodeResponse
+	4,  // 10: cervane.v1.AdminService.ProposeSettings:output_type -> cervane.v1.ProposeSettingsResponse
+	6,  // 11: cervane.v1.AdminService.RaiseVersion:output_type -> cervane.v1.RaiseVersionResponse
+	10, // 12: cervane.v1.FaultService.SetFaultState:output_type -> cervane.v1.SetFaultStateResponse
+	12, // 13: cervane.v1.SupervisorService.StartFault:output_type -> cervane.v1.StartFaultResponse
+	14, // 14: cervane.v1.SupervisorService.EndFault:output_type -> cervane.v1.EndFaultResponse
+	8,  // [8:15] is the sub-list for method output_type
+	1,  // [1:8] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name
 	1,  // [1:1] is the sub-list for extension extendee
 	0,  // [0:1] is the sub-list for field type_name
@@ -928,14 +1027,14 @@ func file_cervane_v1_admin_proto_init() {
 	if File_cervane_v1_admin_proto != nil {
 		return
 	}
-	file_cervane_v1_admin_proto_msgTypes[9].OneofWrappers = []any{}
+	file_cervane_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_admin_proto_rawDesc), len(file_cervane_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

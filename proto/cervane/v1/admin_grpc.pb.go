@@ -24,6 +24,7 @@ const (
 	AdminService_GetNodeStatus_FullMethodName   = "/cervane.v1.AdminService/GetNodeStatus"
 	AdminService_StopNode_FullMethodName        = "/cervane.v1.AdminService/StopNode"
 	AdminService_ProposeSettings_FullMethodName = "/cervane.v1.AdminService/ProposeSettings"
+	AdminService_RaiseVersion_FullMethodName    = "/cervane.v1.AdminService/RaiseVersion"
 )
 
 // AdminServiceClient is the client API for AdminService service.
@@ -37,6 +38,8 @@ type AdminServiceClient interface {
 	StopNode(ctx context.Context, in *StopNodeRequest, opts ...grpc.CallOption) (*StopNodeResponse, error)
 	// ProposeSettings asks a group's leader to log a revision of the stored settings. MemberStatus shows the result.
 	ProposeSettings(ctx context.Context, in *ProposeSettingsRequest, opts ...grpc.CallOption) (*ProposeSettingsResponse, error)
+	// RaiseVersion asks a group's leader to log the newest state-machine version of its build. NodeStatus shows the result.
+	RaiseVersion(ctx context.Context, in *RaiseVersionRequest, opts ...grpc.CallOption) (*RaiseVersionResponse, error)
 }
 
 type adminServiceClient struct {
@@ -77,6 +80,16 @@ func (c *adminServiceClient) ProposeSettings(ctx context.Context, in *ProposeSet
 	return out, nil
 }
 
+func (c *adminServiceClient) RaiseVersion(ctx context.Context, in *RaiseVersionRequest, opts ...grpc.CallOption) (*RaiseVersionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RaiseVersionResponse)
+	err := c.cc.Invoke(ctx, AdminService_RaiseVersion_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServiceServer is the server API for AdminService service.
 // All implementations must embed UnimplementedAdminServiceServer
 // for forward compatibility.
@@ -88,6 +101,8 @@ type AdminServiceServer interface {
 	StopNode(context.Context, *StopNodeRequest) (*StopNodeResponse, error)
 	// ProposeSettings asks a group's leader to log a revision of the stored settings. MemberStatus shows the result.
 	ProposeSettings(context.Context, *ProposeSettingsRequest) (*ProposeSettingsResponse, error)
+	// RaiseVersion asks a group's leader to log the newest state-machine version of its build. NodeStatus shows the result.
+	RaiseVersion(context.Context, *RaiseVersionRequest) (*RaiseVersionResponse, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }
 
@@ -106,6 +121,9 @@ func (UnimplementedAdminServiceServer) StopNode(context.Context, *StopNodeReques
 }
 func (UnimplementedAdminServiceServer) ProposeSettings(context.Context, *ProposeSettingsRequest) (*ProposeSettingsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ProposeSettings not implemented")
+}
+func (UnimplementedAdminServiceServer) RaiseVersion(context.Context, *RaiseVersionRequest) (*RaiseVersionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RaiseVersion not implemented")
 }
 func (UnimplementedAdminServiceServer) mustEmbedUnimplementedAdminServiceServer() {}
 func (UnimplementedAdminServiceServer) testEmbeddedByValue()                      {}
@@ -182,6 +200,24 @@ func _AdminService_ProposeSettings_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_RaiseVersion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RaiseVersionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).RaiseVersion(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_RaiseVersion_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).RaiseVersion(ctx, req.(*RaiseVersionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // AdminService_ServiceDesc is the grpc.ServiceDesc for AdminService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -200,6 +236,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ProposeSettings",
 			Handler:    _AdminService_ProposeSettings_Handler,
+		},
+		{
+			MethodName: "RaiseVersion",
+			Handler:    _AdminService_RaiseVersion_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -1187,7 +1187,9 @@ type GroupLeadership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// True while the member admits commands.
-	IsLeader      bool `protobuf:"varint,2,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	IsLeader bool `protobuf:"varint,2,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	// The state-machine version that a leader logs, or 0 until it has applied its log. Release 0.4.0 omits it.
+	Version       *uint32 `protobuf:"varint,10,opt,name=version,proto3,oneof" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1234,6 +1236,13 @@ func (x *GroupLeadership) GetIsLeader() bool {
 		return x.IsLeader
 	}
 	return false
+}
+
+func (x *GroupLeadership) GetVersion() uint32 {
+	if x != nil && x.Version != nil {
+		return *x.Version
+	}
+	return 0
 }
 
 // MemberStatus is one member's view of itself.
@@ -2408,10 +2417,14 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12'\n" +
 	"\x0fremaining_bytes\x182 \x01(\x04R\x0eremainingBytes\"E\n" +
 	"\x10GroupRecordBatch\x121\n" +
-	"\arecords\x18\x01 \x03(\v2\x17.cervane.v1.GroupRecordR\arecords\"B\n" +
+	"\arecords\x18\x01 \x03(\v2\x17.cervane.v1.GroupRecordR\arecords\"m\n" +
 	"\x0fGroupLeadership\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tis_leader\x18\x02 \x01(\bR\bisLeader\"\xd6\x05\n" +
+	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1d\n" +
+	"\aversion\x18\n" +
+	" \x01(\rH\x00R\aversion\x88\x01\x01B\n" +
+	"\n" +
+	"\b_version\"\xd6\x05\n" +
 	"\fMemberStatus\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.cervane.v1.MemberRoleR\x04role\x12\x12\n" +
@@ -2651,6 +2664,7 @@ func file_cervane_v1_replica_proto_init() {
 	if File_cervane_v1_replica_proto != nil {
 		return
 	}
+	file_cervane_v1_replica_proto_msgTypes[17].OneofWrappers = []any{}
 	file_cervane_v1_replica_proto_msgTypes[19].OneofWrappers = []any{}
 	file_cervane_v1_replica_proto_msgTypes[20].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),

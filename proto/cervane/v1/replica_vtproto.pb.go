@@ -994,6 +994,11 @@ func (m *GroupLeadership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Version != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Version))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsLeader {
 		i--
 		if m.IsLeader {
@@ -2342,6 +2347,9 @@ func (m *GroupLeadership) SizeVT() (n int) {
 	}
 	if m.IsLeader {
 		n += 2
+	}
+	if m.Version != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Version))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5049,6 +5057,26 @@ func (m *GroupLeadership) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLeader = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Version = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

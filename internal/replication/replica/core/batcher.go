@@ -137,7 +137,7 @@ func (c *Core) getOpenBatch() *batch {
 // canPropose requires an applied entry of the current term, because an entry's
 // time and horizon depend on the applied position and settings.
 func (c *Core) canPropose() bool {
-	return c.state.RaftState == raft.StateLeader && c.applied.Term == c.hardState.GetTerm() &&
+	return c.isCaughtUpLeader() &&
 		c.raft.BasicStatus().LeadTransferee == raft.None && c.hasAgreedSettings() && c.leadership.resumedAt == 0
 }
 

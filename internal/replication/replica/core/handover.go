@@ -70,26 +70,3 @@ func (c *Core) handOverIfApplyStalls() {
 		}
 	}
 }
-
-// HandOverToOlderPeer transfers leadership to a responsive follower that has every committed entry and a lower
-// MaxVersion. It reports whether a transfer has started.
-func (c *Core) HandOverToOlderPeer(now Instant) bool {
-	c.now = now
-	if c.state.RaftState != raft.StateLeader {
-		return false
-	}
-	var successorID uint64
-	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if !c.isResponsive(id) || c.IsBlocked(id) || progress.Match < c.hardState.GetCommit() {
-			return
-		}
-		if version := c.getPeer(id).maxVersion; version != 0 && version < c.config.MaxVersion {
-			successorID = id
-		}
-	})
-	if successorID == raft.None {
-		return false
-	}
-	c.callRaft(func() { c.raft.TransferLeader(successorID) })
-	return true
-}

@@ -1,12 +1,8 @@
 package core
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/cervane/cervane/internal/replication/machine"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 func (g *testGroup) hasLeaderAmong(members []*testMember) bool {
@@ -73,41 +69,4 @@ func TestEntryThatIsSlowOnEveryMemberCausesNoElection(t *testing.T) {
 	if term, isLeading := leader.core.GetLeadership(); !isLeading || term != expectedTerm {
 		t.Errorf("is_leading=%t in term=%d, expected true and %d", isLeading, term, expectedTerm)
 	}
-}
-
-func TestKnownIssueLeadershipGoesToAnOlderPeerWithLatencyUnderLoad(t *testing.T) {
-	if err := checkHandoverUnderLoad(t, 0); err != nil {
-		t.Fatal(err)
-	}
-	knownissue.ExpectFailure(t, "expected a handover", checkHandoverUnderLoad(t, 50*time.Millisecond))
-}
-
-// checkHandoverUnderLoad submits a command at each step, and delays the messages to the only old member by latency.
-func checkHandoverUnderLoad(t *testing.T, latency time.Duration) error {
-	const olderID, attemptCount = 2, 5
-	g := startGroup(t, Config{})
-	g.restartWithVersion(1, machine.OldestVersion+1)
-	newer := g.restartWithVersion(3, machine.OldestVersion+1)
-	leader, _ := g.getRoles()
-	leader.core.callRaft(func() { leader.core.raft.TransferLeader(newer.getID()) })
-	g.runFor(time.Second)
-
-	older, messagesByDeliveryTime := g.members[olderID-1], map[time.Duration][]Message{}
-	g.observe = func(message Message) bool {
-		if message.To == olderID {
-			messagesByDeliveryTime[g.now+latency] = append(messagesByDeliveryTime[g.now+latency], message)
-		}
-		return message.To != olderID
-	}
-	for range attemptCount {
-		for range time.Second / testStep {
-			g.requireNoError(g.submitCommand(newer, []byte("command"), false))
-			g.runFor(testStep)
-			older.inbox = append(older.inbox, messagesByDeliveryTime[g.now]...)
-		}
-		if newer.core.HandOverToOlderPeer(g.getInstant()) {
-			return nil
-		}
-	}
-	return fmt.Errorf("no transfer after attempt_count=%d with latency=%s, expected a handover", attemptCount, latency)
 }

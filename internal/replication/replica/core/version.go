@@ -4,21 +4,59 @@ import (
 	"errors"
 	"fmt"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/cervane/cervane/internal/replication/machine"
 )
 
 // ErrUnknownVersion reports an entry or a snapshot that this build cannot apply. The data is intact.
 var ErrUnknownVersion = errors.New("state-machine version is not supported by this build")
 
-// GetLoggedVersion returns the version of the entries that the member proposes:
-// the newest that every member is known to support. It never decreases.
+// GetLoggedVersion returns the version of the entries that the replica proposes. It never decreases. It rises up to
+// machine.PreviousVersion once every peer supports that, and further only in a new group or through RaiseVersion.
 func (c *Core) GetLoggedVersion() uint8 {
-	supported := c.config.MaxVersion
-	for _, other := range c.peers {
-		supported = min(supported, other.maxVersion)
+	// A fresh group has applied only entries without a time.
+	isNewGroup := c.isCaughtUpLeader() && c.applied.TimeMS == 0
+	version := c.config.MaxVersion
+	if !isNewGroup {
+		version = min(version, machine.PreviousVersion)
 	}
-	c.batcher.version = max(c.batcher.version, c.applied.Version, supported, machine.OldestVersion)
+	for _, other := range c.peers {
+		if other.maxVersion != 0 || !isNewGroup {
+			version = min(version, other.maxVersion)
+		}
+	}
+	c.batcher.version = max(c.batcher.version, c.applied.Version, version, machine.OldestVersion)
 	return c.batcher.version
+}
+
+// GetLeaderVersion returns GetLoggedVersion, or 0 unless the replica leads and has applied the entries of earlier terms.
+func (c *Core) GetLeaderVersion() uint8 {
+	if !c.isCaughtUpLeader() {
+		return 0
+	}
+	return c.GetLoggedVersion()
+}
+
+func (c *Core) isCaughtUpLeader() bool {
+	return c.state.RaftState == raft.StateLeader && c.applied.Term == c.hardState.GetTerm()
+}
+
+// RaiseVersion makes a leader log Config.MaxVersion from its next entry on. It fails unless every peer is responsive
+// and supports that version. The request is lost if the leader fails before that entry commits.
+func (c *Core) RaiseVersion(now Instant) error {
+	c.now = now
+	if !c.isCaughtUpLeader() {
+		return ErrNotLeader
+	}
+	for _, other := range c.peers {
+		if isResponsive := c.isResponsive(other.id); !isResponsive || other.maxVersion < c.config.MaxVersion {
+			return fmt.Errorf("replica=%d has is_responsive=%t and supported_version=%d, expected true and %d",
+				other.id, isResponsive, other.maxVersion, c.config.MaxVersion)
+		}
+	}
+	c.batcher.version = c.config.MaxVersion
+	return nil
 }
 
 func isMigrated(version uint8) bool { return version >= machine.OldestVersion }

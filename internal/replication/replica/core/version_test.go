@@ -90,24 +90,46 @@ func TestSnapshotOfAnUnknownVersionIsRefused(t *testing.T) {
 	}
 }
 
-func TestLeadershipGoesOnlyToAnOlderPeer(t *testing.T) {
-	g := startGroup(t, Config{})
-	if leader, _ := g.getRoles(); leader.core.HandOverToOlderPeer(g.getInstant()) {
-		t.Fatal("HandOverToOlderPeer = true with equal versions, expected false")
+func (g *testGroup) requireVersion(expected uint8) {
+	g.t.Helper()
+	for _, m := range g.members {
+		if actual := m.applier.GetPosition().Version; actual != expected || m.err != nil {
+			g.t.Fatalf("replica=%d has version=%d and error=%v, expected %d and no error",
+				m.core.config.MemberID, actual, m.err, expected)
+		}
 	}
-	g.restartWithVersion(1, machine.OldestVersion+1)
-	newer := g.restartWithVersion(3, machine.OldestVersion+1)
-	leader, _ := g.getRoles()
-	leader.core.callRaft(func() { leader.core.raft.TransferLeader(3) })
+}
+
+func TestNewGroupStartsAtTheNewestVersion(t *testing.T) {
+	g := startGroup(t, Config{MaxVersion: machine.NewestVersion})
 	g.runFor(time.Second)
-	if g.members[0].core.HandOverToOlderPeer(g.getInstant()) {
-		t.Fatal("HandOverToOlderPeer = true on a follower, expected false")
+	g.requireVersion(machine.NewestVersion)
+}
+
+func TestPreviousVersionLastsUntilItIsRaised(t *testing.T) {
+	g := startGroup(t, Config{MaxVersion: machine.PreviousVersion - 1})
+	for id := range uint64(3) {
+		g.restartWithVersion(id+1, machine.NewestVersion)
 	}
-	if !newer.core.HandOverToOlderPeer(g.getInstant()) {
-		t.Fatal("HandOverToOlderPeer = false on the newer leader, expected true")
+	g.requireVersion(machine.PreviousVersion)
+
+	// The previous build can return, and then prevents the raise.
+	leader, followers := g.getRoles()
+	returnedID := followers[0].core.config.MemberID
+	g.restartWithVersion(returnedID, machine.PreviousVersion)
+	if err := leader.core.RaiseVersion(g.getInstant()); err == nil {
+		t.Fatal("RaiseVersion = nil beside the previous build, expected an error")
 	}
+	g.restartWithVersion(returnedID, machine.NewestVersion)
+	g.requireVersion(machine.PreviousVersion)
+
+	leader, followers = g.getRoles()
+	if err := followers[0].core.RaiseVersion(g.getInstant()); !errors.Is(err, ErrNotLeader) {
+		t.Fatalf("RaiseVersion = %v on a follower, expected %v", err, ErrNotLeader)
+	}
+	g.requireNoError(leader.core.RaiseVersion(g.getInstant()))
 	g.runFor(time.Second)
-	if leader, _ := g.getRoles(); leader != g.members[1] {
-		t.Errorf("leader_id=%d, expected 2", leader.core.config.MemberID)
-	}
+	g.requireVersion(machine.NewestVersion)
+	g.restartWithVersion(leader.core.config.MemberID, machine.NewestVersion)
+	g.requireVersion(machine.NewestVersion)
 }

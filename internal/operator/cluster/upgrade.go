@@ -1,0 +1,107 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// UpgradeState is a cluster's progress towards machine.NewestVersion. It covers the nodes that have answered.
+type UpgradeState struct {
+	// OldNodes run a build that does not support the version.
+	OldNodes []config.NodeID
+	// PendingReplicas support the version, and have applied only entries of earlier ones.
+	PendingReplicas []config.NodeID
+}
+
+// NewUpgradeState evaluates the statuses of ids.
+func NewUpgradeState(ids []config.NodeID, statuses map[config.NodeID]*pb.NodeStatus) UpgradeState {
+	var state UpgradeState
+	for _, id := range ids {
+		switch status := statuses[id]; {
+		case status == nil:
+		case status.SupportedVersion < machine.NewestVersion:
+			state.OldNodes = append(state.OldNodes, id)
+		case status.NotReadyReason == "" && status.AppliedVersion != 0 && status.AppliedVersion < machine.NewestVersion:
+			state.PendingReplicas = append(state.PendingReplicas, id)
+		}
+	}
+	return state
+}
+
+// GetUpgradeState asks every node.
+func (a *Access) GetUpgradeState(ctx context.Context) UpgradeState {
+	ids := a.Config.Settings.ListNodeIDs()
+	return NewUpgradeState(ids, a.GetNodeStatuses(ctx, ids))
+}
+
+// CheckFinished returns nil if no step of an upgrade remains, and otherwise an error that names the next step.
+func (s UpgradeState) CheckFinished() error {
+	if len(s.OldNodes) > 0 {
+		return fmt.Errorf(`the upgrade is not finished: nodes %v run an earlier release; install this one on their `+
+			`machines, and run "cervane cluster restart"`, s.OldNodes)
+	}
+	if len(s.PendingReplicas) > 0 {
+		return errors.New(`the upgrade is not finished: the groups follow the rules of the previous release until ` +
+			`"cervane cluster finish-upgrade"`)
+	}
+	return nil
+}
+
+// FinishUpgrade raises every group to machine.NewestVersion, after which no earlier build can open its data. It raises
+// none unless every node is ready and supports that version. A repetition completes an interrupted call.
+func (a *Access) FinishUpgrade(ctx context.Context) error {
+	if err := a.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	ids := a.Config.Settings.ListNodeIDs()
+	for lastErr := error(nil); ; {
+		statuses := a.GetNodeStatuses(ctx, ids)
+		if state := NewUpgradeState(ids, statuses); len(state.OldNodes) > 0 {
+			return state.CheckFinished()
+		}
+		isFinished, err := a.raiseVersions(ctx, ids, statuses)
+		if isFinished {
+			return nil
+		}
+		if ctx.Err() == nil {
+			lastErr = err
+		}
+		if !wait.SleepUnlessDone(ctx, pollInterval) {
+			return fmt.Errorf("raise the groups to version=%d: %w", machine.NewestVersion, errors.Join(lastErr, ctx.Err()))
+		}
+	}
+}
+
+// raiseVersions sends RaiseVersion to each leader below machine.NewestVersion, provided that statuses has all of ids.
+func (a *Access) raiseVersions(
+	ctx context.Context, ids []config.NodeID, statuses map[config.NodeID]*pb.NodeStatus,
+) (isFinished bool, err error) {
+	for _, id := range ids {
+		if statuses[id] == nil {
+			return false, fmt.Errorf("%s is unreachable", id)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	isFinished = true
+	for _, id := range ids {
+		if !id.Role.IsReplicated() || statuses[id].AppliedVersion >= machine.NewestVersion {
+			continue
+		}
+		isFinished = false
+		if !statuses[id].Leader {
+			continue
+		}
+		admin := pb.NewAdminServiceClient(a.network.GetConnection(id))
+		if _, raiseErr := admin.RaiseVersion(ctx, &pb.RaiseVersionRequest{}); raiseErr != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", id, raiseErr))
+		}
+	}
+	return isFinished, err
+}
