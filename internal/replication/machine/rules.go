@@ -162,5 +162,12 @@ const (
 // Obligations and the close of day.
 
 // Submissions and outcomes.
+const (
+	// VersionContentKeys: a shard's commands carry the digest of a client's submission. A ledger stores it with the
+	// final state of its legs, and keys a gateway's markers by submission ID and digest.
+	VersionContentKeys = 7
+	// VersionShardOnlyRefusals: a shard keeps no refusal for its markers, and withdraws no cycle for a gateway's refusal.
+	VersionShardOnlyRefusals = 7
+)
 
 // Tokens and members.

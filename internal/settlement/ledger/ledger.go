@@ -136,7 +136,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 		l.numberRevocations()
 	}
 	l.history, l.cursor, l.version = history, entry.Index, entry.Version
-	l.lossAcceptedBeforeMS = entry.LossAcceptedBeforeMS
+	l.lossAcceptedBeforeMS, l.chunks.preparer.version = entry.LossAcceptedBeforeMS, entry.Version
 	l.records.writer, l.journal = l.journal, nil
 	l.debts.resetEntryCounts()
 	l.startWorkers(entry)

@@ -87,7 +87,9 @@ type preparedChunk struct {
 
 // preparer prepares chunks on one goroutine.
 type preparer struct {
-	ledgerID   uint32
+	ledgerID uint32
+	// version is that of the current entry.
+	version    uint8
 	accounts   *accountNames
 	prefetcher compact.Prefetcher
 	// names lists the parties of the current chunk, and numbers their accounts.
@@ -136,7 +138,8 @@ func (p *preparer) prepareCommands(reader *wire.CommandReader, chunk *preparedCh
 	chunk.commands, chunk.allocations = slices.Grow(chunk.commands, chunkSize), chunk.allocations[:0]
 	for len(chunk.commands) < chunkSize {
 		command := extendList(&chunk.commands)
-		if !reader.ReadCommand(&command.Command) {
+		// For an earlier version, a command with a digest is malformed.
+		if !reader.ReadCommand(&command.Command) || command.Digest != 0 && p.version < machine.VersionContentKeys {
 			chunk.commands = chunk.commands[:len(chunk.commands)-1]
 			break
 		}

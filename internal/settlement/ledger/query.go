@@ -63,7 +63,7 @@ func (l *Ledger) Query(request machine.Request) machine.Continuation {
 func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult) (step historyStep, err *pb.Error) {
 	switch kind := query.Kind.(type) {
 	case *pb.LedgerQuery_Status:
-		result.Status = l.GetStatus()
+		result.Status, result.Version = l.GetStatus(), uint32(l.version)
 	case *pb.LedgerQuery_Accounts:
 		err = l.listAccounts(kind.Accounts, result)
 	case *pb.LedgerQuery_Obligations:
@@ -213,6 +213,9 @@ func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQue
 			ids, result.Submissions = append(ids, id), append(result.Submissions, nil)
 		}
 		if err := readEndedSubmissions(&view.Lookup, ids, result.Submissions); err != nil {
+			return err
+		}
+		if err := addContentMarkers(history, query, result.Submissions); err != nil {
 			return err
 		}
 		if err := addRefunds(history, query.RefundCycleIds, result); err != nil {

@@ -26,7 +26,7 @@ func (l *Ledger) reserveLeg(prepared *preparedCommand, previousLeg *leg) swapRes
 	case prepared.repeatsTerms && previousLeg != nil:
 		state = l.swaps.records.Modify(previousLeg.swap)
 	default:
-		state, err = l.openSwap(&command.Terms, prepared.idHash, mayHaveEnded)
+		state, err = l.openSwap(command, prepared.idHash, mayHaveEnded)
 	}
 	if err != nil {
 		return l.rejectUnopenedSwap(command.Terms.SubmissionID, err)
@@ -256,7 +256,7 @@ func (l *Ledger) cancelSwap(command *wire.Command) swapResult {
 			"cancellation of cycle_id=%x has no reason", command.Terms.Hashlock)
 	}
 	_, mayHaveEnded := l.tombstones.findSwap(&command.Terms)
-	state, err := l.openSwap(&command.Terms, compact.HashString(command.Terms.SubmissionID), mayHaveEnded)
+	state, err := l.openSwap(command, compact.HashString(command.Terms.SubmissionID), mayHaveEnded)
 	if err != nil {
 		return l.rejectUnopenedSwap(command.Terms.SubmissionID, err)
 	}

@@ -67,9 +67,9 @@ func (l *Ledger) findSwap(hashlock *wire.Hash, submissionID string) *swapState {
 var errClaimedInJournal = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_LEG_STATE,
 	"the submission has ended with a claim, whose legs only a query reports")
 
-// openSwap returns the swap of terms, and creates it if it is unknown. mayHaveEnded is from tombstoneSet.findSwap.
-func (l *Ledger) openSwap(terms *wire.Terms, idHash uint64, mayHaveEnded bool) (*swapState, *pb.Error) {
-	depth := searchMemory
+// openSwap returns the swap of command, and creates it if it is unknown. mayHaveEnded is from tombstoneSet.findSwap.
+func (l *Ledger) openSwap(command *wire.Command, idHash uint64, mayHaveEnded bool) (*swapState, *pb.Error) {
+	terms, depth := &command.Terms, searchMemory
 	switch {
 	case l.timeMS >= terms.LeaseUntilMS || mayHaveEnded:
 		depth = searchJournal
@@ -87,6 +87,9 @@ func (l *Ledger) openSwap(terms *wire.Terms, idHash uint64, mayHaveEnded bool) (
 		return nil, errEarlierCycle
 	}
 	if existing == nil {
+		if command.Digest != 0 && !first.hasAttempt() {
+			l.history.PutID(getDigestKey(terms.SubmissionID), machine.IDRecord{Digest: command.Digest})
+		}
 		first.owner.isChanged = true
 		l.retention.maxLeadMS = max(l.retention.maxLeadMS, terms.FirstTimeoutMS-l.timeMS)
 		return l.swaps.addSwap(first, terms), nil
@@ -138,7 +141,9 @@ func (l *Ledger) endSubmission(first *swapState) {
 		l.tombstones.addEnded(id, first.firstTimeoutMS, first.leaseUntilMS)
 	}
 	reader := l.newSwapReader()
-	l.archiveSubmission(reader.buildRecord(first))
+	record := reader.buildRecord(first)
+	l.archiveSubmission(record)
+	l.storeFinalState(record)
 }
 
 // abandonSubmission guarantees that a submission that this ledger has never seen cannot
@@ -156,6 +161,9 @@ func (l *Ledger) abandonSubmission(command *pb.AbandonCommand) *pb.LedgerResult 
 	target, isUnseen := &first.owner, !first.hasAttempt()
 	if isUnseen && (l.hasJoinedSubmission(id) || l.isClaimedInJournal(id)) {
 		// The ID has a marker already, or a cycle that may have settled: in the journal, or expired from it.
+		if target.refusal != noRefusal {
+			l.storeContentMarker(id, command.Digest)
+		}
 		return &pb.LedgerResult{Refusal: target.refusal}
 	}
 	isCopy := command.Reason != noRefusal

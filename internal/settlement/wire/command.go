@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -67,6 +68,8 @@ const (
 	CommandLock
 	CommandClaim
 	CommandCancel
+	// commandWithDigest is the encoded kind of a command with a Digest. The digest and the actual kind follow it.
+	commandWithDigest
 )
 
 // Command is a shard's command to a ledger. The fields of other kinds are zero after decoding.
@@ -76,6 +79,9 @@ type Command struct {
 	Terms Terms
 	// LegIndex belongs to Reserve and Lock.
 	LegIndex uint8
+	// Digest belongs to Reserve and Cancel. It is Submission.ComputeMarkerDigest for a client's cycle on a ledger
+	// of machine.VersionContentKeys, and otherwise 0.
+	Digest uint64
 
 	// Reserve.
 	Payer, Payee string
@@ -117,7 +123,11 @@ func IsCommandBatch(payload []byte) bool {
 // AppendCommand adds command to batch, which is empty or a result of this function.
 func AppendCommand(batch []byte, command *Command) []byte {
 	terms := &command.Terms
-	batch = append(startBatch(batch, formatCommands), byte(command.Kind)|
+	batch = startBatch(batch, formatCommands)
+	if command.Digest != 0 {
+		batch = binary.LittleEndian.AppendUint64(append(batch, byte(commandWithDigest)), command.Digest)
+	}
+	batch = append(batch, byte(command.Kind)|
 		flat.SelectFlag(terms.RefundGuard, flagRefundGuard)|
 		flat.SelectFlag(command.SetOff, flagSetOff)|flat.SelectFlag(command.Lock || command.HasAllLocks, flagLock)|
 		flat.SelectFlag(command.FollowUp, flagFollowUp)|flat.SelectFlag(command.Superseded, flagSuperseded))
@@ -164,6 +174,9 @@ func (r *CommandReader) ReadCommand(command *Command) bool {
 	}
 	flags, terms := r.ReadUint8(), &command.Terms
 	*command = Command{}
+	if CommandKind(flags) == commandWithDigest {
+		flags = r.readDigest(command)
+	}
 	command.Kind, terms.RefundGuard = CommandKind(flags&commandKindMask), flags&flagRefundGuard != 0
 	terms.SubmissionID = r.ReadString()
 	switch command.Kind {
@@ -186,4 +199,15 @@ func (r *CommandReader) ReadCommand(command *Command) bool {
 		r.setError(fmt.Errorf("command has kind=%d, expected %d to %d", command.Kind, CommandReserve, CommandCancel))
 	}
 	return !r.IsMalformed()
+}
+
+// readDigest sets command.Digest, and returns the first byte of the command itself, or 0 if the digest is malformed.
+func (r *CommandReader) readDigest(command *Command) (flags uint8) {
+	if encoded := r.ReadFixed(8); len(encoded) == 8 {
+		command.Digest = binary.LittleEndian.Uint64(encoded)
+	}
+	if command.Digest == 0 {
+		return 0
+	}
+	return r.ReadUint8()
 }

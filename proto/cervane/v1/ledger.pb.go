@@ -541,6 +541,7 @@ type LedgerCommand_Retain struct {
 }
 
 type LedgerCommand_RecordDigests struct {
+	// Only in logs of versions 5 and 6.
 	RecordDigests *RecordDigestsCommand `protobuf:"bytes,63,opt,name=record_digests,json=recordDigests,proto3,oneof"`
 }
 
@@ -3928,8 +3929,10 @@ type SubmissionsQuery struct {
 	WithAnswerTimes bool `protobuf:"varint,61,opt,name=with_answer_times,json=withAnswerTimes,proto3" json:"with_answer_times,omitempty"`
 	// Answered with refunds, for the cycle IDs that have a record.
 	RefundCycleIds []string `protobuf:"bytes,62,rep,name=refund_cycle_ids,json=refundCycleIds,proto3" json:"refund_cycle_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Empty, or for each of submission_ids the AbandonCommand.digest of the content that the caller asks about.
+	Digests       []uint64 `protobuf:"fixed64,63,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmissionsQuery) Reset() {
@@ -3993,6 +3996,13 @@ func (x *SubmissionsQuery) GetWithAnswerTimes() bool {
 func (x *SubmissionsQuery) GetRefundCycleIds() []string {
 	if x != nil {
 		return x.RefundCycleIds
+	}
+	return nil
+}
+
+func (x *SubmissionsQuery) GetDigests() []uint64 {
+	if x != nil {
+		return x.Digests
 	}
 	return nil
 }
@@ -4497,8 +4507,10 @@ type LedgerQueryResult struct {
 	// With submissions: a wall time after which the operator has accepted no loss of the ledger's data.
 	LossAcceptedBeforeMs int64           `protobuf:"varint,131,opt,name=loss_accepted_before_ms,json=lossAcceptedBeforeMs,proto3" json:"loss_accepted_before_ms,omitempty"`
 	Refunds              []*RefundRecord `protobuf:"bytes,180,rep,name=refunds,proto3" json:"refunds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// For a status query: the version of the latest entry. A replica of release 0.4.0 leaves it 0.
+	Version       uint32 `protobuf:"varint,181,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerQueryResult) Reset() {
@@ -4739,6 +4751,13 @@ func (x *LedgerQueryResult) GetRefunds() []*RefundRecord {
 		return x.Refunds
 	}
 	return nil
+}
+
+func (x *LedgerQueryResult) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type LedgerStatus struct {
@@ -4985,22 +5004,25 @@ type SubmissionRecord struct {
 	Swaps        []*SwapRecord          `protobuf:"bytes,2,rep,name=swaps,proto3" json:"swaps,omitempty"`
 	// The refusal marker: if set, the submission's outcome is REFUSED.
 	Refusal RefusalReason `protobuf:"varint,3,opt,name=refusal,proto3,enum=cervane.v1.RefusalReason" json:"refusal,omitempty"`
-	// Only in the answer to a query: AbandonCommand.digest of the marker.
+	// Only in the answer to a query: AbandonCommand.digest of the marker for the content in SubmissionsQuery.digests,
+	// or else of the first marker.
 	RefusalDigest uint64 `protobuf:"fixed64,60,opt,name=refusal_digest,json=refusalDigest,proto3" json:"refusal_digest,omitempty"`
 	// Only in the answer to a query: the ledger took part in a cycle with this ID, whose history has expired.
 	Expired bool `protobuf:"varint,61,opt,name=expired,proto3" json:"expired,omitempty"`
 	// Only in the answer to a query: the time of the first RecordAnswersCommand with this ID.
 	AnsweredAtMs int64 `protobuf:"varint,62,opt,name=answered_at_ms,json=answeredAtMs,proto3" json:"answered_at_ms,omitempty"`
-	// Only in the answer to a query: the digest of the submission that swaps belong to, or 0 if that is unknown.
+	// Only in the answer to a query: the digest of the submission that swaps or expired refer to, or 0 if unknown.
 	SubmissionDigest uint64 `protobuf:"fixed64,63,opt,name=submission_digest,json=submissionDigest,proto3" json:"submission_digest,omitempty"`
 	// Only in the answer to a query: the ledger has claimed a leg, and the ID is in RecordAnswersCommand.settlements.
 	IsSettled bool `protobuf:"varint,64,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
 	// Only with is_settled: SettlementRecord.digests.
 	SettledDigests []uint64 `protobuf:"fixed64,65,rep,packed,name=settled_digests,json=settledDigests,proto3" json:"settled_digests,omitempty"`
-	// Only with expired: the ledger has claimed each of its legs. submission_digest is then set too, if it is known.
+	// Only with expired: the ledger has claimed each of its legs with one command.
 	HasExpiredClaim bool `protobuf:"varint,66,opt,name=has_expired_claim,json=hasExpiredClaim,proto3" json:"has_expired_claim,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only with expired: the result of swap.SummarizeLegs for the expired record, if the ledger has stored that.
+	ExpiredStatus CycleStatus `protobuf:"varint,67,opt,name=expired_status,json=expiredStatus,proto3,enum=cervane.v1.CycleStatus" json:"expired_status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmissionRecord) Reset() {
@@ -5101,6 +5123,13 @@ func (x *SubmissionRecord) GetHasExpiredClaim() bool {
 		return x.HasExpiredClaim
 	}
 	return false
+}
+
+func (x *SubmissionRecord) GetExpiredStatus() CycleStatus {
+	if x != nil {
+		return x.ExpiredStatus
+	}
+	return CycleStatus_CYCLE_STATUS_UNSPECIFIED
 }
 
 type SwapRecord struct {
@@ -5577,13 +5606,14 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06debtor\x18\x01 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"D\n" +
 	"\x13ObligationKeysQuery\x12-\n" +
-	"\x04keys\x18\x01 \x03(\v2\x19.cervane.v1.ObligationKeyR\x04keys\"\xce\x01\n" +
+	"\x04keys\x18\x01 \x03(\v2\x19.cervane.v1.ObligationKeyR\x04keys\"\xe8\x01\n" +
 	"\x10SubmissionsQuery\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x1a\n" +
 	"\bhashlock\x18\x02 \x01(\fR\bhashlock\x12!\n" +
 	"\fcursors_only\x18< \x01(\bR\vcursorsOnly\x12*\n" +
 	"\x11with_answer_times\x18= \x01(\bR\x0fwithAnswerTimes\x12(\n" +
-	"\x10refund_cycle_ids\x18> \x03(\tR\x0erefundCycleIds\"\x8a\x01\n" +
+	"\x10refund_cycle_ids\x18> \x03(\tR\x0erefundCycleIds\x12\x18\n" +
+	"\adigests\x18? \x03(\x06R\adigests\"\x8a\x01\n" +
 	"\x0eOpenSwapsQuery\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12!\n" +
 	"\foverdue_only\x18\x02 \x01(\bR\voverdueOnly\x12\x14\n" +
@@ -5619,7 +5649,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xa8\f\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xc3\f\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -5653,7 +5683,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"held_swaps\x18\x82\x01 \x01(\v2\x1b.cervane.v1.HeldSwapsAnswerR\theldSwaps\x126\n" +
 	"\x17loss_accepted_before_ms\x18\x83\x01 \x01(\x03R\x14lossAcceptedBeforeMs\x123\n" +
-	"\arefunds\x18\xb4\x01 \x03(\v2\x18.cervane.v1.RefundRecordR\arefunds\"\x88\t\n" +
+	"\arefunds\x18\xb4\x01 \x03(\v2\x18.cervane.v1.RefundRecordR\arefunds\x12\x19\n" +
+	"\aversion\x18\xb5\x01 \x01(\rR\aversion\"\x88\t\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -5683,7 +5714,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x11WatermarksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x18\n" +
-	"\x16_day_retention_from_ms\"\xa2\x03\n" +
+	"\x16_day_retention_from_ms\"\xe2\x03\n" +
 	"\x10SubmissionRecord\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12,\n" +
 	"\x05swaps\x18\x02 \x03(\v2\x16.cervane.v1.SwapRecordR\x05swaps\x123\n" +
@@ -5695,7 +5726,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"is_settled\x18@ \x01(\bR\tisSettled\x12'\n" +
 	"\x0fsettled_digests\x18A \x03(\x06R\x0esettledDigests\x12*\n" +
-	"\x11has_expired_claim\x18B \x01(\bR\x0fhasExpiredClaim\"\xd4\x01\n" +
+	"\x11has_expired_claim\x18B \x01(\bR\x0fhasExpiredClaim\x12>\n" +
+	"\x0eexpired_status\x18C \x01(\x0e2\x17.cervane.v1.CycleStatusR\rexpiredStatus\"\xd4\x01\n" +
 	"\n" +
 	"SwapRecord\x12+\n" +
 	"\x05terms\x18\x01 \x01(\v2\x15.cervane.v1.SwapTermsR\x05terms\x12)\n" +
@@ -5807,8 +5839,9 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*ObligationPayment)(nil),       // 75: cervane.v1.ObligationPayment
 	(*Position)(nil),                // 76: cervane.v1.Position
 	(*DerivedRefusal)(nil),          // 77: cervane.v1.DerivedRefusal
-	(*SwapTerms)(nil),               // 78: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 79: cervane.v1.Leg
+	(CycleStatus)(0),                // 78: cervane.v1.CycleStatus
+	(*SwapTerms)(nil),               // 79: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 80: cervane.v1.Leg
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -5909,15 +5942,16 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	15,  // 95: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
 	56,  // 96: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
 	65,  // 97: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	78,  // 98: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	57,  // 99: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	79,  // 100: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	64,  // 101: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	102, // [102:102] is the sub-list for method output_type
-	102, // [102:102] is the sub-list for method input_type
-	102, // [102:102] is the sub-list for extension type_name
-	102, // [102:102] is the sub-list for extension extendee
-	0,   // [0:102] is the sub-list for field type_name
+	78,  // 98: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
+	79,  // 99: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	57,  // 100: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	80,  // 101: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	64,  // 102: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	103, // [103:103] is the sub-list for method output_type
+	103, // [103:103] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }

@@ -1806,11 +1806,12 @@ func (x *CycleSubmission) GetCurrency() string {
 type Cycle struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	SubmissionId string                 `protobuf:"bytes,1,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
-	// The hashlock of the last attempt, in hexadecimal. For a gateway's refusal, that is the last one with a leg on a ledger.
-	CycleId string        `protobuf:"bytes,2,opt,name=cycle_id,json=cycleId,proto3" json:"cycle_id,omitempty"`
-	Status  CycleStatus   `protobuf:"varint,3,opt,name=status,proto3,enum=cervane.v1.CycleStatus" json:"status,omitempty"`
-	Reason  RefusalReason `protobuf:"varint,4,opt,name=reason,proto3,enum=cervane.v1.RefusalReason" json:"reason,omitempty"`
-	Amount  int64         `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The hashlock of the last attempt, in hexadecimal. Empty for a refusal with is_derived.
+	CycleId string      `protobuf:"bytes,2,opt,name=cycle_id,json=cycleId,proto3" json:"cycle_id,omitempty"`
+	Status  CycleStatus `protobuf:"varint,3,opt,name=status,proto3,enum=cervane.v1.CycleStatus" json:"status,omitempty"`
+	// Set for a refusal without is_derived.
+	Reason RefusalReason `protobuf:"varint,4,opt,name=reason,proto3,enum=cervane.v1.RefusalReason" json:"reason,omitempty"`
+	Amount int64         `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
 	// In leg index order, which is a rotation of the submitted order.
 	Legs           []*Leg `protobuf:"bytes,6,rep,name=legs,proto3" json:"legs,omitempty"`
 	FirstTimeoutMs int64  `protobuf:"varint,7,opt,name=first_timeout_ms,json=firstTimeoutMs,proto3" json:"first_timeout_ms,omitempty"`
@@ -1841,6 +1842,9 @@ type Cycle struct {
 	// Each leg's timeout, in leg index order. A set-off leg has that of the leg that funds it. Filled by look-ups of one
 	// cycle that has a first_timeout_ms.
 	LegTimeoutsMs []int64 `protobuf:"varint,130,rep,packed,name=leg_timeouts_ms,json=legTimeoutsMs,proto3" json:"leg_timeouts_ms,omitempty"`
+	// True if the final status was derived from the ledgers instead of read from the shard's log. It is as final as any
+	// other. Only the shard decides a refusal's reason and cycle IDs, so a derived refusal has neither.
+	IsDerived     bool `protobuf:"varint,131,opt,name=is_derived,json=isDerived,proto3" json:"is_derived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2013,6 +2017,13 @@ func (x *Cycle) GetLegTimeoutsMs() []int64 {
 		return x.LegTimeoutsMs
 	}
 	return nil
+}
+
+func (x *Cycle) GetIsDerived() bool {
+	if x != nil {
+		return x.IsDerived
+	}
+	return false
 }
 
 // Actor identifies the token of a write. A participant sees no other participant's token_id, and no third party.
@@ -2210,7 +2221,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
 	"deadlineMs\x12\x17\n" +
 	"\ano_wait\x18\x05 \x01(\bR\x06noWait\x12\x1a\n" +
-	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"\xe5\x06\n" +
+	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"\x85\a\n" +
 	"\x05Cycle\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12\x19\n" +
 	"\bcycle_id\x18\x02 \x01(\tR\acycleId\x12/\n" +
@@ -2233,7 +2244,9 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\x0fcandidate_debts\x18\x19 \x03(\v2\x16.cervane.v1.ObligationR\x0ecandidateDebts\x12'\n" +
 	"\x05actor\x18\x1a \x01(\v2\x11.cervane.v1.ActorR\x05actor\x12$\n" +
 	"\x0eanswered_at_ms\x18\x1b \x01(\x03R\fansweredAtMs\x12'\n" +
-	"\x0fleg_timeouts_ms\x18\x82\x01 \x03(\x03R\rlegTimeoutsMsB\x15\n" +
+	"\x0fleg_timeouts_ms\x18\x82\x01 \x03(\x03R\rlegTimeoutsMs\x12\x1e\n" +
+	"\n" +
+	"is_derived\x18\x83\x01 \x01(\bR\tisDerivedB\x15\n" +
 	"\x13_blocking_leg_index\"g\n" +
 	"\x05Actor\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x19\n" +
