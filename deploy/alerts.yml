@@ -82,6 +82,13 @@ groups:
         annotations:
           summary: "The state of {{ $labels.node }} has differed from a peer's."
           runbook: runbook.md#replicasdiverged
+      - alert: UpgradeNotFinished
+        expr: max by (group) (cervane_replica_supported_version - cervane_replica_version) > 0
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.group }} still follows the rules of an earlier release."
+          runbook: runbook.md#upgradenotfinished
       - alert: ReplicaQuarantined
         expr: cervane_replica_has_quarantine == 1
         labels: {severity: warning}

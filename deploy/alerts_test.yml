@@ -94,6 +94,22 @@ tests:
               summary: The state of ledger-1-1 has differed from a peer's.
               runbook: runbook.md#replicasdiverged
 
+  - name: an unfinished upgrade is reported after a day
+    interval: 1m
+    input_series:
+      - {series: 'cervane_replica_supported_version{node="ledger-1-1", group="ledger-1"}', values: 7x1600}
+      - {series: 'cervane_replica_version{node="ledger-1-1", group="ledger-1"}', values: 6x1500 7x100}
+    alert_rule_test:
+      - {eval_time: 23h, alertname: UpgradeNotFinished}
+      - eval_time: 24h30m
+        alertname: UpgradeNotFinished
+        exp_alerts:
+          - exp_labels: {severity: warning, group: ledger-1}
+            exp_annotations:
+              summary: ledger-1 still follows the rules of an earlier release.
+              runbook: runbook.md#upgradenotfinished
+      - {eval_time: 26h, alertname: UpgradeNotFinished}
+
   - name: a forgotten close is reported
     interval: 1d
     input_series:

@@ -2,7 +2,6 @@ package compatibility_test
 
 import (
 	"context"
-	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -84,13 +83,7 @@ func checkBackup(t *testing.T, path string) {
 	finishUpgrade(t, running)
 	recorded.repeatWrites(t, operator)
 	requireValue(postLoadCycles(t.Context(), operator, 0))(t)
-	clustertest.WaitUntil(t, func() error {
-		request := &pb.GetObligationRequest{Ledger: 1, Debtor: formatLoadMember(0), Id: "load-0"}
-		if o := requireValue(operator.GetObligation(t.Context(), request))(t); o.Settled != o.Amount {
-			return fmt.Errorf("obligation={%v}, expected it settled", o)
-		}
-		return nil
-	})
+	waitUntilSettled(t, operator, buildLoadRequest(0))
 }
 
 // repeatWrites requires that every acknowledged write is a duplicate.

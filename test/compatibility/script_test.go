@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/server/auth"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -118,7 +119,10 @@ func sendScript(t *testing.T, operator *client.Client, prefix string) []recorded
 	}))(t)
 	for _, id := range []string{"netted", "never-posted"} {
 		cycle := requireValue(operator.SubmitCycle(ctx, buildScriptCycle(prefix, id)))(t)
-		if isSettled := cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED; isSettled != (id == "netted") {
+		if id == "netted" && cycle.Status == pb.CycleStatus_CYCLE_STATUS_REFUSED && *releasePrefix == "" {
+			// On a busy machine the finder can be first. Only stored data needs the client's cycle.
+			waitUntilSettled(t, operator, &pb.GetObligationRequest{Ledger: 2, Debtor: prefix + "creditor", Id: id})
+		} else if isSettled := cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED; isSettled != (id == "netted") {
 			t.Fatalf("cycle={%v}, expected settled=%t", cycle, !isSettled)
 		}
 	}
@@ -156,4 +160,20 @@ func postLoadCycles(ctx context.Context, operator *client.Client, numbers ...int
 		}
 	}
 	return operator.PostObligations(ctx, request)
+}
+
+// buildLoadRequest asks for the debt on ledger 1 of a cycle of postLoadCycles.
+func buildLoadRequest(number int) *pb.GetObligationRequest {
+	return &pb.GetObligationRequest{Ledger: 1, Debtor: formatLoadMember(number), Id: fmt.Sprint("load-", number)}
+}
+
+func waitUntilSettled(t *testing.T, operator *client.Client, request *pb.GetObligationRequest) {
+	t.Helper()
+	clustertest.WaitUntil(t, func() error {
+		obligation, err := operator.GetObligation(t.Context(), request)
+		if err == nil && obligation.Settled != obligation.Amount {
+			err = fmt.Errorf("obligation={%v}, expected it settled", obligation)
+		}
+		return err
+	})
 }

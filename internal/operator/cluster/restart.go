@@ -18,6 +18,9 @@ import (
 // It asks each node to exit, and relies
 // on systemd or the local supervisor to start it. observe follows each restart.
 func (a *Access) RestartNodes(ctx context.Context, nodeTimeout time.Duration, observe func(config.NodeID)) error {
+	if err := a.checkRollingUpgrade(ctx); err != nil {
+		return err
+	}
 	stored, err := a.readStoredSettings(ctx)
 	if err != nil {
 		return err

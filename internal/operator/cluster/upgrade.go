@@ -105,3 +105,21 @@ func (a *Access) raiseVersions(
 	}
 	return isFinished, err
 }
+
+// checkRollingUpgrade refuses a cluster that runs a release before the previous one, whose groups would refuse every
+// command of a restarted node.
+func (a *Access) checkRollingUpgrade(ctx context.Context) error {
+	group := a.NewGroupClient(config.RoleLedger, 1)
+	defer group.Close()
+	return checkRunningVersion(group.GetStatus(ctx))
+}
+
+func checkRunningVersion(statuses []*pb.MemberStatus) error {
+	for _, status := range statuses {
+		if status.Role == pb.MemberRole_MEMBER_ROLE_LEADER && status.Version < machine.PreviousVersion {
+			return fmt.Errorf("ledger-1 runs state-machine version=%d, expected at least %d: upgrade to release 0.4.0 "+
+				"first, or stop every node and start it on the new binary", status.Version, machine.PreviousVersion)
+		}
+	}
+	return nil
+}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -38,6 +39,9 @@ var statusGauges = []struct {
 	}},
 	{"version", "State-machine version of the last applied entry.", func(s *pb.MemberStatus) float64 {
 		return float64(s.GetVersion())
+	}},
+	{"supported_version", "Newest state-machine version of this build.", func(*pb.MemberStatus) float64 {
+		return machine.NewestVersion
 	}},
 	{"digest_mismatches", "Failed comparisons with a peer's state since the start.", func(s *pb.MemberStatus) float64 {
 		return float64(s.GetDigestMismatchCount())

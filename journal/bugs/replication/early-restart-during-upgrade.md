@@ -17,7 +17,7 @@ passed its record check.
 **Not built.** A lower version on the batch would let an old ledger ignore fields that the sender relies on. `cluster restart` waits for
 readiness, so a node that reports itself unready could block the command that ends the condition.
 
-## Still open
+## Left open in 0.4.0
 
 A shard without a running old member has no successor that can write to the ledgers.
 Beside groups of version 5, netting continued with one of two finders on version 6, and stopped with both. A gateway of version 6 answered a
@@ -25,3 +25,7 @@ deposit with `UNAVAILABLE`, while the old gateway accepted one. `cluster status`
 can encode their commands for every earlier version.
 
 **Test.** `TestKnownIssueNewerNodeWritesToAGroupBeforeItsUpgrade`.
+
+## Resolution
+
+The [explicit end of an upgrade](../../decisions/explicit-upgrade.md) removed the cause, with the handover and its tests.

@@ -14,3 +14,7 @@ until the target has caught up. It is not merged: it is untested with a member t
 for an election timeout.
 
 **Test.** `TestKnownIssueLeadershipGoesToAnOlderPeerWithLatencyUnderLoad`.
+
+## Resolution
+
+The [explicit end of an upgrade](../../decisions/explicit-upgrade.md) removed the cause, with the handover and its tests.
