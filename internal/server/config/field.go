@@ -21,6 +21,17 @@ func (f field) isFixed() bool { return f.tag.Get("fixed") != "" }
 
 func (f field) isStored() bool { return f.tag.Get("local") == "" }
 
+// isAbsent reports whether the field has the value that the absence of its key stands for.
+func (f field) isAbsent() bool {
+	value, hasTag := f.tag.Lookup("absent")
+	return hasTag && f.formatValue() == value
+}
+
+// isOmitted reports whether files leave the key out, because a node of an earlier release refuses a key that it lacks.
+func (f field) isOmitted() bool {
+	return f.isAbsent() || f.tag.Get("sparse") != "" && f.formatValue() == f.tag.Get("default")
+}
+
 func listFields(structPointer any) []field {
 	var fields []field
 	structValue := reflect.ValueOf(structPointer).Elem()

@@ -29,13 +29,13 @@ type clusterFile struct {
 }
 
 // LoadCluster reads and validates a cluster file. A key that the file omits has
-// its value from the standard profile.
+// its value from the standard profile, or from its absent tag.
 func LoadCluster(path string) (*Cluster, error) {
 	var file clusterFile
 	if err := decodeFile(path, &file); err != nil {
 		return nil, err
 	}
-	settings, err := NewStandardSettings().applyOverrides(flattenTable("", file.Settings))
+	settings, err := parseWrittenValues(flattenTable("", file.Settings))
 	if err != nil {
 		return nil, fmt.Errorf("%s: [settings]: %w", path, err)
 	}

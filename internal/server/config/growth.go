@@ -16,8 +16,8 @@ func (s Settings) GetInitialLedgerCount() int { return s.LedgerCount - s.AddedLe
 // GetInitialShardCount returns the number of shards with which the cluster was created.
 func (s Settings) GetInitialShardCount() int { return s.ShardCount - s.AddedShardCount }
 
-// WithAddedNodes returns the settings with one more ledger, shard, finder or gateway. ledgerValues are KEY=VALUE pairs
-// for the keys of a new ledger.
+// WithAddedNodes returns the settings with one more ledger, shard, finder, gateway or log archive. ledgerValues are
+// KEY=VALUE pairs for the keys of a new ledger.
 func (s Settings) WithAddedNodes(role Role, ledgerValues []string) (Settings, error) {
 	switch role {
 	case RoleLedger:
@@ -30,6 +30,8 @@ func (s Settings) WithAddedNodes(role Role, ledgerValues []string) (Settings, er
 		s.FinderCount++
 	case RoleGateway:
 		s.GatewayCount++
+	case RoleArchive:
+		s.ArchiveCount++
 	default:
 		return Settings{}, fmt.Errorf("role=%s has no nodes", role)
 	}
@@ -50,6 +52,7 @@ func (s Settings) WithoutGrowthSince(earlier Settings) Settings {
 	s.LedgerCount, s.AddedLedgerCount = s.LedgerCount-ledgerCount, s.AddedLedgerCount-ledgerCount
 	s.ShardCount, s.AddedShardCount = s.ShardCount-shardCount, s.AddedShardCount-shardCount
 	s.FinderCount, s.GatewayCount = min(s.FinderCount, earlier.FinderCount), min(s.GatewayCount, earlier.GatewayCount)
+	s.ArchiveCount = min(s.ArchiveCount, earlier.ArchiveCount)
 	return s
 }
 

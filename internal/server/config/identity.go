@@ -17,6 +17,7 @@ const (
 	RoleCoordinator Role = "coordinator"
 	RoleFinder      Role = "finder"
 	RoleGateway     Role = "gateway"
+	RoleArchive     Role = "archive"
 	RoleAdmin       Role = "admin"
 )
 
@@ -26,6 +27,8 @@ var machineRoles = map[Role]machine.Role{
 	RoleFinder:      machine.RoleFinder,
 	RoleGateway:     machine.RoleGateway,
 	RoleAdmin:       machine.RoleAdmin,
+	// A log archive calls no group, so every group refuses it.
+	RoleArchive: machine.RoleUnknown,
 }
 
 // GetMachineRole returns the value that Raft logs store for r.
@@ -35,7 +38,7 @@ func (r Role) GetMachineRole() machine.Role { return machineRoles[r] }
 func (r Role) IsReplicated() bool { return r == RoleLedger || r == RoleCoordinator }
 
 // NodeID identifies a process. Its text form is the node's name: "ledger-7-2",
-// "coordinator-1-3", "finder-2", "gateway-1" or "admin-1".
+// "coordinator-1-3", "finder-2", "gateway-1", "archive-1" or "admin-1".
 type NodeID struct {
 	Role Role
 	// Group is the ledger or shard number, from 1; it is 0 for other roles.
@@ -58,7 +61,7 @@ func ParseNodeID(name string) (NodeID, error) {
 	}
 	_, isKnownRole := machineRoles[id.Role]
 	if !isKnownRole || id.Member == 0 || (id.Role.IsReplicated() && id.Group == 0) || id.String() != name {
-		return NodeID{}, fmt.Errorf("node name %q: expected ledger-N-M, coordinator-N-M, finder-M or gateway-M", name)
+		return NodeID{}, fmt.Errorf("node name %q: expected ledger-N-M, coordinator-N-M, finder-M, gateway-M or archive-M", name)
 	}
 	return id, nil
 }
@@ -86,7 +89,7 @@ func (id *NodeID) UnmarshalText(text []byte) (err error) {
 }
 
 // ListNodeIDs returns every node that the settings call for: ledgers,
-// coordinators, finders, then gateways.
+// coordinators, finders, gateways, then log archives.
 func (s Settings) ListNodeIDs() []NodeID {
 	var ids []NodeID
 	addGroup := func(role Role, group, memberCount int) {
@@ -102,5 +105,6 @@ func (s Settings) ListNodeIDs() []NodeID {
 	}
 	addGroup(RoleFinder, 0, s.FinderCount)
 	addGroup(RoleGateway, 0, s.GatewayCount)
+	addGroup(RoleArchive, 0, s.ArchiveCount)
 	return ids
 }

@@ -68,8 +68,7 @@ func flattenTable(keyPrefix string, table map[string]any) []string {
 func (s Settings) buildTable() map[string]any {
 	table := map[string]any{}
 	for _, field := range listFields(&s) {
-		// A node of an earlier release refuses a file with a key that it lacks.
-		if field.tag.Get("sparse") == "" || field.formatValue() != field.tag.Get("default") {
+		if !field.isOmitted() {
 			table[field.key] = field.getFileValue()
 		}
 	}

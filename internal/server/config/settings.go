@@ -15,13 +15,15 @@ import (
 // the value in the standard profile; min, max, oneof and pattern restrict the
 // value; fixed marks a key that no override can change once the cluster has data;
 // local marks one that decides no result, which each node takes from its own file;
-// sparse marks one that release 0.2.0 lacks, which a file has only if it differs from its default.
+// sparse marks one that release 0.2.0 lacks, which a file has only if it differs from its default;
+// absent is the value of a key that a file or the stored settings omit, and at which both omit it.
 type Settings struct {
 	LedgerCount  int `key:"ledger_count" default:"14" min:"1" max:"64" fixed:"true"`
 	ReplicaCount int `key:"replica_count" default:"3" oneof:"1,3,5" fixed:"true"`
 	ShardCount   int `key:"shard_count" default:"1" min:"1" max:"64" fixed:"true"`
 	FinderCount  int `key:"finder_count" default:"2" min:"0" max:"8" fixed:"true"`
 	GatewayCount int `key:"gateway_count" default:"1" min:"1" max:"64" fixed:"true"`
+	ArchiveCount int `key:"archive_count" default:"0" absent:"0" min:"0" max:"16" fixed:"true"`
 	// These are the parts of LedgerCount and ShardCount that WithAddedNodes has added. The ledgers' defaults and the
 	// first shard of a submission depend on the other part only.
 	AddedLedgerCount int `key:"added_ledger_count" default:"0" min:"0" fixed:"true"`
@@ -83,6 +85,18 @@ func NewStandardSettings() Settings {
 		}
 	}
 	return settings
+}
+
+// parseWrittenValues returns the settings that a file or a group has stored as "KEY=VALUE" pairs.
+func parseWrittenValues(values []string) (Settings, error) {
+	settings := NewStandardSettings()
+	var absentValues []string
+	for _, field := range listFields(&settings) {
+		if value := field.tag.Get("absent"); value != "" {
+			absentValues = append(absentValues, field.key+"="+value)
+		}
+	}
+	return settings.applyOverrides(append(absentValues, values...))
 }
 
 // NewSettings returns the standard profile changed by "KEY=VALUE" overrides.

@@ -13,7 +13,7 @@ import (
 func (s Settings) ListStoredValues() []string {
 	var values []string
 	for _, field := range listFields(&s) {
-		if field.isStored() {
+		if field.isStored() && !field.isAbsent() {
 			values = append(values, field.key+"="+field.formatValue())
 		}
 	}
@@ -38,7 +38,7 @@ func (s Settings) WithStoredValues(values []string) (Settings, error) {
 			values = append(slices.Clip(values), field.key+"="+field.formatValue())
 		}
 	}
-	stored, err := NewStandardSettings().applyOverrides(values)
+	stored, err := parseWrittenValues(values)
 	if err != nil {
 		return Settings{}, fmt.Errorf("stored settings: %w", err)
 	}
