@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -262,7 +263,8 @@ func (l *Local) terminateNodes(graceful bool) {
 	}
 	l.ports.releaseAll()
 	if l.lockFile != nil {
-		// The file is empty; closing it only releases the lock.
+		// A child that another goroutine has just forked shares the lock until its exec, so closing would not release it.
+		_ = syscall.Flock(int(l.lockFile.Fd()), syscall.LOCK_UN)
 		_ = l.lockFile.Close()
 	}
 }
