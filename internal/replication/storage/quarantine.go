@@ -23,15 +23,15 @@ const (
 // subdirectory "quarantine", so that Open starts empty. Only the operator
 // deletes a quarantine, because any of them may hold the last copy of a commit.
 func Quarantine(options Options) error {
-	root, lock, err := lockDirectory(options)
+	root, lock, err := disk.LockDirectory(options.FS, options.Directory)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	if !hasEntry(root, currentName) {
+	if !root.HasEntry(disk.CurrentName) {
 		return nil
 	}
-	for number := 1; hasEntry(root, quarantineName); number++ {
+	for number := 1; root.HasEntry(quarantineName); number++ {
 		name := fmt.Sprint(earlierQuarantinePrefix, number)
 		_, err = root.FS.Stat(root.GetPath(name))
 		if errors.Is(err, fs.ErrNotExist) {
@@ -41,15 +41,10 @@ func Quarantine(options Options) error {
 			return err
 		}
 	}
-	if err := root.Rename(currentName, quarantineName); err != nil {
+	if err := root.Rename(disk.CurrentName, quarantineName); err != nil {
 		return err
 	}
 	return root.Sync()
-}
-
-func hasEntry(directory disk.Directory, name string) bool {
-	_, err := directory.FS.Stat(directory.GetPath(name))
-	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // HasQuarantine reports whether the data directory holds a quarantine, the latest or an earlier one.

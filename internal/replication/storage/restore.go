@@ -13,11 +13,14 @@ import (
 
 // ExportedPosition describes the last entry of a snapshot.
 type ExportedPosition struct {
+	Group  string
 	Index  uint64
 	Term   uint64
 	TimeMS int64
 	// EventCursor is that of the last record of machine.StreamEvents, or 0 if the snapshot holds none.
 	EventCursor uint64
+	// FileBytes is the size of the rest of the stream.
+	FileBytes int64
 }
 
 // ReadExportedPosition reads the start of a stream that ExportSnapshot wrote.
@@ -31,7 +34,12 @@ func ReadExportedPosition(reader io.Reader) (ExportedPosition, error) {
 	if err := proto.Unmarshal(manifest.GetRaftMetadata(), metadata); err != nil {
 		return ExportedPosition{}, fmt.Errorf("decode raft_metadata of the snapshot manifest: %w", err)
 	}
-	position := ExportedPosition{Index: history.GetIndex(), Term: metadata.GetTerm(), TimeMS: history.GetTimeMs()}
+	position := ExportedPosition{
+		Group: manifest.Group, Index: history.GetIndex(), Term: metadata.GetTerm(), TimeMS: history.GetTimeMs(),
+	}
+	for _, stored := range listStoredFiles(manifest) {
+		position.FileBytes += stored.GetSize()
+	}
 	if streams := history.GetStreams(); len(streams) > int(machine.StreamEvents) {
 		for _, segment := range streams[machine.StreamEvents].GetSegments() {
 			if cursors := segment.GetLastCursors(); len(cursors) > 0 {

@@ -37,8 +37,6 @@ var (
 )
 
 const (
-	lockName     = "lock"
-	currentName  = "current"
 	identityName = "identity"
 	manifestName = "manifest"
 	logName      = "log"
@@ -98,7 +96,7 @@ type Store struct {
 
 // Open locks the directory, creating it if necessary, and recovers its contents.
 func Open(options Options) (*Store, error) {
-	root, lock, err := lockDirectory(options)
+	root, lock, err := disk.LockDirectory(options.FS, options.Directory)
 	if err != nil {
 		return nil, err
 	}
@@ -111,30 +109,8 @@ func Open(options Options) (*Store, error) {
 	return store, nil
 }
 
-func lockDirectory(options Options) (root disk.Directory, lock io.Closer, err error) {
-	if options.Directory == "" {
-		return root, nil, errors.New("open data directory: directory is empty, expected a path")
-	}
-	root, err = disk.CreateDirectory(cmp.Or(options.FS, vfs.Default), options.Directory)
-	if err != nil {
-		return root, nil, fmt.Errorf("create data directory %s: %w", options.Directory, err)
-	}
-	// Lock would create the file with mode 0666. An existing one is not opened, as closing it would release its lock.
-	if !hasEntry(root, lockName) {
-		if file, err := root.OpenReadWrite(lockName); err == nil {
-			_ = file.Close()
-		}
-	}
-	lock, err = root.FS.Lock(root.GetPath(lockName))
-	if err != nil {
-		return root, nil, fmt.Errorf("lock data directory %s, which another process may be using: %w",
-			options.Directory, err)
-	}
-	return root, lock, nil
-}
-
 func (s *Store) recoverState(root disk.Directory, options Options) (err error) {
-	s.directory, err = disk.CreateDirectory(root.FS, root.GetPath(currentName))
+	s.directory, err = disk.CreateDirectory(root.FS, root.GetPath(disk.CurrentName))
 	if err != nil {
 		return err
 	}

@@ -7,11 +7,15 @@ import (
 // Export writes the first size bytes of the file to writer. It verifies each
 // frame, so that local corruption does not spread to a peer or a backup.
 func (f *File) Export(writer io.Writer, size int64) error {
-	reader := f.NewReader(size)
-	return f.WrapError(copyFrames(reader, size, func(frame []byte) error {
+	return f.WrapError(CopyFrames(writer, f.NewReader(size), size))
+}
+
+// CopyFrames verifies the frames in the next size bytes of reader, and writes them to writer.
+func CopyFrames(writer io.Writer, reader io.Reader, size int64) error {
+	return copyFrames(reader, size, func(frame []byte) error {
 		_, err := writer.Write(frame)
 		return err
-	}))
+	})
 }
 
 // Import creates a file from the size bytes that Export wrote. The caller holds

@@ -1,0 +1,98 @@
+package archivestore
+
+import (
+	"encoding/hex"
+	"fmt"
+	"io"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// Source reads the files of a log archive, or of its backup.
+type Source interface {
+	OpenSegment(sequence uint64) (io.ReadCloser, error)
+	OpenSnapshot(origin *pb.StoredChainOrigin) (io.ReadCloser, error)
+}
+
+// SegmentFile describes the valid part of a segment.
+type SegmentFile struct {
+	Sequence uint64
+	// ID is unique among the segments of all archives.
+	ID   string
+	Size int64
+}
+
+// Checkpoint is a durable position of the arrival order, and a Source of the files up to it.
+// Until Close, the store keeps the files that its chains need, and every later segment.
+type Checkpoint struct {
+	store        *Store
+	catalog      *pb.StoredArchiveCatalog
+	lastSequence uint64
+	// Segments lists every stored segment up to the position. Those before the ones that an open Checkpoint needs
+	// may be removed at any time.
+	Segments []SegmentFile
+}
+
+// Seal syncs the store, starts a new segment and returns the position between the two.
+func (s *Store) Seal() (*Checkpoint, error) { return s.openCheckpoint(true) }
+
+func (s *Store) openCheckpoint(mustSeal bool) (*Checkpoint, error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	checkpoint := &Checkpoint{store: s}
+	err := s.flushBuffer(mustSeal, func(written *segment, size int64) {
+		checkpoint.catalog, checkpoint.lastSequence = proto.CloneOf(s.catalog), written.header.Sequence
+		for _, stored := range s.segments {
+			checkpoint.Segments = append(checkpoint.Segments,
+				SegmentFile{Sequence: stored.header.Sequence, ID: hex.EncodeToString(stored.header.Id), Size: stored.size})
+		}
+		checkpoint.Segments[len(s.segments)-1].Size = size
+		s.checkpoints[checkpoint] = struct{}{}
+	})
+	if err != nil {
+		checkpoint.Close()
+		return nil, err
+	}
+	return checkpoint, nil
+}
+
+// Close lets the next SaveSnapshot remove the files.
+func (c *Checkpoint) Close() {
+	c.store.mutex.Lock()
+	defer c.store.mutex.Unlock()
+	delete(c.store.checkpoints, c)
+}
+
+// ListOrigins returns the origin of each group's latest complete chain.
+func (c *Checkpoint) ListOrigins() []*pb.StoredChainOrigin { return listOrigins(c.catalog) }
+
+// OpenSegment implements Source.
+func (c *Checkpoint) OpenSegment(sequence uint64) (io.ReadCloser, error) {
+	if sequence < c.Segments[0].Sequence || sequence > c.lastSequence {
+		return nil, fmt.Errorf("open segment: sequence=%d, expected %d to %d", sequence, c.Segments[0].Sequence, c.lastSequence)
+	}
+	return openFile(c.store.directory, formatSegmentName(sequence), c.Segments[sequence-c.Segments[0].Sequence].Size)
+}
+
+// OpenSnapshot implements Source.
+func (c *Checkpoint) OpenSnapshot(origin *pb.StoredChainOrigin) (io.ReadCloser, error) {
+	return openFile(c.store.directory, formatSnapshotName(origin), origin.Size)
+}
+
+// OpenCopy syncs the store and returns the latest complete chain of group. The caller must close it.
+func (s *Store) OpenCopy(group string) (*Copy, error) {
+	checkpoint, err := s.openCheckpoint(false)
+	if err != nil {
+		return nil, err
+	}
+	chain := getCompleteChain(findGroup(checkpoint.catalog, group))
+	if chain == nil {
+		checkpoint.Close()
+		return nil, fmt.Errorf("group=%s: %w", group, ErrNoCopy)
+	}
+	groupCopy := newCopy(checkpoint, chain.Origin, chain, checkpoint.lastSequence)
+	groupCopy.release = checkpoint.Close
+	return groupCopy, nil
+}

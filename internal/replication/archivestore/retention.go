@@ -1,0 +1,88 @@
+package archivestore
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// A group with few entries keeps the segments of all others. It needs a snapshot once it keeps maxRetainedSegmentCount
+// segments, or sharedLogFactor times the size of all snapshots and of Options.SnapshotLogBytes.
+const (
+	maxRetainedSegmentCount = 1024
+	sharedLogFactor         = 8
+)
+
+// needsSnapshot requires mutex. A group sends about one byte of snapshot for each byte of its log at most.
+func (s *Store) needsSnapshot(chain *pb.StoredChain) bool {
+	origin := chain.Origin
+	if origin == nil || chain.EntryBytes-origin.EntryBytes >= max(s.options.SnapshotLogBytes, origin.Size) {
+		return true
+	}
+	retained := s.segments[origin.FirstSegment-s.segments[0].header.Sequence:]
+	// The last segment is excluded, because no snapshot frees it.
+	sealedBytes := retained[len(retained)-1].precedingBytes - retained[0].precedingBytes
+	return len(retained) > maxRetainedSegmentCount ||
+		sealedBytes > sharedLogFactor*(s.options.SnapshotLogBytes+s.sumSnapshotBytes())
+}
+
+// sumSnapshotBytes requires mutex.
+func (s *Store) sumSnapshotBytes() (byteCount int64) {
+	for _, group := range s.catalog.Groups {
+		byteCount += getCompleteChain(group).GetOrigin().GetSize()
+	}
+	return byteCount
+}
+
+// GetSizeBytes returns the size of the segments and of each group's latest snapshot.
+func (s *Store) GetSizeBytes() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	last := s.getLastSegment()
+	return last.precedingBytes + last.size - s.segments[0].precedingBytes + s.sumSnapshotBytes()
+}
+
+// findFirstSegment returns the first segment that a chain of catalog needs, and lastSequence at most.
+func findFirstSegment(catalog *pb.StoredArchiveCatalog, lastSequence uint64) uint64 {
+	first := lastSequence
+	for _, origin := range listOrigins(catalog) {
+		first = min(first, origin.FirstSegment)
+	}
+	for _, group := range catalog.Groups {
+		if group.Chain != nil && group.Chain.Origin == nil {
+			first = min(first, group.Chain.FirstSegment)
+		}
+	}
+	return first
+}
+
+// removeUnusedFiles requires filesMutex. It syncs the store, and keeps what that state and the open checkpoints need.
+func (s *Store) removeUnusedFiles() error {
+	durable, err := s.openCheckpoint(false)
+	if err != nil {
+		return err
+	}
+	defer durable.Close()
+
+	s.mutex.Lock()
+	first, isUsed := durable.lastSequence, make(map[string]bool)
+	for checkpoint := range s.checkpoints {
+		first = min(first, findFirstSegment(checkpoint.catalog, checkpoint.lastSequence))
+		for _, origin := range listOrigins(checkpoint.catalog) {
+			isUsed[formatSnapshotName(origin)] = true
+		}
+	}
+	removedCount := first - s.segments[0].header.Sequence
+	removed := s.segments[:removedCount]
+	s.segments = slices.Clone(s.segments[removedCount:])
+	s.mutex.Unlock()
+
+	for _, unused := range removed {
+		err = errors.Join(err, s.directory.FS.Remove(s.directory.GetPath(formatSegmentName(unused.header.Sequence))))
+	}
+	return errors.Join(err, s.directory.RemoveExcept(func(name string) bool {
+		return isUsed[name] || !strings.HasSuffix(name, snapshotSuffix)
+	}))
+}
