@@ -1,0 +1,9 @@
+# bugs/console
+
+- [The console blamed a ledger or shard while the finders were down](console-blames-ledgers.md)
+- [The console reported an applied payment as refused after the browser's resend](console-browser-resend.md)
+- [One click on Kill killed two replicas](console-fault-resend.md)
+- [The console and `cycle get` showed guessed, partial or mislabelled figures](console-figures.md)
+- [The test of the focus after Back missed its bug](console-focus-test-race.md)
+- [The console reported an applied payment as refused after a proxy's JSON error](console-proxy-error.md)
+- [The console acted without being asked, or on another target than it had shown](console-unrequested-actions.md)

@@ -1,0 +1,43 @@
+# bugs/recovery
+
+- [A cycle with a lost leg never ended, and every backup failed](backup-after-ledger-loss.md)
+- [A backup during a close restored to statements with paid debts as unpaid](backup-during-close.md)
+- [A backup held submissions that had no outcome](backup-holds-undecided-cycles.md)
+- [A backup ended an operator's leased pause](backup-lifts-pause.md)
+- [A backup failed on a shard that was not upgraded yet](backup-of-earlier-version.md)
+- [A backup paused cycles for its whole transfer](backup-pause-slow-link.md)
+- [A cut-off during a backup's pause paid nothing](cut-off-during-backup.md)
+- [An export passed with a damaged day](damaged-export.md)
+- [A healthy group reported a loss during a start](false-loss-report.md)
+- [A member of a rolled-back group reported no loss](fenced-without-loss-report.md) (known issue)
+- [The first loss report undid a later change of members](first-report-adds-removed-member.md)
+- [The loss report trusted a wiped group, and omitted the controls of format 1](loss-report-gaps.md)
+- [A restore undid local settings silently](loss-report-local-settings.md)
+- [A loss report omitted the writes of a ledger that was slow to read](loss-report-slow-link.md)
+- [A loss report trusted a group that was rolled back to a point after the backup](loss-report-trusts-rollback.md) (known issue)
+- [A loss report trusted a shard that had begun again](loss-report-trusts-wiped-shard.md)
+- [A loss report lacked the lost ledger's settled legs](lost-ledger-legs.md) (known issue)
+- [Confirmed actions on tokens and members were lost](lost-token-actions.md)
+- [Reapplied writes and the payments of a close named the wrong actor](reapply-actors.md)
+- [No binary reapplied the loss report after an undone upgrade](reapply-after-undone-upgrade.md)
+- [The documented restore paid a cancelled debt](reapply-cancelled-debt.md)
+- [`cluster reapply` used a changed `legs.csv`](reapply-changed-legs-file.md)
+- [A suspension for all ledgers was not repeated on the lost ledger](reapply-controls-on-lost-ledger.md)
+- [A restore dropped the request IDs of member calls](reapply-drops-member-request-ids.md) (known issue)
+- [`reapply` rejected an operator's cancellation that 0.1.0 had logged](reapply-format1-operator.md)
+- [A hold deadlocked with the withdrawal that it protected](reapply-funds-hold-deadlock.md) (known issue)
+- [After a restore, cycles spent the funds of a confirmed withdrawal](reapply-funds-spent-first.md) (known issue)
+- [A ledger that was added again inherited other controls](reapply-inherited-controls.md)
+- [`cluster reapply` rejected the debts of a member that was suspended later](reapply-later-suspension.md)
+- [`cluster reapply` repeated changes of members, and its dry run missed their rejections](reapply-members.md)
+- [After a restore, a ledger without a repeated cut-off stopped every close](reapply-missing-cut-offs.md)
+- [A retry after `cluster reapply` conflicted, or wrote off a settled part](reapply-retries.md)
+- [A second report holds a debt for a debit that has been applied](reapply-second-report-hold.md) (known issue)
+- [After a second restore, cycles spent a withdrawal's funds again](reapply-second-restore-funds.md)
+- [A debt that a reapplied payment settled stayed held](reapply-settled-debt-held.md)
+- [`cluster reapply` timed out on a slow ledger](reapply-slow-ledger.md)
+- [A restore on a slow clock can accept an undone cursor](restore-clock.md) (known issue)
+- [A close in a backup waited for every ledger to be resumed](restored-close-waits-for-paused-ledger.md) (known issue)
+- [A restored cluster got no loss report for its own backup](second-loss-report.md)
+- [A second loss report lifted a suspension on an added ledger](second-report-lifts-suspension.md)
+- [A ledger's accepted loss split a cycle between two intact ledgers](split-after-ledger-loss.md)

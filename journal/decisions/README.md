@@ -1,0 +1,69 @@
+# decisions
+
+- [Actors on events, and searches by counterparty](actors-and-search.md)
+- [A retry is a new swap with a new hashlock](attempts-with-new-hashlocks.md)
+- [Backup and restore across independent groups](backup.md)
+- [Batch windows](batch-windows.md)
+- [Bounded reads, exact lists and final statements](bounded-reads.md)
+- [Close of day](close-of-day.md)
+- [Columnar history](columnar-history.md)
+- [What the console says when it does not know](console-uncertain-results.md)
+- [A console with no build step and no backend of its own](console-without-build-step.md)
+- [The shard's data path](coordinator-data-path.md)
+- [Renewing credentials that have expired](credential-renewal.md)
+- [Auditing posted traffic after the run](deferred-audit.md)
+- [Exclusion must not cost a healthy majority its quorum](exclusion-liveness.md)
+- [Restarting while another member is down](exclusion.md)
+- [An upgrade ends with an explicit step](explicit-upgrade.md)
+- [Failed syncs, and fields that a snapshot drops](failed-syncs.md)
+- [Fair shares of reads and of stored IDs](fair-shares.md)
+- [A file is read as meant, or refused](file-meaning.md)
+- [A finder with one amount for each pair, and concurrent search](finder-pairs.md)
+- [Applying and linking on several goroutines](finder-stages.md)
+- [A finder's takeover under load](finder-takeover.md)
+- [Funding advice](funding-advice.md)
+- [The gateway's data path](gateway-data-path.md)
+- [Answering a submission when its shard is unreachable](gateway-outcomes-without-shard.md)
+- [The group's clock](group-clock.md)
+- [Growing a running cluster](growth.md)
+- [History layout](history-layout.md)
+- [Plan and bound with the hop limit](hop-limit.md)
+- [Sweeping the hubs, and emptying an account in two cycles](hub-sweep.md)
+- [A replica is ready only while it applies entries](hung-disk.md)
+- [Controls on an added ledger](inherited-controls.md)
+- [Why a few cycles settle minutes after their last posting](late-cycles.md)
+- [A ledger's journal](ledger-journal.md)
+- [A ledger's debts in partitions](ledger-partitions.md)
+- [A ledger's apply loop as a pipeline](ledger-pipeline.md)
+- [A ledger's state in slabs, and legs that name a pair](ledger-slabs.md)
+- [What a ledger keeps in memory, and how it finds the rest](ledger-state.md)
+- [The load generator](load-generator.md)
+- [Running and breaking 48 processes without privileges](local-cluster.md)
+- [A window for the cycles that await an agent](lock-window.md)
+- [Log storage](log-storage.md)
+- [One registry of member names](member-registry.md)
+- [What a member that does not lock may cost and learn](members-that-do-not-lock.md)
+- [Match equal amounts at once, and hold everything else for a short window](netting-window.md)
+- [An outcome is a function of ledger facts](outcome-from-ledger-facts.md)
+- [Under overload the gateway refuses first](overload.md)
+- [Threads and the collector when 48 processes share a machine](process-tuning.md)
+- [When a replica is ready](readiness.md)
+- [Repeating the writes that a restore undoes](reapplied-writes.md)
+- [Replication: overlapping Raft with the commit delay](replication.md)
+- [Reservation order](reservation-order.md)
+- [The restart fence (S8)](restart-fence.md)
+- [A backlog of searches on `sparse`](search-backlog.md)
+- [A load generator and an audit on several machines](several-runners.md)
+- [A shard's takeover under load](shard-takeover.md)
+- [How soon a silent leader is replaced](silent-leader.md)
+- [One simulation engine](simulation-engine.md)
+- [Deterministic simulation](simulation.md)
+- [Outcomes under expiry, partitions and outages](stable-outcomes.md)
+- [State-machine versions, digests and the migration from format 1](state-machine-versions.md)
+- [Settings in the replicated state](stored-settings.md)
+- [An audit whose memory does not grow with history](streaming-audit.md)
+- [The model of the swap](swap-model.md)
+- [Timeout staggering](timeout-staggering.md)
+- [Used IDs, new attempts and write-offs](used-ids.md)
+- [Who made a cycle stale, why a debt is open, and who holds the lease](who-retracted.md)
+- [The shape of generated traffic](workload-shape.md)
