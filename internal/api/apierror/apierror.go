@@ -1,7 +1,11 @@
 // Package apierror has short names for the error codes of the public API, and functions that combine and adapt errors.
 package apierror
 
-import pb "github.com/cervane/cervane/proto/cervane/v1"
+import (
+	"strings"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
 
 const (
 	BatchTooLarge    = pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE
@@ -38,4 +42,12 @@ func EnsureRetryable(err *pb.Error) *pb.Error {
 		return err
 	}
 	return pb.NewError(Unavailable, "%s", err.Message)
+}
+
+// FormatCode returns the code of err without its prefix, or "OK" for nil.
+func FormatCode(err *pb.Error) string {
+	if err == nil {
+		return "OK"
+	}
+	return strings.TrimPrefix(err.Code.String(), "ERROR_CODE_")
 }

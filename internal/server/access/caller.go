@@ -4,6 +4,7 @@ package access
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"github.com/cervane/cervane/internal/api/apierror"
@@ -14,11 +15,23 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+// Session checks the revocation of a caller's token while its call runs.
+type Session interface {
+	// AdmitWrites returns nil if the call may send its next writes. Otherwise they must have no effect.
+	AdmitWrites(ctx context.Context) *pb.Error
+	// RecheckRecord returns nil if the call may get the record with cursor that ledger has streamed.
+	RecheckRecord(ctx context.Context, ledger uint32, cursor uint64) *pb.Error
+	// GetRevocationSequence returns wire.BatchHeader.RevocationSequence for a batch of writes to ledger. It must be
+	// read before the checks of those writes.
+	GetRevocationSequence(ledger uint32) uint64
+}
+
 // Caller is the authenticated client of a call.
 type Caller struct {
 	Claims auth.Claims
 	// KeyContext is that of the key that verified claims.
 	KeyContext context.Context
+	Session    Session
 	// RecheckRead is nil unless the call is read-only. It runs after ledger has answered a query of the call, and the
 	// answer is withheld if it fails. timeout bounds each request that it sends.
 	RecheckRead func(ctx context.Context, ledger uint32, timeout time.Duration) *pb.Error
@@ -98,4 +111,10 @@ func NewActionTemplate(ctx context.Context) *pb.OperatorAction {
 func DescribeOperator(ctx context.Context) *pb.Actor {
 	claims := GetCaller(ctx).Claims
 	return &pb.Actor{Subject: claims.Subject, TokenId: claims.TokenID, Role: pb.ActorRole_ACTOR_ROLE_OPERATOR}
+}
+
+// LogAction records who has changed the cluster's settings or credentials.
+func LogAction(ctx context.Context, logger *slog.Logger, message string, attributes ...any) {
+	claims := GetCaller(ctx).Claims
+	logger.With("caller", claims.Subject, "caller_token_id", claims.TokenID).Info(message, attributes...)
 }

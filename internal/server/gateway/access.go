@@ -45,6 +45,7 @@ func (g *Gateway) admitCall(request *http.Request) (ctx context.Context, endCall
 		return nil, nil, err
 	}
 	client, method := &access.Caller{Claims: verified.claims, KeyContext: verified.keyContext}, path.Base(request.URL.Path)
+	client.Session = &callSession{gateway: g, gate: revocationGate{tokens: g.tokens}}
 	if access.IsReadOnly(method) {
 		client.RecheckRead = g.recheckRead
 	}

@@ -11,14 +11,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/apitest"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-)
-
-const (
-	PermissionDenied = pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED
-	Unauthenticated  = pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED
-	NotFound         = pb.ErrorCode_ERROR_CODE_NOT_FOUND
-	InvalidArgument  = pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
 )
 
 // getStreamError reads a stream to its end and returns its error.
@@ -33,18 +29,19 @@ func getStreamError[Message any](stream *connect.ServerStreamForClient[Message],
 }
 
 func TestParticipantScope(t *testing.T) {
-	f := startFixture(t, singleProcessGroups...)
-	settled := f.submitAndExpect(t, f.prepareCycle(t, "ring", 70, 1, 2, 3, 1), pb.CycleStatus_CYCLE_STATUS_SETTLED)
-	f.applyWrites(t, newDeposit(1, "alice", "fund-alice", 900), newDeposit(1, "mallory", "fund-mallory", 5),
-		newPost(1, "alice", "first", "bob", 5), newPost(1, "alice", "second", "bob", 5))
-	cursorsBefore := f.getEventCursors(t)
-	mallory := f.newParticipantClient("mallory")
+	t.Parallel()
+	f := apitest.StartFixture(t, apitest.SingleProcessGroups...)
+	settled := f.SubmitAndExpect(t, f.PrepareCycle(t, "ring", 70, 1, 2, 3, 1), pb.CycleStatus_CYCLE_STATUS_SETTLED)
+	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "fund-alice", 900), apitest.NewDeposit(1, "mallory", "fund-mallory", 5),
+		apitest.NewPost(1, "alice", "first", "bob", 5), apitest.NewPost(1, "alice", "second", "bob", 5))
+	cursorsBefore := f.GetEventCursors(t)
+	mallory := f.NewParticipantClient("mallory")
 
 	t.Run("forbidden calls", func(t *testing.T) {
-		for name, err := range makeForbiddenCalls(newTestContext(t), mallory) {
-			t.Run(name, func(t *testing.T) { expectError(t, err, PermissionDenied) })
+		for name, err := range makeForbiddenCalls(apitest.NewTestContext(t), mallory) {
+			t.Run(name, func(t *testing.T) { apitest.ExpectError(t, err, apierror.PermissionDenied) })
 		}
-		if cursorsAfter := f.getEventCursors(t); !slices.Equal(cursorsAfter, cursorsBefore) {
+		if cursorsAfter := f.GetEventCursors(t); !slices.Equal(cursorsAfter, cursorsBefore) {
 			t.Errorf("event cursors are %v, expected them unchanged at %v", cursorsAfter, cursorsBefore)
 		}
 	})
@@ -55,75 +52,75 @@ func TestParticipantScope(t *testing.T) {
 
 func makeForbiddenCalls(ctx context.Context, c *client.Client) map[string]error {
 	obligation := &pb.PostObligationRequest{Ledger: 1, Debtor: "alice", Id: "x", Creditor: "mallory", Amount: 1}
-	funds := newDeposit(1, "mallory", "x", 1)
+	funds := apitest.NewDeposit(1, "mallory", "x", 1)
 	account := &pb.GetAccountRequest{Ledger: 1, Participant: "alice"}
 	return map[string]error{
-		"post": getError(c.PostObligation(ctx, obligation)),
-		"post batch": getError(c.PostObligations(ctx, &pb.PostObligationsRequest{
+		"post": apitest.GetError(c.PostObligation(ctx, obligation)),
+		"post batch": apitest.GetError(c.PostObligations(ctx, &pb.PostObligationsRequest{
 			Obligations: []*pb.PostObligationRequest{obligation},
 		})),
-		"amend": getError(c.AmendObligation(ctx, &pb.AmendObligationRequest{
+		"amend": apitest.GetError(c.AmendObligation(ctx, &pb.AmendObligationRequest{
 			Ledger: 1, Debtor: "alice", Id: "first", Amount: 9, RequestId: "x",
 		})),
-		"cancel": getError(c.CancelObligation(ctx, &pb.CancelObligationRequest{
+		"cancel": apitest.GetError(c.CancelObligation(ctx, &pb.CancelObligationRequest{
 			Ledger: 1, Debtor: "alice", Id: "first", RequestId: "x",
 		})),
-		"transfer": getError(c.Transfer(ctx, &pb.TransferRequest{
+		"transfer": apitest.GetError(c.Transfer(ctx, &pb.TransferRequest{
 			Ledger: 1, Payer: "alice", Payee: "mallory", Amount: 1, RequestId: "x",
 		})),
-		"issuer transfer": getError(c.Transfer(ctx, &pb.TransferRequest{
+		"issuer transfer": apitest.GetError(c.Transfer(ctx, &pb.TransferRequest{
 			Ledger: 1, Payer: "$issuer", Payee: "mallory", Amount: 1, RequestId: "x",
 		})),
-		"withdraw":         getError(c.Withdraw(ctx, newDeposit(1, "alice", "x", 1).GetDeposit())),
-		"deposit":          getError(c.Deposit(ctx, funds.GetDeposit())),
-		"deposit in batch": getError(c.WriteBatch(ctx, &pb.WriteBatchRequest{Writes: []*pb.Write{funds}})),
-		"submit":           getError(c.SubmitCycle(ctx, newSubmission("x", 1, 1, 2))),
-		"get account":      getError(c.GetAccount(ctx, account)),
+		"withdraw":         apitest.GetError(c.Withdraw(ctx, apitest.NewDeposit(1, "alice", "x", 1).GetDeposit())),
+		"deposit":          apitest.GetError(c.Deposit(ctx, funds.GetDeposit())),
+		"deposit in batch": apitest.GetError(c.WriteBatch(ctx, &pb.WriteBatchRequest{Writes: []*pb.Write{funds}})),
+		"submit":           apitest.GetError(c.SubmitCycle(ctx, apitest.NewSubmission("x", 1, 1, 2))),
+		"get account":      apitest.GetError(c.GetAccount(ctx, account)),
 		"watch account":    getStreamError(c.WatchAccount(ctx, account)),
-		"list accounts":    getError(c.ListAccounts(ctx, &pb.ListAccountsRequest{Participant: "alice"})),
-		"list obligations": getError(c.ListObligations(ctx, &pb.ListObligationsRequest{Participant: "alice"})),
-		"list cycles":      getError(c.ListCycles(ctx, &pb.ListCyclesRequest{Participant: "ring-0"})),
-		"funding advice":   getError(c.GetFundingAdvice(ctx, &pb.GetFundingAdviceRequest{Participant: "alice"})),
-		"list legs":        getError(c.ListOpenLegs(ctx, &pb.ListOpenLegsRequest{Participant: "alice"})),
-		"statement":        getError(c.GetStatement(ctx, &pb.GetStatementRequest{Ledger: 1, Participant: "alice"})),
-		"lock": getError(c.LockLeg(ctx, &pb.LockLegRequest{
+		"list accounts":    apitest.GetError(c.ListAccounts(ctx, &pb.ListAccountsRequest{Participant: "alice"})),
+		"list obligations": apitest.GetError(c.ListObligations(ctx, &pb.ListObligationsRequest{Participant: "alice"})),
+		"list cycles":      apitest.GetError(c.ListCycles(ctx, &pb.ListCyclesRequest{Participant: "ring-0"})),
+		"funding advice":   apitest.GetError(c.GetFundingAdvice(ctx, &pb.GetFundingAdviceRequest{Participant: "alice"})),
+		"list legs":        apitest.GetError(c.ListOpenLegs(ctx, &pb.ListOpenLegsRequest{Participant: "alice"})),
+		"statement":        apitest.GetError(c.GetStatement(ctx, &pb.GetStatementRequest{Ledger: 1, Participant: "alice"})),
+		"lock": apitest.GetError(c.LockLeg(ctx, &pb.LockLegRequest{
 			Ledger: 1, CycleId: strings.Repeat("0", 64), Payer: "alice",
 		})),
 		"participant event": getStreamError(c.StreamParticipantEvents(ctx,
 			&pb.StreamParticipantEventsRequest{Participant: "alice"})),
 		"ledger events": getStreamError(c.StreamLedgerEvents(ctx, &pb.StreamLedgerEventsRequest{Ledger: 1})),
 		"cycle stream":  getStreamError(c.StreamCycles(ctx, &pb.StreamCyclesRequest{Shard: 1})),
-		"status":        getError(c.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})),
-		"foreign mandate": getError(c.ConfigureParticipant(ctx, &pb.ConfigureParticipantRequest{
+		"status":        apitest.GetError(c.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})),
+		"foreign mandate": apitest.GetError(c.ConfigureParticipant(ctx, &pb.ConfigureParticipantRequest{
 			RequestId: "x", Participant: "alice", SelfLocking: new(true),
 		})),
-		"lift suspension": getError(c.ConfigureParticipant(ctx,
+		"lift suspension": apitest.GetError(c.ConfigureParticipant(ctx,
 			&pb.ConfigureParticipantRequest{RequestId: "x", Suspended: new(false)})),
-		"lift escrow cap": getError(c.ConfigureParticipant(ctx,
+		"lift escrow cap": apitest.GetError(c.ConfigureParticipant(ctx,
 			&pb.ConfigureParticipantRequest{RequestId: "x", EscrowCap: new(int64(0))})),
-		"pause": getError(c.PauseLedger(ctx,
+		"pause": apitest.GetError(c.PauseLedger(ctx,
 			&pb.PauseLedgerRequest{RequestId: "x", Ledger: 1, Paused: true})),
-		"issue token": getError(c.IssueToken(ctx, &pb.IssueTokenRequest{
+		"issue token": apitest.GetError(c.IssueToken(ctx, &pb.IssueTokenRequest{
 			Role: pb.TokenRole_TOKEN_ROLE_OPERATOR, Subject: "mallory",
 		})),
-		"revoke token": getError(c.RevokeToken(ctx, &pb.RevokeTokenRequest{TokenId: "x"})),
-		"inject fault": getError(c.InjectFault(ctx, &pb.InjectFaultRequest{
+		"revoke token": apitest.GetError(c.RevokeToken(ctx, &pb.RevokeTokenRequest{TokenId: "x"})),
+		"inject fault": apitest.GetError(c.InjectFault(ctx, &pb.InjectFaultRequest{
 			Action: "pause", Target: "ledger/1", DurationMs: 1,
 		})),
 	}
 }
 
-func testForeignRecords(t *testing.T, f *fixture, mallory *client.Client, settled *pb.Cycle) {
-	ctx, obligation := newTestContext(t), &pb.GetObligationRequest{Ledger: 1, Debtor: "alice", Id: "first"}
-	expectError(t, getError(mallory.GetObligation(ctx, obligation)), NotFound)
-	expectError(t, getError(mallory.ExplainObligation(ctx, obligation)), NotFound)
-	expectError(t, getStreamError(mallory.WatchObligation(ctx, obligation)), NotFound)
-	expectError(t, getError(mallory.GetCycle(ctx, &pb.GetCycleRequest{SubmissionId: "ring"})), NotFound)
-	expectError(t, getStreamError(mallory.WatchCycle(ctx, &pb.GetCycleRequest{CycleId: settled.CycleId})), NotFound)
-	requireNoError(t, getError(f.newParticipantClient("bob").GetObligation(ctx, obligation)))
+func testForeignRecords(t *testing.T, f *apitest.Fixture, mallory *client.Client, settled *pb.Cycle) {
+	ctx, obligation := apitest.NewTestContext(t), &pb.GetObligationRequest{Ledger: 1, Debtor: "alice", Id: "first"}
+	apitest.ExpectError(t, apitest.GetError(mallory.GetObligation(ctx, obligation)), apierror.NotFound)
+	apitest.ExpectError(t, apitest.GetError(mallory.ExplainObligation(ctx, obligation)), apierror.NotFound)
+	apitest.ExpectError(t, getStreamError(mallory.WatchObligation(ctx, obligation)), apierror.NotFound)
+	apitest.ExpectError(t, apitest.GetError(mallory.GetCycle(ctx, &pb.GetCycleRequest{SubmissionId: "ring"})), apierror.NotFound)
+	apitest.ExpectError(t, getStreamError(mallory.WatchCycle(ctx, &pb.GetCycleRequest{CycleId: settled.CycleId})), apierror.NotFound)
+	require.NoError(t, apitest.GetError(f.NewParticipantClient("bob").GetObligation(ctx, obligation)))
 
-	operatorPage, err := f.operator.ListObligations(ctx, &pb.ListObligationsRequest{Ledger: 1, Limit: 1})
-	requireNoError(t, err)
+	operatorPage, err := f.Operator.ListObligations(ctx, &pb.ListObligationsRequest{Ledger: 1, Limit: 1})
+	require.NoError(t, err)
 	for _, request := range []*pb.ListObligationsRequest{
 		{}, {Debtor: "alice"}, {Id: "first"}, {PageToken: operatorPage.NextPageToken},
 	} {
@@ -140,10 +137,10 @@ func testForeignRecords(t *testing.T, f *fixture, mallory *client.Client, settle
 	}
 }
 
-func testCycleRedaction(t *testing.T, f *fixture) {
-	ctx, member := newTestContext(t), f.newParticipantClient("ring-1")
+func testCycleRedaction(t *testing.T, f *apitest.Fixture) {
+	ctx, member := apitest.NewTestContext(t), f.NewParticipantClient("ring-1")
 	single, err := member.GetCycle(ctx, &pb.GetCycleRequest{SubmissionId: "ring"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	listed, err := member.ListCycles(ctx, &pb.ListCyclesRequest{})
 	if err != nil || len(listed.Cycles) != 1 {
 		t.Fatalf("ListCycles returned {%v}, %v, expected one cycle", listed, err)
@@ -156,12 +153,12 @@ func testCycleRedaction(t *testing.T, f *fixture) {
 	}
 }
 
-func testEventRedaction(t *testing.T, f *fixture) {
-	ctx := newTestContext(t)
-	requireNoError(t, getError(f.newParticipantClient("alice").Transfer(ctx, &pb.TransferRequest{
+func testEventRedaction(t *testing.T, f *apitest.Fixture) {
+	ctx := apitest.NewTestContext(t)
+	require.NoError(t, apitest.GetError(f.NewParticipantClient("alice").Transfer(ctx, &pb.TransferRequest{
 		Ledger: 1, Payee: "ring-1", Amount: 1, RequestId: "gift",
 	})))
-	for _, event := range collectEvents(t, f.newParticipantClient("ring-1"), &pb.StreamParticipantEventsRequest{}) {
+	for _, event := range apitest.CollectEvents(t, f.NewParticipantClient("ring-1"), &pb.StreamParticipantEventsRequest{}) {
 		first, second := event.GetParties()
 		transfer, leg := event.GetTransfer(), event.GetLeg()
 		isPayee := second == "ring-1"
@@ -174,13 +171,14 @@ func testEventRedaction(t *testing.T, f *fixture) {
 }
 
 func TestTokenLifeCycle(t *testing.T) {
-	f := startFixture(t, append(singleProcessGroups, "gateway_count=2")...)
-	ctx := newTestContext(t)
-	secondGateway := f.newGatewayClient(t, 1)
+	t.Parallel()
+	f := apitest.StartFixture(t, append(apitest.SingleProcessGroups, "gateway_count=2")...)
+	ctx := apitest.NewTestContext(t)
+	secondGateway := f.NewGatewayClient(t, 1)
 	issueToken := func(lifetimeMS int64) *pb.IssueTokenResponse {
-		issued, err := f.operator.IssueToken(ctx,
+		issued, err := f.Operator.IssueToken(ctx,
 			&pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: "alice", LifetimeMs: lifetimeMS})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return issued
 	}
 	getIdentity := func(token string) (*pb.Identity, error) {
@@ -196,7 +194,7 @@ func TestTokenLifeCycle(t *testing.T) {
 	for _, token := range []string{
 		"", "nonsense", otherToken[:strings.LastIndex(otherToken, ".")] + issued.Token[signatureStart:],
 	} {
-		expectError(t, getError(getIdentity(token)), Unauthenticated)
+		apitest.ExpectError(t, apitest.GetError(getIdentity(token)), apierror.Unauthenticated)
 	}
 
 	holder := secondGateway.WithToken(issued.Token)
@@ -205,38 +203,39 @@ func TestTokenLifeCycle(t *testing.T) {
 		t.Fatalf("open the event stream: %v, %v", err, events.Err())
 	}
 	writes, err := holder.WriteStream(ctx)
-	requireNoError(t, err)
-	requireNoError(t, writes.Send(&pb.WriteBatchRequest{Writes: []*pb.Write{newPost(1, "", "debt", "bob", 1)}}))
-	requireNoError(t, getError(writes.Receive()))
-	requireNoError(t, getError(f.operator.RevokeToken(ctx, &pb.RevokeTokenRequest{TokenId: issued.Identity.TokenId})))
-	expectError(t, getStreamError(events, nil), Unauthenticated, "revoked")
-	expectError(t, getError(writes.Receive()), Unauthenticated, "revoked")
+	require.NoError(t, err)
+	require.NoError(t, writes.Send(&pb.WriteBatchRequest{Writes: []*pb.Write{apitest.NewPost(1, "", "debt", "bob", 1)}}))
+	require.NoError(t, apitest.GetError(writes.Receive()))
+	require.NoError(t, apitest.GetError(f.Operator.RevokeToken(ctx, &pb.RevokeTokenRequest{TokenId: issued.Identity.TokenId})))
+	apitest.ExpectError(t, getStreamError(events, nil), apierror.Unauthenticated, "revoked")
+	apitest.ExpectError(t, apitest.GetError(writes.Receive()), apierror.Unauthenticated, "revoked")
 
-	f.restartNodes(t, "gateway")
-	expectError(t, getError(getIdentity(issued.Token)), Unauthenticated, "revoked")
+	f.RestartNodes(t, "gateway")
+	apitest.ExpectError(t, apitest.GetError(getIdentity(issued.Token)), apierror.Unauthenticated, "revoked")
 
-	shortLived := f.operator.WithToken(issueToken(3000).Token)
-	expectError(t, getStreamError(shortLived.StreamParticipantEvents(ctx, &pb.StreamParticipantEventsRequest{})),
-		Unauthenticated, "expired")
-	expectError(t, getError(shortLived.GetIdentity(ctx, &pb.GetIdentityRequest{})), Unauthenticated, "expired")
+	shortLived := f.Operator.WithToken(issueToken(3000).Token)
+	apitest.ExpectError(t, getStreamError(shortLived.StreamParticipantEvents(ctx, &pb.StreamParticipantEventsRequest{})),
+		apierror.Unauthenticated, "expired")
+	apitest.ExpectError(t, apitest.GetError(shortLived.GetIdentity(ctx, &pb.GetIdentityRequest{})), apierror.Unauthenticated, "expired")
 }
 
 func TestRateLimitIsPerParticipant(t *testing.T) {
-	f := startFixture(t, append(singleProcessGroups, "participant_rate_limit=10")...)
-	ctx, alice := newTestContext(t), f.newClientWithoutRetries(t).WithToken(f.IssueParticipantToken("alice"))
+	t.Parallel()
+	f := apitest.StartFixture(t, append(apitest.SingleProcessGroups, "participant_rate_limit=10")...)
+	ctx, alice := apitest.NewTestContext(t), f.NewClientWithoutRetries(t).WithToken(f.IssueParticipantToken("alice"))
 	batch := &pb.WriteBatchRequest{}
 	for index := range 5000 {
-		batch.Writes = append(batch.Writes, newPost(1, "alice", fmt.Sprint(index), "bob", 1))
+		batch.Writes = append(batch.Writes, apitest.NewPost(1, "alice", fmt.Sprint(index), "bob", 1))
 	}
-	requireNoError(t, getError(alice.WriteBatch(ctx, batch)))
+	require.NoError(t, apitest.GetError(alice.WriteBatch(ctx, batch)))
 
-	err := getError(alice.GetIdentity(ctx, &pb.GetIdentityRequest{}))
-	expectError(t, err, pb.ErrorCode_ERROR_CODE_RATE_LIMITED, "participant_rate_limit=10")
+	err := apitest.GetError(alice.GetIdentity(ctx, &pb.GetIdentityRequest{}))
+	apitest.ExpectError(t, err, pb.ErrorCode_ERROR_CODE_RATE_LIMITED, "participant_rate_limit=10")
 	if !client.GetError(err).Retryable {
 		t.Errorf("error %v is not retryable", err)
 	}
-	expectError(t, getError(alice.ClaimLeg(ctx, &pb.ClaimLegRequest{Ledger: 1, Secret: make([]byte, 32)})),
-		NotFound)
-	requireNoError(t, getError(f.newParticipantClient("bob").GetIdentity(ctx, &pb.GetIdentityRequest{})))
-	requireNoError(t, getError(f.operator.WriteBatch(ctx, batch)))
+	apitest.ExpectError(t, apitest.GetError(alice.ClaimLeg(ctx, &pb.ClaimLegRequest{Ledger: 1, Secret: make([]byte, 32)})),
+		apierror.NotFound)
+	require.NoError(t, apitest.GetError(f.NewParticipantClient("bob").GetIdentity(ctx, &pb.GetIdentityRequest{})))
+	require.NoError(t, apitest.GetError(f.Operator.WriteBatch(ctx, batch)))
 }

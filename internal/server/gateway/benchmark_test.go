@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -10,8 +11,12 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/lab/apitest"
+	"github.com/cervane/cervane/internal/lab/workload"
+	"github.com/cervane/cervane/internal/operator/audit/days"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/settlement/archive"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -137,7 +142,7 @@ func (c *benchmarkCluster) storeDay(b *testing.B) {
 	handleWrite := func(result *pb.WriteResult) { countFailure(result.Error != nil) }
 	c.measurePhase(b, "deposits", benchmarkParticipantCount*benchmarkLedgerCount, writer.Flush, func(number int) error {
 		participant := formatParticipant(number / benchmarkLedgerCount)
-		deposit := newDeposit(uint32(number%benchmarkLedgerCount+1), participant, participant, benchmarkCycleCount)
+		deposit := apitest.NewDeposit(uint32(number%benchmarkLedgerCount+1), participant, participant, benchmarkCycleCount)
 		return writer.Send(ctx, deposit, handleWrite)
 	})
 	var cycle *pb.CycleSubmission
@@ -146,7 +151,7 @@ func (c *benchmarkCluster) storeDay(b *testing.B) {
 			cycle = newBenchmarkCycle(number / benchmarkHopCount)
 		}
 		leg := cycle.Legs[number%benchmarkHopCount]
-		post := newPost(leg.Ledger, leg.Payer, leg.Allocations[0].ObligationId, leg.Payee, 1)
+		post := apitest.NewPost(leg.Ledger, leg.Payer, leg.Allocations[0].ObligationId, leg.Payee, 1)
 		post.GetPost().CounterpartyId = formatInvoiceID(leg)
 		return writer.Send(ctx, post, handleWrite)
 	})
@@ -189,7 +194,7 @@ type lookup struct {
 func newLookup[Request, Response any](
 	ctx context.Context, name string, method func(context.Context, *Request) (*Response, error), request *Request,
 ) lookup {
-	return lookup{name: name, call: func() error { return getError(method(ctx, request)) }}
+	return lookup{name: name, call: func() error { return apitest.GetError(method(ctx, request)) }}
 }
 
 func (c *benchmarkCluster) listLookups(ctx context.Context) []lookup {
@@ -239,5 +244,158 @@ func (c *benchmarkCluster) listLookups(ctx context.Context) []lookup {
 		newLookup(ctx, "GetStatement/busy", api.GetStatement, &pb.GetStatementRequest{Ledger: 7, Participant: busy}),
 		newLookup(ctx, "ListOpenLegs/overdue", api.ListOpenLegs, &pb.ListOpenLegsRequest{OverdueOnly: true}),
 		newLookup(ctx, "GetClusterStatus", api.GetClusterStatus, &pb.GetClusterStatusRequest{}),
+	}
+}
+
+// BenchmarkCloseDay closes the stored day, reads and verifies it, and then closes another that pays
+// the million open debts. Run it with -benchtime 1x.
+func BenchmarkCloseDay(b *testing.B) {
+	c, ctx := startStoredDay(b), b.Context()
+	measure := func(name string, run func() error) {
+		meter := c.StartUsageMeter(ctx)
+		defer meter.Stop()
+		if err := run(); err != nil {
+			b.Fatal(err)
+		}
+		report, cpuSeconds := meter.GetUsage(ctx), 0.0
+		for _, usage := range report.ByRole {
+			cpuSeconds += usage.CPUSeconds
+		}
+		gateway := report.ByRole[config.RoleGateway]
+		fmt.Printf("%s: %s; CPU: %.1f s in all, %.1f s in the gateway, which has %d MiB\n",
+			name, report.Elapsed.Round(time.Millisecond), cpuSeconds, gateway.CPUSeconds, gateway.PeakMemoryBytes>>20)
+	}
+	measure("idle", func() error { time.Sleep(5 * time.Second); return nil })
+	dates := []string{"2026-03-02", "2026-03-03"}
+	for index, date := range dates {
+		request := &pb.CloseDayRequest{Date: date, PayDue: index == 1}
+		measure("close of "+request.String(), func() error {
+			return apitest.GetError(c.operator.CloseDayAndWait(ctx, request))
+		})
+		indexes, err := archive.Source(c.operator.ReadArchive).ReadIndexes(ctx, date)
+		if err != nil {
+			b.Fatal(err)
+		}
+		var byteCount, entryCount, paidCount, unpaidCount uint64
+		for _, index := range indexes {
+			entryCount, paidCount = entryCount+index.Totals.EntryCount, paidCount+index.Totals.PaidCount
+			unpaidCount += index.Totals.UnpaidCount
+			for _, block := range index.Blocks {
+				byteCount += uint64(block.Location.Size)
+			}
+		}
+		fmt.Printf("%d entries, %d payments, %d unpaid debts, %d MB\n", entryCount, paidCount, unpaidCount,
+			byteCount/1e6)
+	}
+	for _, number := range []int{7, 20_000, 0} {
+		request := &pb.GetDayStatementRequest{
+			Participant: formatParticipant(number), FromDate: dates[0],
+			Format: pb.StatementFormat_STATEMENT_FORMAT_CAMT053,
+		}
+		measure("camt.053 of "+request.Participant, func() error {
+			return c.operator.WriteDayStatement(ctx, request, io.Discard)
+		})
+	}
+	measure("verification of both days", func() error {
+		return apitest.GetError(days.VerifyDays(ctx, c.operator.ReadArchive, dates))
+	})
+}
+
+// BenchmarkBusiestFirm stores 4 million open debts of a tiered market of 400,000 firms, and times the positions and
+// searches of its busiest dealer. It then cancels half of them, and times those again. Run it with -benchtime 20x.
+func BenchmarkBusiestFirm(b *testing.B) {
+	parameters := workload.NewShapeParameters(workload.ShapeTiered)
+	parameters.Seed, parameters.LedgerCount, parameters.Rate = 1, benchmarkLedgerCount, 100_000
+	parameters.ParticipantCount, parameters.Duration = 400_000, 40*time.Second
+	generator, err := workload.New(parameters)
+	if err != nil {
+		b.Fatal(err)
+	}
+	c, busiest := startBenchmarkCluster(b), generator.GetParticipant(0)
+	var cancellations []*pb.Write
+	debtCounts, debtCount := map[string]int{}, 0
+	c.storeWrites(b, func(send func(*pb.Write)) {
+		for event := range generator.GenerateEvents() {
+			send(apitest.NewPost(event.Ledger, event.Participant, event.ID, event.Counterparty, event.Amount))
+			if event.Participant == busiest || event.Counterparty == busiest {
+				debtCounts[event.Participant]++
+				debtCounts[event.Counterparty]++
+			}
+			debtCount++
+			if debtCount%2 == 0 {
+				request := &pb.CancelObligationRequest{
+					Ledger: event.Ledger, Debtor: event.Participant, Id: event.ID, RequestId: event.ID,
+				}
+				cancellations = append(cancellations, &pb.Write{Kind: &pb.Write_Cancel{Cancel: request}})
+			}
+		}
+	})
+	dealer, rarest := generator.GetParticipant(1), busiest
+	for _, name := range generator.GetNames() {
+		if count := debtCounts[name]; count > 0 && count < debtCounts[rarest] {
+			rarest = name
+		}
+	}
+	fmt.Printf("%d debts; the busiest firm has %d with %d counterparties, %d of them with the second\n",
+		debtCount, debtCounts[busiest], len(debtCounts)-1, debtCounts[dealer])
+	lookups := c.listTreasuryLookups(b, busiest, dealer, rarest)
+	b.Run("open", func(b *testing.B) { c.measureLookups(b, lookups) })
+	c.storeWrites(b, func(send func(*pb.Write)) {
+		for _, cancellation := range cancellations {
+			send(cancellation)
+		}
+	})
+	b.Run("half-closed", func(b *testing.B) { c.measureLookups(b, lookups) })
+}
+
+func (c *benchmarkCluster) storeWrites(b *testing.B, generate func(send func(*pb.Write))) {
+	writer := c.operator.NewWriter(client.PipelineOptions{})
+	defer writer.Close()
+	var failureCount atomic.Int64
+	generate(func(write *pb.Write) {
+		err := writer.Send(b.Context(), write, func(result *pb.WriteResult) {
+			if result.Error != nil {
+				failureCount.Add(1)
+			}
+		})
+		if err != nil {
+			b.Fatal(err)
+		}
+	})
+	if err := writer.Flush(b.Context()); err != nil || failureCount.Load() > 0 {
+		b.Fatalf("Flush returned %v, and %d writes failed", err, failureCount.Load())
+	}
+}
+
+func (c *benchmarkCluster) listTreasuryLookups(b *testing.B, busiest, dealer, rarest string) []lookup {
+	ctx, api := b.Context(), c.operator
+	newSearch := func(name string, request *pb.ListObligationsRequest) lookup {
+		request.Participant = busiest
+		return lookup{name: name, call: func() (err error) {
+			for _, err = range api.IterateObligations(ctx, request) {
+			}
+			return err
+		}}
+	}
+	const stateCancelled = pb.ObligationState_OBLIGATION_STATE_CANCELLED
+	return []lookup{
+		newLookup(ctx, "position", api.ListPositions, &pb.ListPositionsRequest{Participant: busiest}),
+		newLookup(ctx, "position-by-counterparty/first-page", api.ListPositions,
+			&pb.ListPositionsRequest{Participant: busiest, ByCounterparty: true}),
+		{name: "position-by-counterparty/all-concurrently", call: func() error {
+			return apitest.GetError(api.ListCounterpartyPositions(ctx, busiest))
+		}},
+		{name: "position-by-counterparty/all", call: func() (err error) {
+			request := &pb.ListPositionsRequest{Participant: busiest, ByCounterparty: true, Limit: client.MaxBatchItems}
+			for _, err = range api.IteratePositions(ctx, request) {
+			}
+			return err
+		}},
+		newSearch("search/rare-counterparty", &pb.ListObligationsRequest{Counterparty: rarest}),
+		newLookup(ctx, "search/dealer/first-page", api.ListObligations,
+			&pb.ListObligationsRequest{Participant: busiest, Counterparty: dealer}),
+		newLookup(ctx, "search/dealer/first-closed-page", api.ListObligations,
+			&pb.ListObligationsRequest{Participant: busiest, Counterparty: dealer, State: stateCancelled}),
+		newSearch("search/dealer/all", &pb.ListObligationsRequest{Counterparty: dealer, Limit: client.MaxBatchItems}),
 	}
 }

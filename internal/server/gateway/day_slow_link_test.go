@@ -4,6 +4,8 @@ import (
 	"context"
 	"testing"
 
+	"github.com/cervane/cervane/internal/lab/grouptest"
+	"github.com/cervane/cervane/internal/server/gateway/days"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -18,12 +20,12 @@ func TestPagesOfACloseCrossASlowLink(t *testing.T) {
 		"journal":     newDayQuery(&pb.DayQuery{Kind: &pb.DayQuery_Journal{Journal: &pb.JournalRange{}}}),
 		"archive":     newDayQuery(&pb.DayQuery{Kind: &pb.DayQuery_Archive{Archive: &pb.ArchiveLocation{}}}),
 	} {
-		link := slowLink{transferTime: 2 * groupclient.MaxLongReadDuration}
+		link := grouptest.SlowLink{TransferTime: 2 * groupclient.MaxLongReadDuration}
 		if err := runOnSlowLink(t, link, func(ctx context.Context, g *Gateway) *pb.Error {
-			_, err := closingEnvironment{g}.QueryLedger(ctx, 1, query)
+			_, err := days.NewClosingEnvironment(g.groups).QueryLedger(ctx, 1, query)
 			return err
 		}); err != nil {
-			t.Errorf("a page of %s with transfer_time=%s returned %v, expected no error", name, link.transferTime, err)
+			t.Errorf("a page of %s with transfer_time=%s returned %v, expected no error", name, link.TransferTime, err)
 		}
 	}
 }

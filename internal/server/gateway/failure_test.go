@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/apitest"
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -18,15 +20,15 @@ import (
 
 func TestOutcomesWithoutCoordinators(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, singleProcessGroups...)
-	ctx := newTestContext(t)
-	settled, late := f.prepareCycle(t, "settled", 5, 1, 2, 3), f.prepareCycle(t, "late", 5, 1, 2)
-	reported := f.submitAndExpect(t, settled, pb.CycleStatus_CYCLE_STATUS_SETTLED)
-	restartCoordinators := f.killNodes("coordinator")
+	f := apitest.StartFixture(t, apitest.SingleProcessGroups...)
+	ctx := apitest.NewTestContext(t)
+	settled, late := f.PrepareCycle(t, "settled", 5, 1, 2, 3), f.PrepareCycle(t, "late", 5, 1, 2)
+	reported := f.SubmitAndExpect(t, settled, pb.CycleStatus_CYCLE_STATUS_SETTLED)
+	restartCoordinators := f.KillNodes("coordinator")
 
-	response, err := f.operator.SubmitCycles(ctx,
-		&pb.SubmitCyclesRequest{Submissions: []*pb.CycleSubmission{settled, late, newSubmission("settled", 4, 1, 2)}})
-	requireNoError(t, err)
+	response, err := f.Operator.SubmitCycles(ctx,
+		&pb.SubmitCyclesRequest{Submissions: []*pb.CycleSubmission{settled, late, apitest.NewSubmission("settled", 4, 1, 2)}})
+	require.NoError(t, err)
 	if cycle := response.Results[0].Cycle; cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED ||
 		cycle.CycleId != reported.CycleId {
 		t.Errorf("the repeated submission has result {%v}, expected {%v}", response.Results[0], reported)
@@ -36,8 +38,8 @@ func TestOutcomesWithoutCoordinators(t *testing.T) {
 		t.Errorf("the new submission has result {%v}, expected a refusal for the unavailable coordinator",
 			response.Results[1])
 	}
-	expectError(t, response.Results[2].Error, pb.ErrorCode_ERROR_CODE_ID_CONFLICT)
-	expectError(t, getError(f.newClientWithoutRetries(t).GetCycle(ctx, &pb.GetCycleRequest{SubmissionId: "unknown"})),
+	apitest.ExpectError(t, response.Results[2].Error, pb.ErrorCode_ERROR_CODE_ID_CONFLICT)
+	apitest.ExpectError(t, apitest.GetError(f.NewClientWithoutRetries(t).GetCycle(ctx, &pb.GetCycleRequest{SubmissionId: "unknown"})),
 		pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
 
 	expectStatuses := func() {
@@ -46,7 +48,7 @@ func TestOutcomesWithoutCoordinators(t *testing.T) {
 			"settled": reported.Status, "late": pb.CycleStatus_CYCLE_STATUS_REFUSED,
 		} {
 			request := &pb.GetCycleRequest{SubmissionId: id}
-			if cycle, err := f.operator.GetCycle(ctx, request); cycle.GetStatus() != expected {
+			if cycle, err := f.Operator.GetCycle(ctx, request); cycle.GetStatus() != expected {
 				t.Errorf("GetCycle(%q) returned {%v}, %v, expected status=%s", id, cycle, err, expected)
 			}
 		}
@@ -55,39 +57,39 @@ func TestOutcomesWithoutCoordinators(t *testing.T) {
 	restartCoordinators()
 	f.RequireReady()
 	expectStatuses()
-	f.submitAndExpect(t, late, pb.CycleStatus_CYCLE_STATUS_REFUSED)
+	f.SubmitAndExpect(t, late, pb.CycleStatus_CYCLE_STATUS_REFUSED)
 }
 
 func TestDeadLedgerAffectsOnlyItsOwnRequests(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t,
-		append(singleProcessGroups, "first_timeout=5m", "lock_timeout=4m", "reservation_timeout=4m")...)
-	ctx, operator := newTestContext(t), f.newClientWithoutRetries(t)
-	submission := f.prepareCycle(t, "stuck", 5, 1, 2)
-	f.withdrawMandate(t, "stuck-0")
-	f.addMembers(t, "a", "b")
+	f := apitest.StartFixture(t,
+		append(apitest.SingleProcessGroups, "first_timeout=5m", "lock_timeout=4m", "reservation_timeout=4m")...)
+	ctx, operator := apitest.NewTestContext(t), f.NewClientWithoutRetries(t)
+	submission := f.PrepareCycle(t, "stuck", 5, 1, 2)
+	f.WithdrawMandate(t, "stuck-0")
+	f.AddMembers(t, "a", "b")
 	outcomes := make(chan *pb.SubmitResult, 1)
-	submitter := f.operator.NewSubmitter(client.PipelineOptions{})
+	submitter := f.Operator.NewSubmitter(client.PipelineOptions{})
 	defer submitter.Close()
-	requireNoError(t, submitter.Send(ctx, submission, func(result *pb.SubmitResult) { outcomes <- result }))
+	require.NoError(t, submitter.Send(ctx, submission, func(result *pb.SubmitResult) { outcomes <- result }))
 	// Only the attempt that waits for stuck-0 leaves the other leg reserved and not locked.
-	f.waitForLeg(t, "stuck-1", pb.LegState_LEG_STATE_RESERVED)
-	leg := f.waitForLeg(t, "stuck-0", pb.LegState_LEG_STATE_RESERVED)
+	f.WaitForLeg(t, "stuck-1", pb.LegState_LEG_STATE_RESERVED)
+	leg := f.WaitForLeg(t, "stuck-0", pb.LegState_LEG_STATE_RESERVED)
 	// A running coordinator would abort the cycle, which could then not be in doubt.
 	_, resumeCoordinator := f.InjectFault(fault.Fault{Action: fault.ActionPause, Target: "coordinator"})
 	_, resumeLedger := f.InjectFault(fault.Fault{Action: fault.ActionPause, Target: "ledger/2"})
 
 	stream, err := operator.WriteStream(ctx)
-	requireNoError(t, err)
-	requireNoError(t, stream.Send(&pb.WriteBatchRequest{
-		Writes: []*pb.Write{newPost(2, "a", "dead", "b", 1), newPost(3, "a", "live", "b", 1)},
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&pb.WriteBatchRequest{
+		Writes: []*pb.Write{apitest.NewPost(2, "a", "dead", "b", 1), apitest.NewPost(3, "a", "live", "b", 1)},
 	}))
 	if first, err := stream.Receive(); err != nil || first.Results[0].Index != 1 || first.Results[0].Error != nil {
 		t.Errorf("the first response is {%v}, %v, expected the live ledger's success", first, err)
 	}
 	second, err := stream.Receive()
-	requireNoError(t, err)
-	expectError(t, second.Results[0].Error, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "ledger=2")
+	require.NoError(t, err)
+	apitest.ExpectError(t, second.Results[0].Error, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "ledger=2")
 
 	cycle, err := operator.GetCycle(ctx, &pb.GetCycleRequest{CycleId: leg.CycleId})
 	if cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_IN_DOUBT || !slices.Contains(cycle.AwaitedLedgers, 2) {
@@ -99,7 +101,7 @@ func TestDeadLedgerAffectsOnlyItsOwnRequests(t *testing.T) {
 		t.Errorf("GetClusterStatus returned {%v}, %v, expected ledger 1 to be present and ledger 2 missing",
 			status, err)
 	}
-	expectError(t, getError(operator.ListAccounts(ctx, &pb.ListAccountsRequest{})),
+	apitest.ExpectError(t, apitest.GetError(operator.ListAccounts(ctx, &pb.ListAccountsRequest{})),
 		pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "ledger=2")
 	accounts, err := operator.ListAccounts(ctx, &pb.ListAccountsRequest{AllowPartial: true})
 	if err != nil || !slices.Equal(accounts.UnreachableLedgers, []uint32{2}) || len(accounts.Accounts) == 0 {
@@ -109,7 +111,7 @@ func TestDeadLedgerAffectsOnlyItsOwnRequests(t *testing.T) {
 	resumeLedger()
 	resumeCoordinator()
 	// The coordinator may have aborted the cycle meanwhile, in which case the lock fails.
-	_, lockError := f.operator.LockLeg(ctx,
+	_, lockError := f.Operator.LockLeg(ctx,
 		&pb.LockLegRequest{Ledger: 1, CycleId: leg.CycleId, LegIndex: leg.Status.LegIndex, Payer: "stuck-0"})
 	select {
 	case result := <-outcomes:
@@ -135,10 +137,11 @@ func (r *sequenceRecorder) recordBatch(batch *pb.LedgerEventBatch) error {
 }
 
 func TestWriterAndStreamsSurviveFailures(t *testing.T) {
+	t.Parallel()
 	const writesPerPhase = 6000
-	f := startFixture(t, "ledger_count=1", "finder_count=0", "gateway_count=2")
-	ctx, cancel := context.WithCancel(newTestContext(t))
-	operator := f.newClient(t, func(*client.Config) {})
+	f := apitest.StartFixture(t, "ledger_count=1", "finder_count=0", "gateway_count=2")
+	ctx, cancel := context.WithCancel(apitest.NewTestContext(t))
+	operator := f.NewClient(t, func(*client.Config) {})
 	var ledgerStream, participantStream sequenceRecorder
 	var followers sync.WaitGroup
 	defer followers.Wait()
@@ -163,7 +166,7 @@ func TestWriterAndStreamsSurviveFailures(t *testing.T) {
 	var sentCount, acceptedCount atomic.Uint64
 	for _, target := range []string{"ledger/1/leader", "gateway", "ledger/1"} {
 		for range writesPerPhase {
-			requireNoError(t, writer.Send(ctx, newPost(1, "alice", fmt.Sprint(sentCount.Add(1)), "bob", 1), func(
+			require.NoError(t, writer.Send(ctx, apitest.NewPost(1, "alice", fmt.Sprint(sentCount.Add(1)), "bob", 1), func(
 				result *pb.WriteResult,
 			) {
 				if result.Error == nil {
@@ -171,9 +174,9 @@ func TestWriterAndStreamsSurviveFailures(t *testing.T) {
 				}
 			}))
 		}
-		f.restartNodes(t, target)
+		f.RestartNodes(t, target)
 	}
-	requireNoError(t, writer.Flush(ctx))
+	require.NoError(t, writer.Flush(ctx))
 	if acceptedCount.Load() != sentCount.Load() {
 		t.Fatalf("%d writes were accepted, expected %d", acceptedCount.Load(), sentCount.Load())
 	}
@@ -187,17 +190,18 @@ func TestWriterAndStreamsSurviveFailures(t *testing.T) {
 }
 
 func TestClientLeavesFrozenGateway(t *testing.T) {
-	f := startFixture(t, append(singleProcessGroups, "gateway_count=2")...)
-	ctx, writer := newTestContext(t), f.operator.NewWriter(client.PipelineOptions{})
+	t.Parallel()
+	f := apitest.StartFixture(t, append(apitest.SingleProcessGroups, "gateway_count=2")...)
+	ctx, writer := apitest.NewTestContext(t), f.Operator.NewWriter(client.PipelineOptions{})
 	defer writer.Close()
 	post := func(id string) {
 		start := time.Now()
-		requireNoError(t, writer.Send(ctx, newPost(1, "alice", id, "bob", 1), func(result *pb.WriteResult) {
+		require.NoError(t, writer.Send(ctx, apitest.NewPost(1, "alice", id, "bob", 1), func(result *pb.WriteResult) {
 			if result.Error != nil {
 				t.Errorf("post %q failed: %v", id, result.Error)
 			}
 		}))
-		requireNoError(t, writer.Flush(ctx))
+		require.NoError(t, writer.Flush(ctx))
 		t.Logf("post %q took %s", id, time.Since(start))
 	}
 	post("before")
@@ -207,25 +211,25 @@ func TestClientLeavesFrozenGateway(t *testing.T) {
 
 func TestReusedIDDoesNotChangeSettledOutcome(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, append(singleProcessGroups, "ledger_count=2")...)
-	ctx, original := newTestContext(t), f.prepareCycle(t, "reused", 5, 1, 1)
-	f.submitAndExpect(t, original, pb.CycleStatus_CYCLE_STATUS_SETTLED)
-	f.killNodes("coordinator")
-	restartLedger := f.killNodes("ledger/1")
+	f := apitest.StartFixture(t, append(apitest.SingleProcessGroups, "ledger_count=2")...)
+	ctx, original := apitest.NewTestContext(t), f.PrepareCycle(t, "reused", 5, 1, 1)
+	f.SubmitAndExpect(t, original, pb.CycleStatus_CYCLE_STATUS_SETTLED)
+	f.KillNodes("coordinator")
+	restartLedger := f.KillNodes("ledger/1")
 
 	// Nothing that is reachable knows the ID, so ledger 2 records a refusal marker for it.
-	f.submitAndExpect(t, newSubmission("reused", 5, 2, 2), pb.CycleStatus_CYCLE_STATUS_REFUSED)
+	f.SubmitAndExpect(t, apitest.NewSubmission("reused", 5, 2, 2), pb.CycleStatus_CYCLE_STATUS_REFUSED)
 	lookup := &pb.GetCycleRequest{SubmissionId: "reused"}
-	expectError(t, getError(f.newClientWithoutRetries(t).GetCycle(ctx, lookup)), pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
+	apitest.ExpectError(t, apitest.GetError(f.NewClientWithoutRetries(t).GetCycle(ctx, lookup)), pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
 	// 12 s cover the shard's timeout and a full round of derivation.
 	shortCtx, cancel := context.WithTimeout(ctx, 12*time.Second)
 	defer cancel()
-	if cycle, err := f.operator.SubmitCycle(shortCtx, original); err == nil {
+	if cycle, err := f.Operator.SubmitCycle(shortCtx, original); err == nil {
 		t.Errorf("SubmitCycle returned {%v} while the cycle's only ledger is down, expected no answer", cycle)
 	}
 
 	restartLedger()
-	if cycle, err := f.operator.GetCycle(ctx, lookup); cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+	if cycle, err := f.Operator.GetCycle(ctx, lookup); cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
 		t.Errorf("GetCycle returned {%v}, %v, expected SETTLED", cycle, err)
 	}
 }

@@ -6,7 +6,6 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -16,7 +15,18 @@ import (
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/gateway/actions"
+	"github.com/cervane/cervane/internal/server/gateway/admin"
+	"github.com/cervane/cervane/internal/server/gateway/controls"
+	"github.com/cervane/cervane/internal/server/gateway/cycles"
+	"github.com/cervane/cervane/internal/server/gateway/days"
+	"github.com/cervane/cervane/internal/server/gateway/finders"
+	"github.com/cervane/cervane/internal/server/gateway/members"
+	"github.com/cervane/cervane/internal/server/gateway/paging"
+	"github.com/cervane/cervane/internal/server/gateway/queries"
 	"github.com/cervane/cervane/internal/server/gateway/quota"
+	"github.com/cervane/cervane/internal/server/gateway/streams"
+	"github.com/cervane/cervane/internal/server/gateway/writes"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -55,55 +65,83 @@ type Config struct {
 	Registerer prometheus.Registerer
 }
 
-// Gateway implements ClearingService.
+// These aliases give the embedded services distinct field names.
+type (
+	actionService  = actions.Service
+	adminService   = admin.Service
+	controlService = controls.Service
+	cycleService   = cycles.Service
+	dayService     = days.Service
+	finderService  = finders.Service
+	memberService  = members.Service
+	queryService   = queries.Service
+	streamService  = streams.Service
+	writeService   = writes.Service
+)
+
+// Gateway implements ClearingService with the methods of its services.
 type Gateway struct {
-	config Config
-	groups *groupclient.Cluster
-	// currencies and trackers are indexed like the ledgers and the shards of groups.
-	currencies []string
-	trackers   []*outcomeTracker
-	feeds      eventFeeds
-	presence   presenceReporter
-	tokens     *tokenRegistry
-	members    *memberDirectory
-	actions    actionQueue
-	quotas     *quota.Table
-	metrics    *metrics
-	archive    *dayArchive
-	// closeRequests has capacity 1, and says that a close has begun.
-	closeRequests chan struct{}
-	// finderLimits admits the explanations of any finder, and adviceLimits its funding advice, which takes longer.
-	finderLimits, adviceLimits groupclient.ReadLimits
+	*actionService
+	*adminService
+	*controlService
+	*cycleService
+	*dayService
+	*finderService
+	*memberService
+	*queryService
+	*streamService
+	*writeService
+
+	config  Config
+	groups  *groupclient.Cluster
+	tokens  *tokenRegistry
+	members *members.Directory
+	actions *actions.Service
+	quotas  *quota.Table
+	metrics *metrics
 }
 
 // New returns a gateway, which does nothing until Serve is called.
 func New(config Config) (*Gateway, error) {
-	if _, err := newPageTokenCipher(config.TokenIssuer); err != nil {
-		return nil, fmt.Errorf("create the page token cipher: %w", err)
+	pageTokens, err := paging.NewTokenCodec(config.TokenIssuer)
+	if err != nil {
+		return nil, err
 	}
-	g := &Gateway{
-		config:  config,
-		tokens:  newTokenRegistry(config.TokenVerifier),
-		quotas:  quota.NewTable(config.GetSettings()),
-		metrics: newMetrics(config.Registerer),
-
-		finderLimits: groupclient.NewReadLimits(),
-		adviceLimits: groupclient.NewReadLimits(),
-	}
-	g.groups = groupclient.NewCluster(groupclient.Config{
+	registerer := prometheus.WrapRegistererWithPrefix("cervane_gateway_", config.Registerer)
+	hasRefundGuard := func() bool { return config.GetSettings().RefundGuard || config.FaultInjector == nil }
+	groups := groupclient.NewCluster(groupclient.Config{
 		Ledgers: config.Ledgers, Shards: config.Shards,
 		GetSettings: config.GetSettings, GetFileSettings: config.GetFileSettings,
 		ReadLedgerCount: config.ReadLedgerCount, GetLedgerClient: config.GetLedgerClient,
 	})
-	for _, ledger := range g.groups.Ledgers {
-		g.currencies = append(g.currencies, ledger.Currency)
+	g := &Gateway{
+		config:  config,
+		groups:  groups,
+		tokens:  newTokenRegistry(config.TokenVerifier),
+		members: members.NewDirectory(groups, config.Cluster.ID, config.GetSettings),
+		quotas:  quota.NewTable(config.GetSettings()),
+		metrics: newMetrics(registerer),
 	}
-	for _, shard := range g.groups.Shards {
-		g.trackers = append(g.trackers, newOutcomeTracker(g, shard))
-	}
-	g.members = newMemberDirectory(config, g.groups.Shards, g.groups.Ledgers)
-	g.archive, g.closeRequests = &dayArchive{environment: closingEnvironment{g}}, make(chan struct{}, 1)
 	g.quotas.LoadFile(config.DataDirectory, config.Logger)
+	g.actions = actions.NewService(groups, g.members, pageTokens)
+	g.actionService = g.actions
+	g.memberService = members.NewService(g.members, config.Logger)
+	g.controlService = controls.NewService(groups, g.members, g.quotas, config.GetSettings, config.Logger)
+	g.writeService = writes.NewService(groups, g.members, g.quotas, registerer)
+	g.queryService = queries.NewService(groups, pageTokens)
+	g.streamService = streams.NewService(groups, g.queryService, config.GetFileSettings)
+	g.finderService = finders.NewService(config.Finders, groups, g.queryService, config.GetSettings)
+	g.cycleService = cycles.NewService(cycles.Config{
+		Shards: config.Cluster.Settings.GetShards(), GetSettings: config.GetSettings, HasRefundGuard: hasRefundGuard,
+		Logger: config.Logger, Registerer: registerer,
+	}, groups, pageTokens)
+	g.dayService = days.NewService(days.Config{
+		Name: config.Name, SignContent: config.SignContent, Logger: config.Logger, Registerer: registerer,
+	}, groups, g.actionService, pageTokens)
+	g.adminService = admin.NewService(admin.Config{
+		Cluster: config.Cluster, GetCluster: config.GetCluster, GetSettings: config.GetSettings,
+		HasRefundGuard: hasRefundGuard, FaultInjector: config.FaultInjector, Logger: config.Logger,
+	}, groups, g.finderService)
 	return g, nil
 }
 
@@ -112,15 +150,11 @@ func (g *Gateway) runBackgroundTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { g.pollRevocations(ctx) })
 	tasks.Go(func() { g.confirmRevocationsPeriodically(ctx) })
-	tasks.Go(func() { g.advanceClosesPeriodically(ctx) })
-	tasks.Go(func() { g.members.pollMembers(ctx) })
-	tasks.Go(func() { g.renewNotesPeriodically(ctx) })
-	tasks.Go(func() { g.openAddedLedgers(ctx) })
 	tasks.Go(func() { g.recordTokensPeriodically(ctx) })
+	tasks.Go(func() { g.members.RunBackgroundTasks(ctx) })
+	tasks.Go(func() { g.TrackOutcomes(ctx) })
+	tasks.Go(func() { g.AdvanceClosesPeriodically(ctx) })
+	tasks.Go(func() { g.OpenAddedLedgers(ctx) })
 	tasks.Go(func() { g.quotas.SavePeriodically(ctx, g.config.DataDirectory, g.config.Logger) })
-	for _, tracker := range g.trackers {
-		tasks.Go(func() { tracker.followOutcomes(ctx) })
-		tasks.Go(func() { tracker.checkPeriodically(ctx) })
-	}
 	tasks.Wait()
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/grouptest"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
@@ -81,9 +82,9 @@ func startGatewayPair(t *testing.T) (context.Context, *gatewayPair) {
 	settings, err := config.NewSettings("ledger_count=1")
 	require.NoError(t, err)
 	p := &gatewayPair{issuer: issuer}
-	ledgerClient := startSingleMemberGroup(t, "ledger", ledger.New(ledger.Config{ID: 1, LedgerCount: 1}),
+	ledgerClient := grouptest.StartSingleMemberGroup(t, "ledger", ledger.New(ledger.Config{ID: 1, LedgerCount: 1}),
 		grpc.WithStreamInterceptor(p.ledgerFilter.interceptStream))
-	shard := startRegistryGroup(t, grpc.WithStreamInterceptor(p.registryFilter.interceptStream))
+	shard := grouptest.StartRegistryGroup(t, grpc.WithStreamInterceptor(p.registryFilter.interceptStream))
 	for index := range p.gateways {
 		g, err := New(Config{
 			DataDirectory: t.TempDir(), Cluster: &config.Cluster{ID: "cluster", Settings: settings},
@@ -98,7 +99,7 @@ func startGatewayPair(t *testing.T) (context.Context, *gatewayPair) {
 		}
 		// The revocationGate admits writes until the test ends.
 		g.tokens.lastAnswer.setStart(time.Now().Add(time.Hour))
-		for g.members.requireImport(ctx) != nil {
+		for g.members.RequireImport(ctx) != nil {
 			require.NoError(t, ctx.Err())
 		}
 		p.gateways[index], p.servers[index] = g, httptest.NewServer(g.newHandler())

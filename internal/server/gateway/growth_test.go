@@ -7,47 +7,20 @@ import (
 	"testing"
 
 	"github.com/cervane/cervane/client"
-	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/apitest"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-var (
-	twoGateways    = []string{"ledger_count=1", "replica_count=1", "finder_count=0", "gateway_count=2"}
-	errEndOfStream = errors.New("the test has read what it expects")
-)
-
-// addGroup adds a ledger or a shard. betweenRestarts runs when one of two gateways has restarted. It gets a client
-// of the other gateway, without retries, and f.operator uses the restarted one.
-func (f *fixture) addGroup(t *testing.T, role config.Role, betweenRestarts func(unrestarted *client.Client)) {
-	t.Helper()
-	addresses, restartCount := f.GetGatewayAddresses(), 0
-	_, err := f.AddNodes(t.Context(), cluster.Addition{
-		Role: role, StartTimeout: clustertest.WaitTimeout, NodeTimeout: clustertest.WaitTimeout,
-		OnWritten: func([]config.Node) {},
-		OnRestarted: func(id config.NodeID) {
-			if id.Role != config.RoleGateway {
-				return
-			}
-			restartCount++
-			if restartCount == 1 && betweenRestarts != nil {
-				f.operator = f.newGatewayClient(t, int(id.Member)-1)
-				betweenRestarts(f.newClient(t, func(config *client.Config) {
-					config.Addresses, config.RetryTimeout = []string{addresses[2-id.Member]}, -1
-				}))
-			}
-		},
-	})
-	requireNoError(t, err)
-}
-
 func TestGatewayReadsAnAddedLedgerBeforeItsRestart(t *testing.T) {
-	f := startFixture(t, twoGateways...)
-	f.addGroup(t, config.RoleLedger, func(unrestarted *client.Client) {
-		ctx := newTestContext(t)
-		settled := f.submitAndExpect(t, f.prepareCycle(t, "new", 5, 1, 2), pb.CycleStatus_CYCLE_STATUS_SETTLED)
-		f.applyWrites(t, newPost(2, "new-0", "open", "new-1", 7))
+	t.Parallel()
+	f := apitest.StartFixture(t, apitest.TwoGateways...)
+	f.AddGroup(t, config.RoleLedger, func(unrestarted *client.Client) {
+		ctx := apitest.NewTestContext(t)
+		settled := f.SubmitAndExpect(t, f.PrepareCycle(t, "new", 5, 1, 2), pb.CycleStatus_CYCLE_STATUS_SETTLED)
+		f.ApplyWrites(t, apitest.NewPost(2, "new-0", "open", "new-1", 7))
 
 		for _, request := range []*pb.GetCycleRequest{{SubmissionId: "new"}, {CycleId: settled.CycleId}} {
 			cycle, err := unrestarted.GetCycle(ctx, request)
@@ -81,27 +54,28 @@ func TestGatewayReadsAnAddedLedgerBeforeItsRestart(t *testing.T) {
 		err = unrestarted.FollowParticipant(ctx, &pb.StreamParticipantEventsRequest{Participant: "new-0"},
 			func(batch *pb.LedgerEventBatch) error {
 				if batch.Ledger == 2 && len(batch.Events) > 0 {
-					return errEndOfStream
+					return apitest.ErrEndOfStream
 				}
 				return nil
 			})
-		if !errors.Is(err, errEndOfStream) {
+		if !errors.Is(err, apitest.ErrEndOfStream) {
 			t.Errorf("FollowParticipant = %v, expected events of ledger 2", err)
 		}
 
 		// A client repeats these, unlike a request for a ledger that does not exist.
 		unavailable := pb.ErrorCode_ERROR_CODE_UNAVAILABLE
-		expectError(t, getError(unrestarted.Deposit(ctx, newDeposit(2, "new-0", "d", 1).GetDeposit())), unavailable)
-		expectError(t, getError(unrestarted.SubmitCycle(ctx, newSubmission("next", 5, 1, 2))), unavailable)
-		expectError(t, getError(unrestarted.Deposit(ctx, newDeposit(3, "new-0", "d", 1).GetDeposit())),
+		apitest.ExpectError(t, apitest.GetError(unrestarted.Deposit(ctx, apitest.NewDeposit(2, "new-0", "d", 1).GetDeposit())), unavailable)
+		apitest.ExpectError(t, apitest.GetError(unrestarted.SubmitCycle(ctx, apitest.NewSubmission("next", 5, 1, 2))), unavailable)
+		apitest.ExpectError(t, apitest.GetError(unrestarted.Deposit(ctx, apitest.NewDeposit(3, "new-0", "d", 1).GetDeposit())),
 			pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER)
 	})
 }
 
 func TestFollowAllCyclesIncludesAnAddedShard(t *testing.T) {
+	t.Parallel()
 	const cycleCount = 16
-	f := startFixture(t, twoGateways...)
-	ctx, follower := newTestContext(t), f.operator
+	f := apitest.StartFixture(t, apitest.TwoGateways...)
+	ctx, follower := apitest.NewTestContext(t), f.Operator
 	batches, ended := make(chan *pb.StreamCyclesResponse, 10_000), make(chan error, 1)
 	go func() {
 		ended <- follower.FollowAllCycles(ctx, func(batch *pb.StreamCyclesResponse) error {
@@ -110,18 +84,18 @@ func TestFollowAllCyclesIncludesAnAddedShard(t *testing.T) {
 		})
 	}()
 	<-batches
-	f.addGroup(t, config.RoleCoordinator, func(unrestarted *client.Client) {
+	f.AddGroup(t, config.RoleCoordinator, func(unrestarted *client.Client) {
 		for shard, expectedCode := range map[uint32]pb.ErrorCode{
 			2: pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 3: pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 		} {
 			stream, err := unrestarted.StreamCycles(ctx, &pb.StreamCyclesRequest{Shard: shard})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			stream.Receive()
-			expectError(t, stream.Err(), expectedCode)
+			apitest.ExpectError(t, stream.Err(), expectedCode)
 		}
 	})
 	for index := range cycleCount {
-		f.submitAndExpect(t, newSubmission(fmt.Sprint("unposted-", index), 5, 1, 1),
+		f.SubmitAndExpect(t, apitest.NewSubmission(fmt.Sprint("unposted-", index), 5, 1, 1),
 			pb.CycleStatus_CYCLE_STATUS_REFUSED)
 	}
 	shardsByID, addedShardCycleCount := map[string]uint32{}, 0
@@ -146,28 +120,29 @@ func TestFollowAllCyclesIncludesAnAddedShard(t *testing.T) {
 
 // The stream reopens while ledger 2 has yet to report its tip.
 func TestFollowParticipantFromTipReadsAnAddedLedgerFromGenesis(t *testing.T) {
-	f := startFixture(t, "ledger_count=2", "replica_count=1", "finder_count=0")
-	f.applyWrites(t, newDeposit(1, "alice", "before", 1))
-	restartLedger := f.killNodes("ledger/2")
+	t.Parallel()
+	f := apitest.StartFixture(t, "ledger_count=2", "replica_count=1", "finder_count=0")
+	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "before", 1))
+	restartLedger := f.KillNodes("ledger/2")
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
 	defer cancel()
 	isAdded, request := false, &pb.StreamParticipantEventsRequest{Participant: "alice", FromTip: true}
-	err := f.operator.FollowParticipant(ctx, request, func(batch *pb.LedgerEventBatch) error {
+	err := f.Operator.FollowParticipant(ctx, request, func(batch *pb.LedgerEventBatch) error {
 		if batch.Ledger == 3 && len(batch.Events) > 0 {
-			return errEndOfStream
+			return apitest.ErrEndOfStream
 		}
 		if !isAdded {
 			isAdded = true
 			// This ends the stream, whose reopening waits for this function.
-			f.killNodes("gateway")()
+			f.KillNodes("gateway")()
 			restartLedger()
 			f.RequireReady()
-			f.addGroup(t, config.RoleLedger, nil)
-			f.applyWrites(t, newDeposit(3, "alice", "after", 1))
+			f.AddGroup(t, config.RoleLedger, nil)
+			f.ApplyWrites(t, apitest.NewDeposit(3, "alice", "after", 1))
 		}
 		return nil
 	})
-	if !errors.Is(err, errEndOfStream) {
+	if !errors.Is(err, apitest.ErrEndOfStream) {
 		t.Errorf("FollowParticipant = %v, expected the deposit on ledger 3", err)
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/apitest"
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -120,9 +122,10 @@ func performOperation(
 }
 
 func TestLedgerIsLinearizableUnderFaults(t *testing.T) {
-	f := startFixture(t, "ledger_count=1", "finder_count=0", "gateway_count=2")
+	t.Parallel()
+	f := apitest.StartFixture(t, "ledger_count=1", "finder_count=0", "gateway_count=2")
 	for _, account := range historyAccounts {
-		f.applyWrites(t, newDeposit(1, account, account, initialBalance))
+		f.ApplyWrites(t, apitest.NewDeposit(1, account, account, initialBalance))
 	}
 	recorded := &history{start: time.Now()}
 	stopCtx, stopClients := context.WithCancel(t.Context())
@@ -130,7 +133,7 @@ func TestLedgerIsLinearizableUnderFaults(t *testing.T) {
 	defer clients.Wait()
 	defer stopClients()
 	for clientID := range historyClientCount {
-		c := f.newGatewayClient(t, clientID%2)
+		c := f.NewGatewayClient(t, clientID%2)
 		clients.Go(func() {
 			if err := recorded.runClient(t.Context(), stopCtx, c, clientID); err != nil {
 				t.Errorf("client %d: %v", clientID, err)
@@ -157,7 +160,7 @@ func TestLedgerIsLinearizableUnderFaults(t *testing.T) {
 	// Negative control: a final read that returns a state which the ledger has left.
 	end := int64(time.Since(recorded.start))
 	staleRead := porcupine.Operation{Input: accountOperation{}, Call: end, Return: end + 1}
-	staleRead.Output = recorded.findEarlierState(t, f.operator)
+	staleRead.Output = recorded.findEarlierState(t, f.Operator)
 	if porcupine.CheckOperations(accountModel, append(recorded.operations, staleRead)) {
 		t.Errorf("the checker accepts the stale read %v", staleRead.Output)
 	}
@@ -202,8 +205,8 @@ func (h *history) waitForWrites(t *testing.T) {
 // findEarlierState returns the output of a recorded read that differs from the present state.
 func (h *history) findEarlierState(t *testing.T, c *client.Client) accountOutput {
 	t.Helper()
-	present, err := performOperation(newTestContext(t), c, accountOperation{}, "")
-	requireNoError(t, err)
+	present, err := performOperation(apitest.NewTestContext(t), c, accountOperation{}, "")
+	require.NoError(t, err)
 	for _, operation := range h.operations {
 		if operation.Input.(accountOperation).amount == 0 && operation.Output != present {
 			return operation.Output.(accountOutput)

@@ -10,6 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/gateway/members"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/registry"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -18,35 +19,35 @@ import (
 
 // removalPropagationDelay is for the gateways of release 0.3.0, whose writes a ledger does not check against its
 // removals. It lets them poll the registry or a ledger, and their earlier writes commit.
-const removalPropagationDelay = 3 * memberPollInterval
+const removalPropagationDelay = 3 * members.MemberPollInterval
 
-// removalTimeout bounds the steps of a removal. Each call of the registry also has registryTimeout.
+// removalTimeout bounds the steps of a removal. Each call of the registry also has RegistryTimeout.
 const removalTimeout = time.Minute
 
 // RemoveMember implements ClearingService. The member's empty accounts and its history stay.
 func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequest) (*pb.RemoveMemberResponse, error) {
 	name := request.Participant
-	callKey, keyError := buildCallKey("RemoveMember", request.RequestId, name)
+	callKey, keyError := members.BuildCallKey("RemoveMember", request.RequestId, name)
 	if err := apierror.GetFirst(swap.ValidateParticipant("participant", name), keyError); err != nil {
 		return nil, err
 	}
 	// This read comes first, because the client may repeat the call elsewhere and add the name again during any wait.
-	totals, err := g.members.readCallState(ctx, callKey)
+	totals, err := g.members.ReadCallState(ctx, callKey)
 	if err != nil {
 		return nil, err
 	}
 	if totals.IsCallFinished {
 		return &pb.RemoveMemberResponse{Duplicate: true}, nil
 	}
-	matches, err := g.members.matchNames(ctx, []string{name}, nil)
+	matches, err := g.members.MatchNames(ctx, []string{name}, nil)
 	if err != nil {
 		return nil, err
 	}
 	// An earlier call may have failed after its first step.
-	wasRemoved := matches[name].isRemoved
+	wasRemoved := matches[name].IsRemoved
 	if !wasRemoved {
-		if lookalike := matches[name].member; lookalike != name {
-			return nil, g.members.explainNonMember(memberReference{field: "participant", name: name}, memberMatch{member: lookalike})
+		if lookalike := matches[name].Member; lookalike != name {
+			return nil, g.members.ExplainNonMember(members.Reference{Field: "participant", Name: name}, members.Match{Member: lookalike})
 		}
 		if err := g.checkUnused(ctx, name); err != nil {
 			return nil, err
@@ -68,7 +69,7 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 		err = g.checkUnused(ctx, name)
 	}
 	if err != nil && removalSequence != 0 && (!wasRemoved || !err.Retryable) {
-		registryError := g.members.undoRemoval(ctx, name, removalSequence)
+		registryError := g.members.UndoRemoval(ctx, name, removalSequence)
 		if registryError == nil && !err.Retryable {
 			return nil, err
 		}
@@ -76,16 +77,16 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 	}
 	if err == nil {
 		// These steps cannot be undone, so they come last.
-		g.members.confirmRemoval(ctx, name, removalSequence)
+		g.members.ConfirmRemoval(ctx, name, removalSequence)
 		err = g.revokeRemovedMember(ctx, name, callKey, earlierTokens)
 	}
 	if err == nil {
-		err = g.members.finishMemberCall(ctx, registry.CallSubject{CallKey: callKey, Kind: registry.RemoveMemberKind, Name: name})
+		err = g.members.FinishMemberCall(ctx, registry.CallSubject{CallKey: callKey, Kind: registry.RemoveMemberKind, Name: name})
 	}
 	if err != nil {
 		return nil, pb.NewError(apierror.Unavailable, "the removal may be incomplete: %s", err.Message)
 	}
-	g.logAction(ctx, "member removed", "participant", name)
+	access.LogAction(ctx, g.config.Logger, "member removed", "participant", name)
 	return &pb.RemoveMemberResponse{}, nil
 }
 
@@ -120,11 +121,11 @@ func (g *Gateway) revokeRemovedMember(ctx context.Context, name, callKey string,
 
 // isRemovalPending reports whether name is still removed and no attempt has finished the call with callKey.
 func (g *Gateway) isRemovalPending(ctx context.Context, name, callKey string) (bool, *pb.Error) {
-	matches, err := g.members.matchNames(ctx, []string{name}, nil)
-	if isRemoved := matches[name].isRemoved; !isRemoved || callKey == "" {
+	matches, err := g.members.MatchNames(ctx, []string{name}, nil)
+	if isRemoved := matches[name].IsRemoved; !isRemoved || callKey == "" {
 		return isRemoved, err
 	}
-	state, err := g.members.readCallState(ctx, callKey)
+	state, err := g.members.ReadCallState(ctx, callKey)
 	return err == nil && !state.IsCallFinished, err
 }
 
@@ -143,11 +144,11 @@ func (g *Gateway) publishRemoval(
 		Kind: &pb.RegistryCommand_RemoveMember{RemoveMember: name}, Action: access.NewActionTemplate(ctx),
 		KnownRemovalSequence: &knownSequence, CallKey: callKey,
 	}
-	result, err := g.members.executeCommand(ctx, command)
+	result, err := g.members.ExecuteCommand(ctx, command)
 	if err != nil || result.IsCallFinished {
 		return 0, err
 	}
-	g.members.cache.addRemoval(name, result.RemovalSequence)
+	g.members.Cache.AddRemoval(name, result.RemovalSequence)
 	// It never expires, because the ledgers keep the member's accounts.
 	revocation := &pb.RevokedToken{
 		TokenId:     fmt.Sprintf("%s/removal/%d", getMemberRevocationID(name), result.RemovalSequence),

@@ -16,8 +16,10 @@ import (
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/lab/grouptest"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/gateway/queries"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -27,7 +29,7 @@ const statusResponseDelay = 100 * time.Millisecond
 
 // partitionedLedger is a connection to a ledger with one account. It delivers no response before partition.endsAt.
 type partitionedLedger struct {
-	slowLink
+	grouptest.SlowLink
 	partition atomic.Pointer[ledgerPartition]
 }
 
@@ -40,7 +42,7 @@ type ledgerPartition struct {
 func (l *partitionedLedger) NewStream(
 	ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
-	stream, err := l.slowLink.NewStream(ctx, description, method, options...)
+	stream, err := l.SlowLink.NewStream(ctx, description, method, options...)
 	return &partitionedStream{ClientStream: stream, ledger: l, ctx: ctx}, err
 }
 
@@ -76,7 +78,7 @@ func (s *partitionedStream) RecvMsg(message any) error {
 // serveGetAccount passes one request with token through g's authentication and interceptor.
 func serveGetAccount(ctx context.Context, g *Gateway, token string) *httptest.ResponseRecorder {
 	const procedure = "/cervane.v1.ClearingService/GetAccount"
-	handler := connect.NewUnaryHandlerSimple(procedure, g.GetAccount,
+	handler := connect.NewUnaryHandlerSimple(procedure, queries.NewService(g.groups, nil).GetAccount,
 		connect.WithInterceptors(resultInterceptor{metrics: g.metrics, tokens: g.tokens}))
 	body := strings.NewReader(`{"ledger": 1, "participant": "alice"}`)
 	request, response := httptest.NewRequestWithContext(ctx, http.MethodPost, procedure, body), httptest.NewRecorder()
@@ -123,7 +125,7 @@ func TestRevokedTokenReadsNothingWhenAPartitionEnds(t *testing.T) {
 }
 
 func TestReadsAreAnsweredWithARoundTripAboveTheRevocationDelay(t *testing.T) {
-	link := slowLink{roundTrip: groupclient.QueryTimeout - time.Second}
+	link := grouptest.SlowLink{RoundTrip: groupclient.QueryTimeout - time.Second}
 	require.NoError(t, runOnSlowLink(t, link, func(ctx context.Context, g *Gateway) *pb.Error {
 		ctx = access.WithCaller(ctx, &access.Caller{RecheckRead: g.recheckRead})
 		_, err := g.groups.Ledgers[0].ExecuteQuery(ctx, groupclient.NewAccountsQuery(&pb.AccountsQuery{Participant: "alice"}))

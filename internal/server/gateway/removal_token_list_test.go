@@ -38,7 +38,7 @@ func TestRemovalWithoutTheTokenListIsUnavailable(t *testing.T) {
 				var query pb.RegistryQuery
 				// The first byte marks a request of the registry.
 				return query.UnmarshalVT(payload[1:]) == nil && query.GetTokens() != nil &&
-					p.gateways[0].members.cache.hasRemoval("alice") == failsAfterRemoval
+					p.gateways[0].members.Cache.HasRemoval("alice") == failsAfterRemoval
 			}))
 			_, err := p.operators[0].RemoveMember(ctx, request)
 			expectCode(t, err, connect.CodeUnavailable)
@@ -68,7 +68,7 @@ func TestAdditionDuringRemovalKeepsNoEarlierTokenOfFastClock(t *testing.T) {
 	p.ledgerFilter.isBlocked.Store(new(func(payload []byte) bool {
 		var query pb.LedgerQuery
 		if query.UnmarshalVT(payload) == nil && query.GetPositions() != nil &&
-			p.gateways[0].members.cache.hasRemoval("alice") {
+			p.gateways[0].members.Cache.HasRemoval("alice") {
 			issueLaterToken()
 		}
 		return false

@@ -13,8 +13,10 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/grouptest"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/gateway/members"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
 )
@@ -120,14 +122,14 @@ func TestCutoffNeedsAnEarlierObservationOfOneOfItsLedgers(t *testing.T) {
 }
 
 // slowRegistryLink is a slowLink whose answers are an empty pb.RegistryResult.
-type slowRegistryLink struct{ slowLink }
+type slowRegistryLink struct{ grouptest.SlowLink }
 
 type slowRegistryStream struct{ grpc.ClientStream }
 
 func (l slowRegistryLink) NewStream(
 	ctx context.Context, description *grpc.StreamDesc, method string, _ ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
-	stream, err := l.slowLink.NewStream(ctx, description, method)
+	stream, err := l.SlowLink.NewStream(ctx, description, method)
 	return slowRegistryStream{stream}, err
 }
 
@@ -140,9 +142,9 @@ func (s slowRegistryStream) RecvMsg(message any) error {
 }
 
 func TestMemberRevocationReadsTheTokenListOverASlowLink(t *testing.T) {
-	link := slowRegistryLink{slowLink{roundTrip: registryTimeout - 100*time.Millisecond}}
+	link := slowRegistryLink{grouptest.SlowLink{RoundTrip: members.RegistryTimeout - 100*time.Millisecond}}
 	require.NoError(t, runOnSlowLink(t, link, func(ctx context.Context, g *Gateway) *pb.Error {
-		g.members = &memberDirectory{host: &g.groups.Ledgers[0].Group}
+		g.members = &members.Directory{Host: &g.groups.Ledgers[0].Group}
 		ctx = access.WithCaller(ctx, &access.Caller{Claims: auth.Claims{Scope: auth.ScopeOperator}})
 		if _, isListed := g.buildRevocations(ctx, getMemberRevocationID("alice"), "alice", tokenListTimeout); !isListed {
 			return newUnlistedTokensError("alice")

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,6 +9,7 @@ import (
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/gateway/members"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -33,7 +33,7 @@ func TestRemovalThatIsDelayedInItsTokenListEndsNoLaterToken(t *testing.T) {
 			release := sync.OnceFunc(func() { close(released) })
 			defer release()
 			p.registryFilter.isBlocked.Store(new(func(payload []byte) bool {
-				if decodeTokensQuery(payload) != nil && p.gateways[0].members.cache.hasRemoval("alice") {
+				if decodeTokensQuery(payload) != nil && p.gateways[0].members.Cache.HasRemoval("alice") {
 					wait.NotifyWaiter(blocked)
 					<-released
 				}
@@ -50,10 +50,10 @@ func TestRemovalThatIsDelayedInItsTokenListEndsNoLaterToken(t *testing.T) {
 			}
 			// These are the last step of another attempt, or an addition.
 			g := p.gateways[1]
-			if callKey, _ := buildCallKey("RemoveMember", requestID, "alice"); callKey == "" {
+			if callKey, _ := members.BuildCallKey("RemoveMember", requestID, "alice"); callKey == "" {
 				_, err := p.operators[1].AddMember(ctx, &pb.AddMemberRequest{Participant: "alice"})
 				require.NoError(t, err)
-			} else if err := g.members.finishCall(ctx, callKey); err != nil {
+			} else if err := g.members.FinishCall(ctx, callKey); err != nil {
 				t.Fatal(err)
 			}
 			claims := newPostdatedClaims("later")
@@ -106,27 +106,7 @@ func TestUncheckedRevocationOnlyQueuesItsAction(t *testing.T) {
 		if actionCount != expectedCount {
 			t.Errorf("action_count=%d, expected %d", actionCount, expectedCount)
 		}
-		p.gateways[0].flushActions(ctx)
-	}
-}
-
-func TestTokenIsObservedWhileTheRegistryLoopIsBlocked(t *testing.T) {
-	t.Parallel()
-	ctx, p := startGatewayPair(t)
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	g := p.gateways[0]
-	// The loop blocks in flushActions, after it has read the first token.
-	g.actions.mutex.Lock()
-	defer g.actions.mutex.Unlock()
-	tasks.Go(func() { g.recordTokensPeriodically(ctx) })
-	for _, tokenID := range []string{"first", "second"} {
-		g.tokens.noteToken(newPostdatedClaims(tokenID))
-		for g.tokens.attachObservations([]*pb.TokenRecord{{TokenId: tokenID}})[0].Observation == nil {
-			require.NoError(t, wait.SleepFor(ctx, 10*time.Millisecond))
-		}
+		p.gateways[0].actions.FlushActions(ctx)
 	}
 }
 

@@ -32,7 +32,7 @@ func (g *Gateway) revokeProvisionally(
 	if !g.tokens.addProvisionalRequest(request) {
 		return errRevocationsUnknown
 	}
-	g.logAction(ctx, "token revoked provisionally", "revocation_id", revocations[0].TokenId, "participant", participant)
+	access.LogAction(ctx, g.config.Logger, "token revoked provisionally", "revocation_id", revocations[0].TokenId, "participant", participant)
 	return pb.NewError(apierror.Unavailable, "only this gateway has the revocation: %s", errRevocationsUnknown.Message)
 }
 

@@ -63,3 +63,25 @@ func (g *Gateway) readSharedRevocations(ctx context.Context, ledger *groupclient
 		return false
 	}
 }
+
+// callSession implements access.Session.
+type callSession struct {
+	gateway *Gateway
+	gate    revocationGate
+	backlog checkedBacklog
+}
+
+func (s *callSession) AdmitWrites(ctx context.Context) *pb.Error { return s.gate.admitWrites(ctx) }
+
+func (s *callSession) GetRevocationSequence(ledger uint32) uint64 {
+	return s.gateway.tokens.ledgers[ledger-1].revocationSequence.Load()
+}
+
+// RecheckRecord lets one read of the revocations cover many records.
+func (s *callSession) RecheckRecord(ctx context.Context, number uint32, cursor uint64) *pb.Error {
+	ledger, err := s.gateway.groups.GetLedger(number)
+	if err != nil || s.backlog.containsCursor(cursor) {
+		return err
+	}
+	return s.gateway.recheckBacklogReader(ctx, ledger, groupclient.MaxLongReadDuration, &s.backlog)
+}

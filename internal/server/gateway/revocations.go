@@ -173,13 +173,13 @@ func (r *tokenRegistry) finishRefresh() {
 func (g *Gateway) addRevocations(ledger uint32, revocations ...*pb.RevokedToken) {
 	for _, revocation := range revocations {
 		if revocation.RemovedMember != "" {
-			g.members.cache.addRemoval(revocation.RemovedMember, revocation.RemovalSequence)
+			g.members.Cache.AddRemoval(revocation.RemovedMember, revocation.RemovalSequence)
 		}
 	}
 	retainedFromMS := time.Now().Add(-g.config.GetSettings().HistoryRetention).UnixMilli()
 	for _, revocation := range g.tokens.addRevocations(ledger, revocations...) {
 		if revocation.Action.GetTimeMs() >= max(retainedFromMS, 1) {
-			g.actions.addBatch(buildRevocationBatch(revocation))
+			g.actions.AddBatch(buildRevocationBatch(revocation))
 		}
 		if cutoff, isCutoff := parseRevocationCutoff(revocation); isCutoff {
 			g.tokens.addCutoff(cutoff)
@@ -277,7 +277,7 @@ func (g *Gateway) readRevocations(ctx context.Context, ledger *groupclient.Ledge
 	for {
 		readSequence := g.tokens.ledgers[ledger.Number-1].revocationSequence.Load()
 		pageCtx, cancel := context.WithTimeout(ctx, timeout)
-		// executeQuery would call RecheckReader, and so this function.
+		// ExecuteQuery would call RecheckReader, and so this function.
 		result := &pb.LedgerQueryResult{}
 		err := ledger.RunLimitedQuery(pageCtx, pageCtx, groupclient.NewStatusQuery(readSequence), result)
 		cancel()

@@ -128,7 +128,7 @@ func (g *Gateway) newAnonymousHandler(options connect.HandlerOption) http.Handle
 func (g *Gateway) CheckReadiness() error {
 	select {
 	case <-g.tokens.loaded:
-		return cmp.Or(g.config.CheckSettings(), g.members.checkStarted())
+		return cmp.Or(g.config.CheckSettings(), g.members.CheckStarted())
 	default:
 		return errRevocationsUnknown
 	}

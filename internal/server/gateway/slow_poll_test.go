@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cervane/cervane/internal/lab/grouptest"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -21,7 +22,7 @@ func TestRevocationsAreLoadedWithARoundTripAboveTheProbeTimeout(t *testing.T) {
 		}
 	}
 	for _, roundTrip := range []time.Duration{1100 * time.Millisecond, 2400 * time.Millisecond} {
-		if err := runOnSlowLink(t, slowLink{roundTrip: roundTrip}, waitUntilLoaded); err != nil {
+		if err := runOnSlowLink(t, grouptest.SlowLink{RoundTrip: roundTrip}, waitUntilLoaded); err != nil {
 			t.Errorf("a new gateway with round_trip=%s has error=%v, expected none", roundTrip, err)
 		}
 	}

@@ -12,7 +12,9 @@ import (
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/grouptest"
 	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/gateway/paging"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -49,7 +51,7 @@ func TestPollStaysRecentWithARoundTripAboveTheProbeTimeout(t *testing.T) {
 		return nil
 	}
 	for _, roundTrip := range []time.Duration{1100 * time.Millisecond, 1400 * time.Millisecond, 1900 * time.Millisecond} {
-		if runOnSlowLink(t, slowLink{roundTrip: roundTrip}, checkPollAge) != nil {
+		if runOnSlowLink(t, grouptest.SlowLink{RoundTrip: roundTrip}, checkPollAge) != nil {
 			t.Errorf("isRecent returned false with round_trip=%s, expected true", roundTrip)
 		}
 	}
@@ -57,7 +59,7 @@ func TestPollStaysRecentWithARoundTripAboveTheProbeTimeout(t *testing.T) {
 
 // queryCountingLink counts the queries of a slowLink.
 type queryCountingLink struct {
-	slowLink
+	grouptest.SlowLink
 	queryCount atomic.Int64
 }
 
@@ -67,20 +69,20 @@ func (l *queryCountingLink) NewStream(
 	if description.StreamName == "Query" {
 		l.queryCount.Add(1)
 	}
-	return l.slowLink.NewStream(ctx, description, method, options...)
+	return l.SlowLink.NewStream(ctx, description, method, options...)
 }
 
 func TestConcurrentListsShareOneRecheckWithItsOwnTimeout(t *testing.T) {
-	link := &queryCountingLink{slowLink: slowLink{roundTrip: groupclient.QueryTimeout - time.Second}}
+	link := &queryCountingLink{SlowLink: grouptest.SlowLink{RoundTrip: groupclient.QueryTimeout - time.Second}}
 	require.NoError(t, runOnSlowLink(t, link, func(ctx context.Context, g *Gateway) *pb.Error {
 		ctx = access.WithCaller(ctx, &access.Caller{RecheckRead: g.recheckRead})
-		sources := newLedgerSources(g.groups.Ledgers,
+		sources := paging.NewLedgerSources(g.groups.Ledgers,
 			func([]byte) *pb.LedgerQuery {
 				return groupclient.NewAccountsQuery(&pb.AccountsQuery{Participant: "alice"})
 			},
 			(*pb.LedgerQueryResult).GetAccounts)
-		return apierror.GetFirst(concurrent.MapItems(make([]pagePosition, groupclient.MaxConcurrentLookups), func(start pagePosition) *pb.Error {
-			_, err := readPage(ctx, sources, start, 1, false)
+		return apierror.GetFirst(concurrent.MapItems(make([]paging.Position, groupclient.MaxConcurrentLookups), func(start paging.Position) *pb.Error {
+			_, err := paging.ReadPage(ctx, sources, start, 1, false)
 			return err
 		})...)
 	}))
@@ -90,7 +92,7 @@ func TestConcurrentListsShareOneRecheckWithItsOwnTimeout(t *testing.T) {
 }
 
 func TestRecheckNeedsNoSlotAndJoinsNoOldRead(t *testing.T) {
-	link := slowLink{roundTrip: groupclient.QueryTimeout - time.Second}
+	link := grouptest.SlowLink{RoundTrip: groupclient.QueryTimeout - time.Second}
 	require.NoError(t, runOnSlowLink(t, link, func(ctx context.Context, g *Gateway) *pb.Error {
 		ctx, ledger := access.WithCaller(ctx, &access.Caller{RecheckRead: g.recheckRead}), g.groups.Ledgers[0]
 		for range groupclient.MaxConcurrentLookups {
@@ -102,8 +104,8 @@ func TestRecheckNeedsNoSlotAndJoinsNoOldRead(t *testing.T) {
 			time.Sleep(delay)
 			startedAt := time.Now()
 			err := ledger.RecheckReader(ctx, groupclient.QueryTimeout)
-			if duration := time.Since(startedAt); duration < link.roundTrip {
-				return pb.NewError(apierror.Internal, "recheckReader has duration=%s, expected %s", duration, link.roundTrip)
+			if duration := time.Since(startedAt); duration < link.RoundTrip {
+				return pb.NewError(apierror.Internal, "recheckReader has duration=%s, expected %s", duration, link.RoundTrip)
 			}
 			return err
 		})...)
@@ -128,7 +130,7 @@ func TestRemovalWaitsForATokenListAboveTheProbeTimeout(t *testing.T) {
 }
 
 func TestCheckedBacklogExpiresAfterTheRevocationDelay(t *testing.T) {
-	require.NoError(t, runOnSlowLink(t, slowLink{}, func(ctx context.Context, g *Gateway) *pb.Error {
+	require.NoError(t, runOnSlowLink(t, grouptest.SlowLink{}, func(ctx context.Context, g *Gateway) *pb.Error {
 		ctx = access.WithCaller(ctx, &access.Caller{RecheckRead: g.recheckRead})
 		var backlog checkedBacklog
 		err := g.recheckBacklogReader(ctx, g.groups.Ledgers[0], groupclient.QueryTimeout, &backlog)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/grouptest"
 	"github.com/cervane/cervane/internal/replication/replica"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -17,7 +18,7 @@ import (
 // expiringLedger is a connection to a mock ledger on which alice receives a payment of 1 at each time_ms from 1 to 4.
 // A page has two entries. The first query of obligations advances horizonMS to nextHorizonMS.
 type expiringLedger struct {
-	slowLink
+	grouptest.SlowLink
 	horizonMS, nextHorizonMS int64
 	// unknownID is an obligation that no query returns, although its entry is retained.
 	unknownID string
@@ -26,7 +27,7 @@ type expiringLedger struct {
 func (l *expiringLedger) NewStream(
 	ctx context.Context, _ *grpc.StreamDesc, _ string, _ ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
-	return &expiringStream{slowStream: slowStream{ctx: ctx}, ledger: l}, nil
+	return &expiringStream{SlowStream: grouptest.SlowStream{Ctx: ctx}, ledger: l}, nil
 }
 
 func (l *expiringLedger) answerQuery(query *pb.LedgerQuery) *pb.LedgerQueryResult {
@@ -61,7 +62,7 @@ func (l *expiringLedger) answerQuery(query *pb.LedgerQuery) *pb.LedgerQueryResul
 }
 
 type expiringStream struct {
-	slowStream
+	grouptest.SlowStream
 	ledger *expiringLedger
 	query  pb.LedgerQuery
 }
@@ -74,7 +75,7 @@ func (s *expiringStream) SendMsg(message any) error {
 }
 
 func (s *expiringStream) RecvMsg(message any) error {
-	err := s.slowStream.RecvMsg(message)
+	err := s.SlowStream.RecvMsg(message)
 	if chunk, isChunk := message.(*pb.GroupChunk); isChunk && err == nil {
 		chunk.Data = pb.Encode(s.ledger.answerQuery(&s.query))
 	}

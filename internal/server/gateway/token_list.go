@@ -10,6 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/gateway/members"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -56,10 +57,10 @@ func convertTokenRecord(record *pb.TokenRecord) auth.Claims {
 // recordIssue lists a new token and the caller's action. Until then, the token must not leave the gateway.
 func (g *Gateway) recordIssue(ctx context.Context, claims auth.Claims) *pb.Error {
 	observed := g.observeTokens([]*pb.TokenRecord{buildTokenRecord(claims)})
-	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, members.RegistryTimeout)
 	defer cancel()
 	records := &pb.TokenRecords{Tokens: observed, SentAtMs: time.Now().UnixMilli()}
-	_, err := g.members.executeCommand(ctx, &pb.RegistryCommand{
+	_, err := g.members.ExecuteCommand(ctx, &pb.RegistryCommand{
 		Kind: &pb.RegistryCommand_RecordTokens{RecordTokens: records}, Action: access.NewActionTemplate(ctx),
 	})
 	return err
@@ -68,12 +69,12 @@ func (g *Gateway) recordIssue(ctx context.Context, claims auth.Claims) *pb.Error
 // recordTokens sends the noted tokens to the registry. They stay noted until it has answered.
 func (g *Gateway) recordTokens(ctx context.Context) *pb.Error {
 	records := g.observeTokens(g.tokens.listUnrecorded())
-	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, members.RegistryTimeout)
 	defer cancel()
 	for batch := range slices.Chunk(records, maxRecordedTokens) {
 		sent := &pb.TokenRecords{Tokens: batch, SentAtMs: time.Now().UnixMilli()}
 		kind := &pb.RegistryCommand_RecordTokens{RecordTokens: sent}
-		if _, err := g.members.executeCommand(ctx, &pb.RegistryCommand{Kind: kind}); err != nil {
+		if _, err := g.members.ExecuteCommand(ctx, &pb.RegistryCommand{Kind: kind}); err != nil {
 			return err
 		}
 		g.tokens.mutex.Lock()
@@ -99,22 +100,22 @@ func (g *Gateway) recordTokensPeriodically(ctx context.Context) {
 	for wait.SleepUnlessDone(ctx, revocationPollInterval) {
 		// The next turn repeats what failed.
 		_ = g.recordTokens(ctx)
-		g.flushActions(ctx)
+		g.actions.FlushActions(ctx)
 		g.completeRevocations(ctx)
 	}
 }
 
 // findTokens includes every token that this gateway has seen.
 func (g *Gateway) findTokens(ctx context.Context, query *pb.TokensQuery) ([]*pb.TokenRecord, *pb.Error) {
-	release, admissionError := g.members.host.Limits.AdmitQuery(ctx, query)
+	release, admissionError := g.members.Host.Limits.AdmitQuery(ctx, query)
 	if admissionError != nil {
-		return nil, g.members.host.ConvertError(admissionError)
+		return nil, g.members.Host.ConvertError(admissionError)
 	}
 	defer release()
 	if err := g.recordTokens(ctx); err != nil {
 		return nil, err
 	}
-	result, err := g.members.executeQuery(ctx, &pb.RegistryQuery{Kind: &pb.RegistryQuery_Tokens{Tokens: query}})
+	result, err := g.members.ExecuteQuery(ctx, &pb.RegistryQuery{Kind: &pb.RegistryQuery_Tokens{Tokens: query}})
 	return result.GetTokens(), err
 }
 

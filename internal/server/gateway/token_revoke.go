@@ -5,22 +5,25 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/concurrent"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/gateway/members"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// tokenListTimeout lets both requests of findTokens use their registryTimeout.
-const tokenListTimeout = 2 * registryTimeout
+// tokenListTimeout lets both requests of findTokens use their RegistryTimeout.
+const tokenListTimeout = 2 * members.RegistryTimeout
 
 // RevokeToken implements ClearingService.
 func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenRequest) (*pb.RevokeTokenResponse, error) {
-	callKey, keyError := buildCallKey("RevokeToken", request.RequestId, request.Participant)
+	callKey, keyError := members.BuildCallKey("RevokeToken", request.RequestId, request.Participant)
 	if keyError != nil {
 		return nil, keyError
 	}
@@ -45,7 +48,7 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 	}
 	if finishedCallID != "" && isListed {
 		// After a restore, the registry has the key. A failed read must not prevent a revocation.
-		if state, _ := g.members.readCallState(ctx, callKey); state.GetIsCallFinished() {
+		if state, _ := g.members.ReadCallState(ctx, callKey); state.GetIsCallFinished() {
 			return &pb.RevokeTokenResponse{Duplicate: true}, nil
 		}
 	}
@@ -74,13 +77,13 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 		}
 	}
 	response.Unchecked = lookupError != nil || !isListed
-	// Another registryTimeout could exceed the client's deadline.
+	// Another RegistryTimeout could exceed the client's deadline.
 	if !response.Unchecked {
 		g.sendRevocationAction(ctx, revocations[0])
 	}
 	if request.Participant != "" {
 		if err := g.storeCutoff(revocations[0], finishedCallID, response.UnreachableLedgers); err != nil {
-			return nil, newUnfinishedCallError(err)
+			return nil, members.NewUnfinishedCallError(err)
 		}
 	}
 	if lookupError != nil && !auth.HasTokenIDChecksum(revokedID) {
@@ -91,7 +94,7 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 	if finishedCallID != "" {
 		finishedCall := &pb.RevokedToken{TokenId: finishedCallID, ExpiresAtMs: revocations[0].ExpiresAtMs}
 		if err := g.storeOnReachableLedgers(finishedCall, response.UnreachableLedgers); err != nil {
-			return nil, newUnfinishedCallError(err)
+			return nil, members.NewUnfinishedCallError(err)
 		}
 	}
 	return response, nil
@@ -145,7 +148,7 @@ func (g *Gateway) revokeTokens(
 			response.UnreachableLedgers = append(response.UnreachableLedgers, g.groups.Ledgers[index].Number)
 		}
 	}
-	g.logAction(ctx, "token revoked", "token_id", response.TokenId, "participant", participant)
+	access.LogAction(ctx, g.config.Logger, "token revoked", "token_id", response.TokenId, "participant", participant)
 	if len(response.UnreachableLedgers) == len(g.groups.Ledgers) {
 		return nil, pb.NewError(apierror.Unavailable,
 			"only this gateway is known to have the revocation: %s", errs[0].Message)
@@ -156,7 +159,7 @@ func (g *Gateway) revokeTokens(
 // sendRevocationAction may fail or be omitted, because each gateway that has revocation also queues its action.
 func (g *Gateway) sendRevocationAction(ctx context.Context, revocation *pb.RevokedToken) {
 	if revocation.Action != nil {
-		_ = g.sendActions(context.WithoutCancel(ctx), buildRevocationBatch(revocation))
+		_ = g.actions.SendActions(context.WithoutCancel(ctx), buildRevocationBatch(revocation))
 	}
 }
 
@@ -255,8 +258,48 @@ func (g *Gateway) findRevokedID(ctx context.Context, request *pb.RevokeTokenRequ
 		if err := swap.ValidateParticipant("participant", given); err != nil {
 			return "", err
 		}
-		reference := memberReference{field: "participant", name: given}
-		return getMemberRevocationID(given), g.members.resolveMember(ctx, reference)
+		reference := members.Reference{Field: "participant", Name: given}
+		return getMemberRevocationID(given), g.members.ResolveMember(ctx, reference)
 	}
 	return "", pb.NewError(apierror.InvalidArgument, "expected exactly one of token, token_id and participant")
+}
+
+// buildRevocationBatch gives the same result on every gateway, so the registry lists the action once.
+func buildRevocationBatch(revocation *pb.RevokedToken) *pb.ActionBatch {
+	return &pb.ActionBatch{
+		BatchId: xxhash.Sum64String(revocation.TokenId), Actions: []*pb.OperatorAction{revocation.Action},
+	}
+}
+
+// getFinishedCallID names the entry for callKey among the ledgers' revocations, or is empty if callKey is.
+// No token has such an ID.
+func getFinishedCallID(callKey string) string {
+	if callKey == "" {
+		return ""
+	}
+	return "call/" + callKey
+}
+
+// repeatFinishedRevocation answers a finished call. It stores the present revocation of participant again.
+// isListed is false if the registry has not answered this attempt, which then does not wait for it again.
+func (g *Gateway) repeatFinishedRevocation(
+	ctx context.Context, participant string, isListed bool,
+) (*pb.RevokeTokenResponse, error) {
+	revocation := g.tokens.getRevocation(getMemberRevocationID(participant))
+	if revocation == nil {
+		// The entries are copied between the ledgers in any order.
+		return nil, errRevocationsUnknown
+	}
+	response, err := g.revokeTokens(ctx, []*pb.RevokedToken{revocation}, participant)
+	if err != nil {
+		return nil, err
+	}
+	if isListed {
+		g.sendRevocationAction(ctx, revocation)
+	}
+	response.Duplicate = true
+	response.Unchecked = !isListed && slices.ContainsFunc(g.tokens.listCutoffs(), func(cutoff revocationCutoff) bool {
+		return cutoff.memberRevocationID == revocation.TokenId
+	})
+	return response, nil
 }

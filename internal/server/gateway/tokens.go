@@ -8,6 +8,7 @@ import (
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/gateway/members"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -71,8 +72,8 @@ func (g *Gateway) IssueToken(ctx context.Context, request *pb.IssueTokenRequest)
 		if err := g.refreshRevocations(ctx); err != nil {
 			return nil, err
 		}
-		reference := memberReference{field: "subject", name: request.Subject, mayRegister: true}
-		if err := g.members.resolveMember(ctx, reference); err != nil {
+		reference := members.Reference{Field: "subject", Name: request.Subject, MayRegister: true}
+		if err := g.members.ResolveMember(ctx, reference); err != nil {
 			return nil, err
 		}
 		// The clock that dated the member's last revocation may have been ahead of this one.
@@ -86,7 +87,7 @@ func (g *Gateway) IssueToken(ctx context.Context, request *pb.IssueTokenRequest)
 	if err := g.recordIssue(ctx, claims); err != nil {
 		return nil, err
 	}
-	g.logAction(ctx, "token issued", "token_id", claims.TokenID, "scope", scope, "subject", claims.Subject)
+	access.LogAction(ctx, g.config.Logger, "token issued", "token_id", claims.TokenID, "scope", scope, "subject", claims.Subject)
 	return &pb.IssueTokenResponse{Token: token, Identity: describeClaims(claims)}, nil
 }
 

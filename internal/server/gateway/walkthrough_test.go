@@ -6,24 +6,28 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/apitest"
 )
 
 // TestCurlWalkthrough runs the "bash" blocks of the manual, and checks that the
 // output contains each "# => TEXT" of those blocks, in order.
 func TestCurlWalkthrough(t *testing.T) {
+	t.Parallel()
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("curl is not installed")
 	}
 	manual, err := os.ReadFile("../../../docs/reference/api.md")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var script strings.Builder
 	for _, block := range regexp.MustCompile("(?s)```bash\n(.*?)```").FindAllSubmatch(manual, -1) {
 		script.Write(block[1])
 	}
-	f := startFixture(t, "replica_count=1")
+	f := apitest.StartFixture(t, "replica_count=1")
 	config, err := f.NewClientConfig()
-	requireNoError(t, err)
-	command := exec.CommandContext(newTestContext(t), "bash", "-euc", script.String())
+	require.NoError(t, err)
+	command := exec.CommandContext(apitest.NewTestContext(t), "bash", "-euc", script.String())
 	command.Env = append(os.Environ(), "no_proxy=*",
 		"CERVANE_ADDRESS="+config.Addresses[0], "CERVANE_CA_FILE="+config.CAFile, "OPERATOR="+config.Token,
 		"ALICE="+f.IssueParticipantToken("alice"), "BOB="+f.IssueParticipantToken("bob"))

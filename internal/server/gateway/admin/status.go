@@ -1,0 +1,95 @@
+package admin
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/groupclient"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// GetNetwork implements ClearingService.
+func (s *Service) GetNetwork(context.Context, *pb.GetNetworkRequest) (*pb.Network, error) {
+	settings := s.config.GetSettings()
+	network := &pb.Network{
+		ShardCount:     uint32(len(s.groups.Shards)),
+		FirstTimeoutMs: settings.FirstTimeout.Milliseconds(),
+		MinStaggerMs:   settings.Stagger.Milliseconds(),
+		RefundGuard:    s.config.HasRefundGuard(),
+		RetentionMs:    settings.HistoryRetention.Milliseconds(),
+		FaultInjection: s.config.FaultInjector != nil,
+	}
+	for _, ledger := range s.groups.ListLedgers() {
+		network.Ledgers = append(network.Ledgers, s.groups.DescribeLedger(ledger))
+	}
+	return network, nil
+}
+
+// GetClusterStatus implements ClearingService. It asks every part at once, and
+// leaves out what a part that does not answer in time would have said.
+func (s *Service) GetClusterStatus(ctx context.Context, _ *pb.GetClusterStatusRequest) (*pb.ClusterStatus, error) {
+	ledgers := s.groups.ListLedgers()
+	ctx, cancel := context.WithTimeout(ctx, groupclient.ProbeTimeout)
+	defer cancel()
+	status := &pb.ClusterStatus{TimeMs: time.Now().UnixMilli()}
+	var probes sync.WaitGroup
+	for _, ledger := range ledgers {
+		info := &pb.LedgerInfo{Description: s.groups.DescribeLedger(ledger)}
+		status.Ledgers = append(status.Ledgers, info)
+		probes.Go(func() { info.Replicas = s.describeReplicas(ctx, config.RoleLedger, &ledger.Group) })
+	}
+	probes.Go(func() {
+		for index, ledgerStatus := range groupclient.ProbeLedgers(ctx, ledgers) {
+			status.Ledgers[index].Status = ledgerStatus
+		}
+	})
+	for _, shard := range s.groups.Shards {
+		info := &pb.ShardInfo{Shard: shard.Number}
+		status.Shards = append(status.Shards, info)
+		probes.Go(func() { info.Replicas = s.describeReplicas(ctx, config.RoleCoordinator, &shard.Group) })
+		probes.Go(func() { info.Status = shard.ProbeStatus(ctx) })
+	}
+	finderStatuses := s.finders.GetStatuses(ctx)
+	for index, node := range s.config.Cluster.ListNodes(config.RoleFinder, 0) {
+		status.Finders = append(status.Finders,
+			&pb.FinderInfo{Name: node.ID.String(), Address: node.Address, Status: finderStatuses[index]})
+	}
+	probes.Wait()
+	for _, info := range status.Ledgers {
+		for _, source := range status.Ledgers {
+			// A watermark of 0 means that the watcher has yet to hear the source for the first time.
+			watermarkMS := info.Status.GetWatermarksMs()[source.Description.Ledger]
+			if watermarkMS > 0 && source.Status != nil {
+				info.WatcherLagMs = max(info.WatcherLagMs, source.Status.TimeMs-watermarkMS)
+			}
+		}
+	}
+	return status, nil
+}
+
+func (s *Service) describeReplicas(ctx context.Context, role config.Role, target *groupclient.Group) []*pb.ReplicaInfo {
+	nodes := s.config.GetCluster().ListNodes(role, target.Number)
+	members := target.Client.GetStatus(ctx)
+	// A deposed leader that is cut off from its group may still claim the role.
+	var newestTerm uint64
+	for _, member := range members {
+		newestTerm = max(newestTerm, member.Term)
+	}
+	replicas := make([]*pb.ReplicaInfo, len(members))
+	for index, member := range members {
+		replicas[index] = &pb.ReplicaInfo{
+			Name:         nodes[index].ID.String(),
+			Address:      nodes[index].Address,
+			Reachable:    member.Role != pb.MemberRole_MEMBER_ROLE_UNREACHABLE,
+			Leader:       member.Role == pb.MemberRole_MEMBER_ROLE_LEADER && member.Term == newestTerm,
+			Fenced:       member.Fenced,
+			Term:         member.Term,
+			CommitIndex:  member.CommitIndex,
+			AppliedIndex: member.AppliedIndex,
+			TimeMs:       member.TimeMs,
+		}
+	}
+	return replicas
+}

@@ -1,0 +1,41 @@
+package cycles
+
+import (
+	"slices"
+
+	"github.com/cervane/cervane/internal/server/access"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// redactCycle empties the legs that the caller neither pays nor receives, and
+// reports whether the caller may see the cycle at all.
+func redactCycle(c *access.Caller, cycle *pb.Cycle) bool {
+	if c.SeesEverything() {
+		return true
+	}
+	isOwnLeg := func(leg *pb.Leg) bool { return leg.Payer == c.Claims.Subject || leg.Payee == c.Claims.Subject }
+	if !slices.ContainsFunc(cycle.Legs, isOwnLeg) {
+		return false
+	}
+	// The blocking leg would tell which other participant lacks funds.
+	if index := int(cycle.GetBlockingLegIndex()); index >= len(cycle.Legs) ||
+		cycle.Legs[index].Payer != c.Claims.Subject {
+		cycle.BlockingLegIndex = nil
+	}
+	for index, leg := range cycle.Legs {
+		if !isOwnLeg(leg) {
+			cycle.Legs[index] = &pb.Leg{}
+		}
+	}
+	for index, status := range cycle.LegStatuses {
+		switch {
+		case int(status.LegIndex) >= len(cycle.Legs) || !isOwnLeg(cycle.Legs[status.LegIndex]):
+			cycle.LegStatuses[index] = &pb.LegStatus{LegIndex: status.LegIndex}
+		case cycle.Legs[status.LegIndex].Payer != c.Claims.Subject:
+			status.Reason, status.PayerSuspended = pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED, false
+		default:
+			status.PayeeSuspended = false
+		}
+	}
+	return true
+}

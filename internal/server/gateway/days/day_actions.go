@@ -1,0 +1,55 @@
+package days
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/groupclient"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// recordDayActionsPeriodically returns when ctx ends.
+func (s *Service) recordDayActionsPeriodically(ctx context.Context) {
+	for wait.SleepUnlessDone(ctx, idleCloseInterval) {
+		s.recordDayActions(ctx, nil)
+	}
+}
+
+func (s *Service) readLatestDay(ctx context.Context) (*pb.LedgerQueryResult, *pb.Error) {
+	query := &pb.LedgerQuery_Day{Day: &pb.DayQuery{Kind: &pb.DayQuery_StateFromDate{StateFromDate: math.MaxUint32}}}
+	return s.groups.Ledgers[0].ExecuteQuery(ctx, &pb.LedgerQuery{Kind: query})
+}
+
+// recordDayActions moves the closes and schedules that ledger 1 keeps into the registry. After an error they stay on
+// the ledger for the next call of any gateway. newAction is nil unless the caller of ctx has just caused it.
+func (s *Service) recordDayActions(ctx context.Context, newAction *pb.OperatorAction) {
+	result, err := s.readLatestDay(ctx)
+	if err != nil {
+		return
+	}
+	state := result.Day.GetState()
+	if newAction != nil && state.GetLastActionBatchId() == 0 {
+		// Ledger 1 keeps no action until all of its members are upgraded.
+		now := time.Now()
+		newAction.TimeMs, newAction.Actor = now.UnixMilli(), access.DescribeOperator(ctx)
+		batch := &pb.ActionBatch{BatchId: uint64(now.UnixNano()), Actions: []*pb.OperatorAction{newAction}}
+		if s.actions.SendActions(ctx, batch) != nil {
+			s.actions.AddBatch(batch)
+		}
+	}
+	for _, batch := range state.GetUnrecordedActions() {
+		if s.actions.SendActions(ctx, batch) != nil {
+			return
+		}
+		kind := &pb.DayCommand_ConfirmActions{ConfirmActions: batch.BatchId}
+		confirmation := pb.NewDayCommand(&pb.DayCommand{Kind: kind})
+		// No caller waits for the commit, because recording an action again changes nothing.
+		s.groups.Ledgers[0].SubmitBatch(groupclient.EncodeCommands(wire.Actor{}, confirmation), 1, replica.PriorityHigh,
+			func(*pb.LedgerResponse) {})
+	}
+}

@@ -1,0 +1,214 @@
+package days
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/groupclient"
+	"github.com/cervane/cervane/internal/settlement/closing"
+	"github.com/cervane/cervane/internal/settlement/outcome"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// idleCloseInterval bounds the delay of a scheduled cut-off, and of the takeover of another gateway's close.
+	idleCloseInterval = time.Second
+	// activeCloseInterval separates the steps of a close.
+	activeCloseInterval = 100 * time.Millisecond
+	// maxListedDays keeps a page of days with 64 ledgers each below pb.MaxPageBytes.
+	maxListedDays = 366
+)
+
+// closingEnvironment implements closing.Environment.
+type closingEnvironment struct {
+	outcome.RealTime
+	groups *groupclient.Cluster
+}
+
+// NewClosingEnvironment returns the environment in which package closing reaches groups.
+func NewClosingEnvironment(groups *groupclient.Cluster) closing.Environment {
+	return closingEnvironment{groups: groups}
+}
+
+func (e closingEnvironment) ListLedgers() (ledgers []*pb.LedgerDescription) {
+	for _, ledger := range e.groups.ListLedgers() {
+		ledgers = append(ledgers, e.groups.DescribeLedger(ledger))
+	}
+	return ledgers
+}
+
+func (e closingEnvironment) GetShardCount() int { return len(e.groups.Shards) }
+
+func (e closingEnvironment) QueryLedger(
+	ctx context.Context, number uint32, query *pb.LedgerQuery,
+) (*pb.LedgerQueryResult, *pb.Error) {
+	ledger, err := e.groups.GetLedger(number)
+	if err != nil {
+		return nil, err
+	}
+	if query.GetObligations() == nil && query.GetAccounts() == nil && query.GetDay().GetJournal() == nil {
+		return ledger.ExecuteQuery(ctx, query)
+	}
+	return ledger.ExecutePageQuery(ctx, query)
+}
+
+func (e closingEnvironment) ExecuteOnLedger(
+	ctx context.Context, number uint32, command *pb.LedgerCommand,
+) (*pb.LedgerResult, *pb.Error) {
+	ledger, err := e.groups.GetLedger(number)
+	if err != nil {
+		return nil, err
+	}
+	result := ledger.ExecuteCommand(ctx, command)
+	return result, result.Error
+}
+
+func (e closingEnvironment) QueryShard(
+	ctx context.Context, shard int, query *pb.CoordinatorQuery,
+) (*pb.CoordinatorQueryResult, *pb.Error) {
+	return e.groups.Shards[shard-1].ExecuteQuery(ctx, query)
+}
+
+func (e closingEnvironment) ExecuteOnShard(ctx context.Context, number int, request *pb.CoordinatorRequest) *pb.Error {
+	ctx, cancel := context.WithTimeout(ctx, groupclient.QueryTimeout)
+	defer cancel()
+	shard, response := e.groups.Shards[number-1], &pb.CoordinatorResponse{}
+	reply, err := shard.Client.Execute(ctx, pb.Encode(request), replica.PriorityHigh)
+	return apierror.GetFirst(shard.DecodeReply(reply, err, response), response.Error)
+}
+
+// AdvanceClosesPeriodically returns when ctx ends.
+func (s *Service) AdvanceClosesPeriodically(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.recordDayActionsPeriodically(ctx) })
+	cutOffs := make(chan struct{}, 1)
+	tasks.Go(func() {
+		closer := closing.NewCloser(s.environment, s.name)
+		s.repeatCloseStep(ctx, s.closeRequests, func() (bool, *pb.Error) {
+			isInProgress, err := closer.AdvanceCutOffs(ctx)
+			if isInProgress && err == nil {
+				wait.NotifyWaiter(cutOffs)
+			}
+			return isInProgress, err
+		})
+	})
+	closer := closing.NewCloser(s.environment, s.name)
+	s.repeatCloseStep(ctx, cutOffs, func() (bool, *pb.Error) {
+		isInProgress, err := closer.AdvanceStatements(ctx)
+		s.closedDate.Set(float64(int64(closer.GetClosedDate()) * swap.DayMS / 1000))
+		return isInProgress, err
+	})
+}
+
+// repeatCloseStep calls step periodically and after each of requests, until ctx ends.
+func (s *Service) repeatCloseStep(
+	ctx context.Context, requests <-chan struct{},
+	step func() (isInProgress bool, err *pb.Error),
+) {
+	var lastFailure string
+	for ctx.Err() == nil {
+		interval := idleCloseInterval
+		switch isInProgress, err := step(); {
+		case !isInProgress && (err == nil || err.Retryable):
+		case err == nil:
+			interval = activeCloseInterval
+		case err.Retryable:
+			s.logger.Warn("the close of a day is delayed", "error", err)
+		case err.Message != lastFailure:
+			lastFailure = err.Message
+			s.failureCount.Inc()
+			s.logger.Error("the close of a day has failed", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-requests:
+		case <-time.After(interval):
+		}
+	}
+}
+
+// CloseDay implements ClearingService.
+func (s *Service) CloseDay(ctx context.Context, request *pb.CloseDayRequest) (*pb.BusinessDay, error) {
+	date, err := apierror.ParseRequiredDate("date", request.Date)
+	if err != nil {
+		return nil, err
+	}
+	begun := &pb.LedgerDay{Date: date, PayDue: request.PayDue, Actor: access.DescribeOperator(ctx)}
+	isNew, err := closing.BeginClose(ctx, s.environment, begun)
+	if err != nil {
+		return nil, err
+	}
+	wait.NotifyWaiter(s.closeRequests)
+	var newAction *pb.OperatorAction
+	if isNew {
+		access.LogAction(ctx, s.logger, "close of day begun", "request", request.String())
+		newAction = swap.DescribeClose(begun)
+	}
+	s.recordDayActions(ctx, newAction)
+	day, err := closing.ReadBegunDay(ctx, s.environment, date)
+	if err != nil {
+		return nil, err
+	}
+	return day, nil
+}
+
+// ListDays implements ClearingService.
+func (s *Service) ListDays(ctx context.Context, request *pb.ListDaysRequest) (*pb.ListDaysResponse, error) {
+	fromDate, err := swap.ParseDate("from_date", request.FromDate)
+	if err != nil {
+		return nil, err
+	}
+	calendar, err := closing.ReadCalendar(ctx, s.environment, fromDate)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.ListDaysResponse{Days: calendar.ListDays(), Schedule: calendar.States[0].GetSchedule()}
+	if pageSize := min(pb.GetPageSize(request.Limit), maxListedDays); len(response.Days) > pageSize {
+		response.Days, response.NextFromDate = response.Days[:pageSize], response.Days[pageSize].Date
+	}
+	if !access.GetCaller(ctx).SeesEverything() {
+		for _, day := range response.Days {
+			for _, ledger := range day.Ledgers {
+				ledger.Totals, ledger.IndexSha256 = nil, ""
+			}
+		}
+	}
+	return response, nil
+}
+
+// SetCloseSchedule implements ClearingService.
+func (s *Service) SetCloseSchedule(
+	ctx context.Context, request *pb.SetCloseScheduleRequest,
+) (*pb.SetCloseScheduleResponse, error) {
+	err := apierror.GetFirst(swap.ValidateNewID("request_id", request.RequestId),
+		closing.ValidateSchedule(request.Schedule))
+	if err != nil {
+		return nil, err
+	}
+	// Version 3 would compare stores_action when request_id is reused.
+	latest, err := s.readLatestDay(ctx)
+	if err != nil {
+		return nil, err
+	}
+	command := pb.NewDayCommand(&pb.DayCommand{
+		Kind: &pb.DayCommand_SetSchedule{SetSchedule: request}, StoresAction: latest.Day.GetCanStoreActions(),
+	})
+	result := s.groups.Ledgers[0].ExecuteCommand(ctx, command)
+	if result.Error != nil {
+		return nil, result.Error
+	}
+	access.LogAction(ctx, s.logger, "close schedule changed", "request", request.String())
+	var newAction *pb.OperatorAction
+	if !result.Duplicate {
+		newAction = swap.DescribeSchedule(request.Schedule)
+	}
+	s.recordDayActions(ctx, newAction)
+	return &pb.SetCloseScheduleResponse{Duplicate: result.Duplicate, Resent: result.Resent}, nil
+}

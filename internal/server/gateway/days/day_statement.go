@@ -1,0 +1,169 @@
+package days
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/api/statement"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/gateway/paging"
+	"github.com/cervane/cervane/internal/settlement/archive"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// statementPageBytes ends a page. One more block, as camt.053, still leaves it below pb.MaxPageBytes.
+	statementPageBytes = 512 << 10
+	// maxFullBlocks have about that many bytes.
+	maxFullBlocks = 4
+)
+
+// statementPosition is the next block of a statement: an index into the days, and into that day's blocks.
+type statementPosition struct{ dayIndex, blockIndex int }
+
+// statementPage collects one response.
+type statementPage struct {
+	participant, lastDate string
+	// renderer is nil if the response has messages instead of text.
+	renderer  statement.Renderer
+	response  pb.GetDayStatementResponse
+	text      []byte
+	byteCount int
+	hasHeader bool
+}
+
+// GetDayStatement implements ClearingService.
+func (s *Service) GetDayStatement(
+	ctx context.Context, request *pb.GetDayStatementRequest,
+) (*pb.GetDayStatementResponse, error) {
+	start, tokenError := s.pageTokens.OpenToken(request)
+	page := &statementPage{renderer: statement.GetRenderer(request.Format), hasHeader: start.Token != nil}
+	var formatError *pb.Error
+	if page.renderer == nil && request.Format != pb.StatementFormat_STATEMENT_FORMAT_UNSPECIFIED {
+		formatError = pb.NewError(apierror.InvalidArgument, "format=%d is not a StatementFormat", request.Format)
+	}
+	err := apierror.GetFirst(tokenError, formatError, access.GetCaller(ctx).ResolveOwner("participant", &request.Participant))
+	if err != nil {
+		return nil, err
+	}
+	days, err := s.selectClosedDays(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	page.participant, page.lastDate = request.Participant, days[len(days)-1].Date
+	blockIndex, _ := binary.Uvarint(start.Token)
+	position := statementPosition{dayIndex: start.SourceIndex, blockIndex: int(blockIndex)}
+	// A page has the entries of one day at most, so its time does not grow with the period.
+	for position.dayIndex < len(days) && page.byteCount == 0 {
+		position, err = s.fillStatementPage(ctx, page, days[position.dayIndex], position)
+		if err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case !page.hasHeader:
+		return nil, statement.NewNoAccountError(request.Participant, request.FromDate, request.ThroughDate)
+	case position.dayIndex < len(days):
+		page.response.NextPageToken = s.pageTokens.SealToken(request,
+			&paging.Position{SourceIndex: position.dayIndex,
+				Token: binary.AppendUvarint(nil, uint64(position.blockIndex))})
+	case page.renderer != nil:
+		page.text = page.renderer.AppendFooter(page.text)
+	}
+	page.response.Text = string(page.text)
+	return &page.response, nil
+}
+
+// selectClosedDays fills in the request's dates, and returns its days. There is at least one.
+func (s *Service) selectClosedDays(
+	ctx context.Context, request *pb.GetDayStatementRequest,
+) ([]*pb.BusinessDay, *pb.Error) {
+	_, fromError := swap.ParseDate("from_date", request.FromDate)
+	_, throughError := swap.ParseDate("through_date", request.ThroughDate)
+	if err := apierror.GetFirst(fromError, throughError); err != nil {
+		return nil, err
+	}
+	request.ThroughDate = cmp.Or(request.ThroughDate, request.FromDate)
+	days, _, err := s.archive.listClosedDays(ctx, request.ThroughDate)
+	if err != nil {
+		return nil, err
+	}
+	var dates []string
+	for _, day := range days {
+		dates = append(dates, day.Date)
+	}
+	first, end, err := archive.SelectDates(dates, request.FromDate, request.ThroughDate)
+	if err != nil {
+		return nil, err
+	}
+	request.FromDate = cmp.Or(request.FromDate, dates[first])
+	request.ThroughDate = cmp.Or(request.ThroughDate, dates[end-1])
+	return days[first:end], nil
+}
+
+// fillStatementPage adds blocks of day from position on, and returns the position after them.
+func (s *Service) fillStatementPage(
+	ctx context.Context, page *statementPage, day *pb.BusinessDay, position statementPosition,
+) (statementPosition, *pb.Error) {
+	participant := page.participant
+	indexes, errs := make([]*archive.Index, len(day.Ledgers)), make([]*pb.Error, len(day.Ledgers))
+	s.environment.RunConcurrently(len(indexes), len(indexes), func(index int) {
+		indexes[index], errs[index] = s.archive.getIndex(ctx, day.Date, uint32(index+1))
+	})
+	if err := apierror.GetFirst(errs...); err != nil {
+		return position, err
+	}
+	var blocks []archive.Block
+	for _, index := range indexes {
+		blocks = append(blocks, index.FindBlocks(participant)...)
+	}
+	// The blocks after a few that the participant fills by itself would not fit the page.
+	selected, fullCount := blocks[position.blockIndex:], 0
+	if end := slices.IndexFunc(selected, func(block archive.Block) bool {
+		if entry := block.GetEntry(); entry.HasNextPart && entry.LastParticipant == participant {
+			fullCount++
+		}
+		return fullCount > maxFullBlocks
+	}); end >= 0 {
+		selected = selected[:end]
+	}
+	parts, errs := make([][]*pb.AccountStatement, len(selected)), make([]*pb.Error, len(selected))
+	s.environment.RunConcurrently(len(selected), len(indexes), func(index int) {
+		var err error
+		parts[index], err = archive.Source(s.archive.readContent).ReadBlock(ctx, selected[index], participant)
+		errs[index] = convertArchiveError(err)
+	})
+	for index := 0; index < len(selected) && page.byteCount < statementPageBytes; index++ {
+		if err := apierror.GetFirst(errs[index], page.addParts(parts[index])); err != nil {
+			return position, err
+		}
+		position.blockIndex++
+	}
+	if position.blockIndex == len(blocks) {
+		position = statementPosition{dayIndex: position.dayIndex + 1}
+	}
+	return position, nil
+}
+
+func (p *statementPage) addParts(parts []*pb.AccountStatement) (err *pb.Error) {
+	for _, part := range parts {
+		if p.renderer == nil {
+			p.response.Accounts, p.hasHeader = append(p.response.Accounts, part), true
+			p.byteCount += part.SizeVT()
+			continue
+		}
+		if !p.hasHeader {
+			p.text, p.hasHeader = p.renderer.AppendHeader(p.text, part, p.lastDate), true
+		}
+		p.text, err = p.renderer.AppendPart(p.text, part)
+		if err != nil {
+			return err
+		}
+		p.byteCount = len(p.text)
+	}
+	return nil
+}

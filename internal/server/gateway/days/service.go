@@ -1,0 +1,56 @@
+// Package days drives the close of business days, and serves the calendar, the day statements and the day archive.
+package days
+
+import (
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/cervane/cervane/internal/server/gateway/actions"
+	"github.com/cervane/cervane/internal/server/gateway/paging"
+	"github.com/cervane/cervane/internal/server/groupclient"
+	"github.com/cervane/cervane/internal/settlement/closing"
+)
+
+// Config describes the gateway of a Service.
+type Config struct {
+	// Name is that of the gateway's node.
+	Name string
+	// SignContent is auth.Credentials.SignContent.
+	SignContent func(content []byte) (signature, certificate []byte, err error)
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
+}
+
+// Service implements those methods of ClearingService.
+type Service struct {
+	name        string
+	signContent func(content []byte) (signature, certificate []byte, err error)
+	logger      *slog.Logger
+	groups      *groupclient.Cluster
+	environment closing.Environment
+	actions     *actions.Service
+	pageTokens  *paging.TokenCodec
+	archive     *dayArchive
+	// closeRequests has capacity 1, and says that a close has begun.
+	closeRequests chan struct{}
+	closedDate    prometheus.Gauge
+	failureCount  prometheus.Counter
+}
+
+// NewService returns a service that advances no close until AdvanceClosesPeriodically is called.
+func NewService(config Config, groups *groupclient.Cluster, actions *actions.Service, pageTokens *paging.TokenCodec) *Service {
+	environment, factory := NewClosingEnvironment(groups), promauto.With(config.Registerer)
+	return &Service{
+		name: config.Name, signContent: config.SignContent, logger: config.Logger,
+		groups: groups, environment: environment, actions: actions, pageTokens: pageTokens,
+		archive: &dayArchive{environment: environment}, closeRequests: make(chan struct{}, 1),
+		closedDate: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "closed_date_seconds", Help: "The start, in Unix time, of the latest closed business date, or 0.",
+		}),
+		failureCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "close_failures_total", Help: "Errors of a close of day that are not retryable.",
+		}),
+	}
+}

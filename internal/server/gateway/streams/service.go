@@ -1,0 +1,23 @@
+// Package streams serves the streams of ledger events, participant events and finished cycles, and the watches of an
+// account or an obligation. The streams of participants share one subscription to each ledger.
+package streams
+
+import (
+	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/gateway/queries"
+	"github.com/cervane/cervane/internal/server/groupclient"
+)
+
+// Service implements those methods of ClearingService.
+type Service struct {
+	groups  *groupclient.Cluster
+	queries *queries.Service
+	// getFileSettings returns the settings of the latest cluster file, which lists a shard before it is in service.
+	getFileSettings func() config.Settings
+	feeds           eventFeeds
+}
+
+// NewService returns a service that subscribes to a group only while a call needs it.
+func NewService(groups *groupclient.Cluster, queries *queries.Service, getFileSettings func() config.Settings) *Service {
+	return &Service{groups: groups, queries: queries, getFileSettings: getFileSettings}
+}

@@ -1,0 +1,138 @@
+package tokens_test
+
+import (
+	"fmt"
+	"net/http"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/apitest"
+	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
+)
+
+const gateErrorText = "cannot read the revoked tokens"
+
+// readMethodPattern includes RenewToken, whose result has the ID of the revoked token.
+var readMethodPattern = regexp.MustCompile(`^(Get|List|Watch|Stream|Explain|RenewToken$)`)
+
+// getFirstItemError sends one message on the write stream named method, and returns the error of its first result.
+func getFirstItemError(t *testing.T, api *client.Client, method string) *pb.Error {
+	switch ctx := apitest.NewTestContext(t); method {
+	case "WriteStream":
+		stream, err := api.WriteStream(ctx)
+		require.NoError(t, err)
+		require.NoError(t, stream.Send(&pb.WriteBatchRequest{Writes: []*pb.Write{apitest.NewDeposit(1, "added", "wire", 1)}}))
+		response, err := stream.Receive()
+		require.NoError(t, err)
+		return response.Results[0].Error
+	case "SubmitCycleStream":
+		stream, err := api.SubmitCycleStream(ctx)
+		require.NoError(t, err)
+		submissions := []*pb.CycleSubmission{apitest.NewSubmission("submitted", 1, 1, 1)}
+		require.NoError(t, stream.Send(&pb.SubmitCyclesRequest{Submissions: submissions}))
+		response, err := stream.Receive()
+		require.NoError(t, err)
+		return response.Results[0].Error
+	}
+	t.Fatalf("method=%s is a write stream without a test case", method)
+	return nil
+}
+
+func TestRevokedTokenCallsNoWriteMethodOnAGatewayWithoutLedgers(t *testing.T) {
+	t.Parallel()
+	f, ctx := apitest.StartFixture(t, apitest.TwoGateways...), apitest.NewTestContext(t)
+	f.Operator = f.NewGatewayClient(t, 1)
+	leaked, valid := issueOperatorToken(t, f.Operator, "leaked"), issueOperatorToken(t, f.Operator, "valid")
+	staleAPI, staleHTTP := f.NewGatewayClient(t, 0), f.NewPlainClient(t)
+	staleHTTP.Token = leaked.Token
+	require.NoError(t, apitest.GetError(staleAPI.GetIdentity(ctx, &pb.GetIdentityRequest{})))
+
+	_, resumeGateway := f.InjectFault(fault.Fault{Action: fault.ActionPause, Target: "gateway-1"})
+	require.NoError(t, apitest.GetError(f.Operator.RevokeToken(ctx, &pb.RevokeTokenRequest{Token: leaked.Token})))
+	restartLedger := f.KillNodes("ledger/1")
+	// The calls begin after the promised 2.5 s.
+	time.Sleep(3 * time.Second)
+	resumeGateway()
+
+	// The other methods get an empty request, which their handlers would refuse with another error.
+	requests := map[string]proto.Message{
+		"AddMember":   &pb.AddMemberRequest{Participant: "added"},
+		"SubmitCycle": apitest.NewSubmission("submitted", 1, 1, 1),
+		"RevokeToken": &pb.RevokeTokenRequest{Token: valid.Token},
+	}
+	var calls sync.WaitGroup
+	methods := pb.File_cervane_v1_api_proto.Services().Get(0).Methods()
+	for index := range methods.Len() {
+		method, name := methods.Get(index), string(methods.Get(index).Name())
+		if readMethodPattern.MatchString(name) {
+			continue
+		}
+		checkRefusal := func(t *testing.T) {
+			if method.IsStreamingClient() {
+				apitest.ExpectError(t, getFirstItemError(t, staleAPI.WithToken(leaked.Token), name), apierror.Unavailable, gateErrorText)
+				return
+			}
+			body := "{}"
+			if request := requests[name]; request != nil {
+				body = protojson.Format(request)
+			}
+			status, _, content := staleHTTP.SendRequest(t, http.MethodPost,
+				"/"+cervanev1connect.ClearingServiceName+"/"+name, "application/json", body)
+			if status != http.StatusServiceUnavailable || !strings.Contains(string(content), gateErrorText) {
+				t.Errorf("status=%d body=%s, expected 503 and %q", status, content, gateErrorText)
+			}
+		}
+		calls.Go(func() { t.Run(name, checkRefusal) })
+	}
+	calls.Wait()
+	require.NoError(t, apitest.GetError(staleAPI.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})))
+
+	restartLedger()
+	clustertest.WaitUntil(t, func() error {
+		if _, err := staleAPI.WithToken(valid.Token).GetIdentity(ctx, &pb.GetIdentityRequest{}); err != nil {
+			return fmt.Errorf("the token that a revoked caller has revoked has error=%w, expected none", err)
+		}
+		return nil
+	})
+	apitest.ExpectRevoked(t, staleAPI, leaked.Token)
+	require.NoError(t, apitest.GetError(f.Operator.WithToken(valid.Token).GetIdentity(ctx, &pb.GetIdentityRequest{})))
+	apitest.ExpectError(t, apitest.GetError(f.Operator.GetCycle(ctx, &pb.GetCycleRequest{SubmissionId: "submitted"})), apierror.NotFound)
+	if members, err := f.Operator.ListMembers(ctx, &pb.ListMembersRequest{}); err != nil || members.MemberCount != 0 {
+		t.Errorf("ListMembers returned {%v}, %v, expected no member", members, err)
+	}
+}
+
+func TestRevocationDuringAnOutageOfEveryLedgerActsAndIsPassedOn(t *testing.T) {
+	t.Parallel()
+	f, ctx := apitest.StartFixture(t, apitest.TwoGateways...), apitest.NewTestContext(t)
+	first := f.NewClient(t, func(config *client.Config) {
+		config.Addresses, config.RetryTimeout = config.Addresses[:1], -1
+	})
+	token, second := issueOperatorToken(t, first, "leaked").Token, f.NewGatewayClient(t, 1)
+	restartLedger := f.KillNodes("ledger/1")
+	// The gateway's last answer from a ledger must be older than 2.5 s.
+	time.Sleep(3 * time.Second)
+	apitest.ExpectError(t, apitest.GetError(first.RevokeToken(ctx, &pb.RevokeTokenRequest{Token: token})), apierror.Unavailable)
+	apitest.ExpectRevoked(t, first, token)
+	restartLedger()
+	clustertest.WaitUntil(t, func() error {
+		apitest.ExpectRevoked(t, first, token)
+		_, err := second.WithToken(token).GetIdentity(ctx, &pb.GetIdentityRequest{})
+		if client.GetError(err).GetCode() != apierror.Unauthenticated {
+			return fmt.Errorf("the other gateway answers with error=%w, expected a revoked token", err)
+		}
+		return nil
+	})
+}

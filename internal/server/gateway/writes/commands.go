@@ -1,0 +1,169 @@
+package writes
+
+import (
+	"cmp"
+
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// routedCommand is a write that has passed every check that needs no ledger state.
+type routedCommand struct {
+	ledger uint32
+	// currency is empty unless the write states it.
+	currency string
+	// command is nil if the write is post.
+	command *pb.LedgerCommand
+	post    wire.Post
+}
+
+// routeWrite authorises and validates write, and returns its ledger command.
+func (s *Service) routeWrite(client *access.Caller, write *pb.Write) (routed routedCommand, err *pb.Error) {
+	switch kind := write.GetKind().(type) {
+	case *pb.Write_Post:
+		routed, err = routePost(client, kind.Post)
+	case *pb.Write_Amend:
+		routed, err = routeAmendment(client, kind.Amend)
+	case *pb.Write_Cancel:
+		routed, err = routeCancellation(client, kind.Cancel)
+	case *pb.Write_Pay:
+		routed, err = routePayment(client, kind.Pay)
+	case *pb.Write_Hold:
+		routed, err = routeHold(client, kind.Hold)
+	case *pb.Write_Transfer:
+		routed, err = routeTransfer(client, kind.Transfer)
+	case *pb.Write_Deposit:
+		routed, err = routeFunds(client, kind.Deposit, true)
+	case *pb.Write_Withdraw:
+		routed, err = routeFunds(client, kind.Withdraw, false)
+	default:
+		err = pb.NewError(apierror.InvalidArgument,
+			"expected one of post, amend, cancel, pay, hold, transfer, deposit and withdraw")
+	}
+	if err != nil {
+		return routed, err
+	}
+	if err := s.groups.CheckWritable(routed.ledger); err != nil {
+		return routed, err
+	}
+	return routed, s.groups.CheckCurrency(routed.ledger, routed.currency)
+}
+
+func routePost(client *access.Caller, request *pb.PostObligationRequest) (routedCommand, *pb.Error) {
+	post := wire.Post{
+		Debtor: request.Debtor, ID: request.Id, Creditor: request.Creditor, Amount: request.Amount,
+		Attempt: request.Attempt,
+	}
+	err := client.ResolveOwner("debtor", &post.Debtor)
+	err = apierror.GetFirst(err, swap.ValidateNewID("id", post.ID),
+		swap.ValidateDebt(post.Debtor, post.Creditor, post.Amount))
+	post.Attributes = wire.Attributes{Reference: request.Reference, CounterpartyID: request.CounterpartyId}
+	if err == nil && request.ValueDate != "" {
+		post.Attributes.ValueDate, err = swap.ParseDate("value_date", request.ValueDate)
+	}
+	err = apierror.GetFirst(err, wire.ValidateAttempt(post.Attempt), post.Attributes.Validate())
+	return routedCommand{ledger: request.Ledger, currency: request.Currency, post: post}, err
+}
+
+func routeAmendment(client *access.Caller, request *pb.AmendObligationRequest) (routedCommand, *pb.Error) {
+	valueDate, dateError := swap.ParseDate("value_date", request.ValueDate)
+	command := &pb.AmendCommand{
+		RequestId: request.RequestId, Debtor: request.Debtor, Id: request.Id,
+		Amount: request.Amount, ValueDate: valueDate,
+	}
+	err := apierror.GetFirst(
+		client.ResolveOwner("debtor", &command.Debtor),
+		swap.ValidateID("id", command.Id),
+		dateError,
+		swap.ValidateAmendment(command.Amount, command.ValueDate),
+		swap.ValidateNewID("request_id", command.RequestId))
+	command.Operator = access.GetOperatorName(client)
+	kind := &pb.LedgerCommand_Amend{Amend: command}
+	return routedCommand{
+		ledger: request.Ledger, currency: request.Currency, command: &pb.LedgerCommand{Kind: kind},
+	}, err
+}
+
+func routeCancellation(client *access.Caller, request *pb.CancelObligationRequest) (routedCommand, *pb.Error) {
+	command := &pb.CancelObligationCommand{RequestId: request.RequestId, Debtor: request.Debtor, Id: request.Id}
+	err := apierror.GetFirst(
+		client.ResolveOwner("debtor", &command.Debtor),
+		swap.ValidateID("id", command.Id),
+		swap.ValidateNewID("request_id", command.RequestId))
+	command.Operator = access.GetOperatorName(client)
+	kind := &pb.LedgerCommand_CancelObligation{CancelObligation: command}
+	return routedCommand{ledger: request.Ledger, command: &pb.LedgerCommand{Kind: kind}}, err
+}
+
+// routeTransfer refuses the issuer as a party, which would make the transfer a deposit or a withdrawal.
+func routeTransfer(client *access.Caller, request *pb.TransferRequest) (routedCommand, *pb.Error) {
+	command := &pb.TransferCommand{
+		RequestId: request.RequestId, Payer: request.Payer, Payee: request.Payee, Amount: request.Amount,
+	}
+	err := client.ResolveOwner("payer", &command.Payer)
+	err = apierror.GetFirst(err, swap.ValidateParticipant("payer", command.Payer),
+		swap.ValidateParticipant("payee", command.Payee))
+	return finishTransfer(request.Ledger, request.Currency, command, err)
+}
+
+func routeFunds(client *access.Caller, request *pb.FundsRequest, isDeposit bool) (routedCommand, *pb.Error) {
+	if isDeposit && !client.IsOperator() {
+		return routedCommand{}, pb.NewError(apierror.PermissionDenied, "a deposit needs an operator's token")
+	}
+	participant := request.Participant
+	err := client.ResolveOwner("participant", &participant)
+	command := &pb.TransferCommand{
+		RequestId: request.RequestId, Payer: participant, Payee: swap.Issuer, Amount: request.Amount,
+	}
+	if isDeposit {
+		command.Payer, command.Payee = swap.Issuer, participant
+	}
+	err = apierror.GetFirst(err, swap.ValidateParticipant("participant", participant))
+	return finishTransfer(request.Ledger, request.Currency, command, err)
+}
+
+func finishTransfer(
+	ledger uint32, currency string, command *pb.TransferCommand, partyError *pb.Error,
+) (routedCommand, *pb.Error) {
+	err := apierror.GetFirst(partyError,
+		swap.ValidateTransfer(command.Payer, command.Payee, command.Amount),
+		swap.ValidateNewID("request_id", command.RequestId))
+	kind := &pb.LedgerCommand_Transfer{Transfer: command}
+	return routedCommand{ledger: ledger, currency: currency, command: &pb.LedgerCommand{Kind: kind}}, err
+}
+
+func routePayment(client *access.Caller, request *pb.PayObligationRequest) (routedCommand, *pb.Error) {
+	command := &pb.PayObligationCommand{
+		RequestId: request.RequestId, Debtor: request.Debtor, Id: request.Id, Amount: request.Amount,
+		Operator: access.GetOperatorName(client),
+	}
+	// A forgotten amount must not pay the whole debt.
+	var amountError *pb.Error
+	if !request.InFull {
+		amountError = swap.ValidateAmount("amount", request.Amount)
+	} else if request.Amount != 0 {
+		amountError = pb.NewError(apierror.InvalidArgument, "amount=%d and in_full=true, expected only one", request.Amount)
+	}
+	err := apierror.GetFirst(client.ResolveOwner("debtor", &command.Debtor), swap.ValidateID("id", command.Id),
+		amountError, swap.ValidateNewID("request_id", command.RequestId))
+	kind := &pb.LedgerCommand_PayObligation{PayObligation: command}
+	return routedCommand{
+		ledger: request.Ledger, currency: request.Currency, command: &pb.LedgerCommand{Kind: kind},
+	}, err
+}
+
+func routeHold(client *access.Caller, request *pb.HoldObligationRequest) (routedCommand, *pb.Error) {
+	command := &pb.HoldObligationCommand{
+		RequestId: request.RequestId, Id: request.Id, Party: request.Party, Held: !request.Release,
+		Operator: access.GetOperatorName(client),
+	}
+	err := client.ResolveOwner("party", &command.Party)
+	command.Debtor = cmp.Or(request.Debtor, command.Party)
+	err = apierror.GetFirst(err, swap.ValidateID("debtor", command.Debtor), swap.ValidateID("id", command.Id),
+		swap.ValidateNewID("request_id", command.RequestId))
+	kind := &pb.LedgerCommand_HoldObligation{HoldObligation: command}
+	return routedCommand{ledger: request.Ledger, command: &pb.LedgerCommand{Kind: kind}}, err
+}

@@ -1,0 +1,69 @@
+package writes
+
+import (
+	"context"
+
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/base/concurrent"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/groupclient"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// CheckObligations implements ClearingService.
+func (s *Service) CheckObligations(
+	ctx context.Context, request *pb.PostObligationsRequest,
+) (*pb.WriteBatchResponse, error) {
+	client, postCount := access.GetCaller(ctx), len(request.Obligations)
+	if err := s.admitBatch(ctx, "obligations", postCount); err != nil {
+		return nil, err
+	}
+	writes := make([]deferredWrite, postCount)
+	for index, post := range request.Obligations {
+		routed, err := s.routeWrite(client, &pb.Write{Kind: &pb.Write_Post{Post: post}})
+		if err != nil {
+			return nil, apierror.AddItemContext(err, "obligations", index)
+		}
+		writes[index] = deferredWrite{routedCommand: routed, references: getMemberReferences(client, &routed)}
+	}
+	checkMember := s.members.PreviewMembers(ctx, listReferences(writes))
+	results := make([]*pb.WriteResult, postCount)
+	queries, ledgerResults := make([]pb.PostsQuery, len(s.groups.Ledgers)), make([][]*pb.WriteResult, len(s.groups.Ledgers))
+	for index := range writes {
+		write, result := &writes[index], &pb.WriteResult{Index: uint64(index)}
+		results[index] = result
+		post := write.post.BuildMessage()
+		rejection := apierror.GetFirst(checkMember(write.references[0]), checkMember(write.references[1]))
+		post.Rejection = shortenRejection(rejection, postCount)
+		queries[write.ledger-1].Posts = append(queries[write.ledger-1].Posts, post)
+		ledgerResults[write.ledger-1] = append(ledgerResults[write.ledger-1], result)
+	}
+	errors := concurrent.MapItems(s.groups.Ledgers, func(ledger *groupclient.Ledger) *pb.Error {
+		return checkPosts(ctx, ledger, &queries[ledger.Number-1], ledgerResults[ledger.Number-1])
+	})
+	if err := apierror.GetFirst(errors...); err != nil {
+		return nil, err
+	}
+	return &pb.WriteBatchResponse{Results: results}, nil
+}
+
+// checkPosts fills results, which has an element for each post of query.
+func checkPosts(ctx context.Context, l *groupclient.Ledger, query *pb.PostsQuery, results []*pb.WriteResult) *pb.Error {
+	if len(results) == 0 {
+		return nil
+	}
+	answer, err := l.ExecuteQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Posts{Posts: query}})
+	if err != nil {
+		return err
+	}
+	if len(answer.PostResults) != len(results) {
+		return pb.NewError(apierror.Internal, "%s returned %d results, expected %d",
+			l.Name, len(answer.PostResults), len(results))
+	}
+	for index, source := range answer.PostResults {
+		result := results[index]
+		result.Error, result.Duplicate, result.ObligationState = source.Error, source.Duplicate, source.ObligationState
+		result.Cursor, result.TimeMs = answer.Cursor, answer.TimeMs
+	}
+	return nil
+}

@@ -1,0 +1,299 @@
+package writes
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/api/contract"
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/gateway/itemstream"
+	"github.com/cervane/cervane/internal/server/gateway/quota"
+	"github.com/cervane/cervane/internal/server/groupclient"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// PostObligation implements ClearingService.
+func (s *Service) PostObligation(ctx context.Context, request *pb.PostObligationRequest) (*pb.WriteResult, error) {
+	return s.executeWrite(ctx, &pb.Write{Kind: &pb.Write_Post{Post: request}})
+}
+
+// AmendObligation implements ClearingService.
+func (s *Service) AmendObligation(ctx context.Context, request *pb.AmendObligationRequest) (*pb.WriteResult, error) {
+	return s.executeWrite(ctx, &pb.Write{Kind: &pb.Write_Amend{Amend: request}})
+}
+
+// CancelObligation implements ClearingService.
+func (s *Service) CancelObligation(ctx context.Context, request *pb.CancelObligationRequest) (*pb.WriteResult, error) {
+	return s.executeWrite(ctx, &pb.Write{Kind: &pb.Write_Cancel{Cancel: request}})
+}
+
+// Transfer implements ClearingService.
+func (s *Service) Transfer(ctx context.Context, request *pb.TransferRequest) (*pb.WriteResult, error) {
+	return s.executeWrite(ctx, &pb.Write{Kind: &pb.Write_Transfer{Transfer: request}})
+}
+
+// Deposit implements ClearingService.
+func (s *Service) Deposit(ctx context.Context, request *pb.FundsRequest) (*pb.WriteResult, error) {
+	return s.executeWrite(ctx, &pb.Write{Kind: &pb.Write_Deposit{Deposit: request}})
+}
+
+// Withdraw implements ClearingService.
+func (s *Service) Withdraw(ctx context.Context, request *pb.FundsRequest) (*pb.WriteResult, error) {
+	return s.executeWrite(ctx, &pb.Write{Kind: &pb.Write_Withdraw{Withdraw: request}})
+}
+
+// PostObligations implements ClearingService.
+func (s *Service) PostObligations(
+	ctx context.Context, request *pb.PostObligationsRequest,
+) (*pb.WriteBatchResponse, error) {
+	writes := make([]*pb.Write, len(request.Obligations))
+	// executeBatch refuses a longer batch without reading it.
+	for index, obligation := range request.Obligations[:min(len(writes), contract.MaxBatchItems)] {
+		writes[index] = &pb.Write{Kind: &pb.Write_Post{Post: obligation}}
+	}
+	return s.executeBatch(ctx, "obligations", writes)
+}
+
+// WriteBatch implements ClearingService.
+func (s *Service) WriteBatch(ctx context.Context, request *pb.WriteBatchRequest) (*pb.WriteBatchResponse, error) {
+	return s.executeBatch(ctx, "writes", request.Writes)
+}
+
+// WriteStream implements ClearingService.
+func (s *Service) WriteStream(
+	ctx context.Context, stream *connect.BidiStream[pb.WriteBatchRequest, pb.WriteBatchResponse],
+) error {
+	deferredWrites := semaphore.NewWeighted(maxDeferredWrites)
+	start := func(
+		request *pb.WriteBatchRequest, firstIndex uint64, gateError *pb.Error, queue *itemstream.Queue[*pb.WriteResult],
+	) (int, *pb.Error) {
+		if err := apierror.ValidateBatchSize("writes", len(request.Writes)); err != nil {
+			return 0, err
+		}
+		refusal := apierror.GetFirst(s.quotas.ChargeItems(quota.GetUsage(ctx), len(request.Writes)), gateError)
+		plan := s.newWritePlan(ctx)
+		plan.prepareWrites(request.Writes)
+		for offset, write := range request.Writes {
+			index, err := firstIndex+uint64(offset), refusal
+			if err == nil {
+				err = plan.addWrite(index, write)
+			}
+			if err != nil {
+				queue.AddResults(&pb.WriteResult{Index: index, Error: err})
+			}
+		}
+		plan.submitWrites(queue)
+		plan.submitDeferredWrites(ctx, deferredWrites, queue)
+		return len(request.Writes), nil
+	}
+	return itemstream.ServeStream(ctx, stream, start, func(results []*pb.WriteResult) *pb.WriteBatchResponse {
+		return &pb.WriteBatchResponse{Results: results}
+	})
+}
+
+func (s *Service) executeWrite(ctx context.Context, write *pb.Write) (*pb.WriteResult, error) {
+	plan := s.newWritePlan(ctx)
+	if err := plan.addWrite(0, write); err != nil {
+		return nil, err
+	}
+	return itemstream.GetOnlyResult(plan.executeWrites(ctx, 1))
+}
+
+func (s *Service) executeBatch(ctx context.Context, field string, writes []*pb.Write) (*pb.WriteBatchResponse, error) {
+	plan := s.newWritePlan(ctx)
+	plan.isOrdered = true
+	if err := s.admitBatch(ctx, field, len(writes)); err != nil {
+		return nil, err
+	}
+	plan.prepareWrites(writes)
+	for index, write := range writes {
+		if err := plan.addWrite(uint64(index), write); err != nil {
+			return nil, apierror.AddItemContext(err, field, index)
+		}
+	}
+	results, err := plan.executeWrites(ctx, len(writes))
+	if err != nil {
+		return nil, err
+	}
+	return &pb.WriteBatchResponse{Results: results}, nil
+}
+
+// admitBatch charges a batch to the rate limit, also one that is too large, which has cost as much to decode.
+func (s *Service) admitBatch(ctx context.Context, field string, itemCount int) *pb.Error {
+	quotaError := s.quotas.ChargeItems(quota.GetUsage(ctx), min(itemCount, contract.MaxBatchItems))
+	return apierror.GetFirst(apierror.ValidateBatchSize(field, itemCount), quotaError)
+}
+
+// writePlan splits the writes of one message by ledger. Each part is one request,
+// answered by itself, so a slow or dead ledger delays no other ledger's results.
+type writePlan struct {
+	service *Service
+	client  *access.Caller
+	// usage is nil for an operator.
+	usage *quota.Usage
+	// parts is indexed by ledger - 1.
+	parts []writePart
+	// deferred holds the writes that wait for the member registry.
+	deferred []deferredWrite
+	// isOrdered makes every write after a deferred one wait too, and lets none overtake a retryable error.
+	isOrdered bool
+}
+
+type writePart struct {
+	// batch is a batch of writes, or empty.
+	batch []byte
+	// indexes holds each write's position in its message or stream.
+	indexes []uint64
+	// idClasses holds each write's class, unless the client has no quota.
+	idClasses []quota.IDClass
+	// deposits holds the deposits that have been added to the batch of the same message.
+	deposits []*pb.TransferCommand
+	// revocationSequence is wire.BatchHeader.RevocationSequence.
+	revocationSequence uint64
+	// expectedCount sizes the buffers.
+	expectedCount int
+}
+
+func (s *Service) newWritePlan(ctx context.Context) *writePlan {
+	plan := &writePlan{service: s, client: access.GetCaller(ctx), usage: quota.GetUsage(ctx), parts: make([]writePart, len(s.groups.Ledgers))}
+	for index, ledger := range s.groups.Ledgers {
+		plan.parts[index].revocationSequence = plan.client.Session.GetRevocationSequence(ledger.Number)
+	}
+	return plan
+}
+
+// prepareWrites makes adding the posts among writes cheaper. It changes no result.
+func (p *writePlan) prepareWrites(writes []*pb.Write) {
+	const prefetchBatchSize = 64
+	var prefetcher compact.Prefetcher
+	for batch := range slices.Chunk(writes, prefetchBatchSize) {
+		p.service.members.Cache.PrefetchPosts(&prefetcher, batch)
+		for _, write := range batch {
+			if index := write.GetPost().GetLedger() - 1; index < uint32(len(p.parts)) {
+				p.parts[index].expectedCount++
+			}
+		}
+	}
+}
+
+func (p *writePlan) addWrite(index uint64, write *pb.Write) *pb.Error {
+	routed, err := p.service.routeWrite(p.client, write)
+	if err != nil {
+		return err
+	}
+	references := getMemberReferences(p.client, &routed)
+	if (p.isOrdered && len(p.deferred) > 0) ||
+		!p.service.members.Cache.HasNames(references[0].Name, references[1].Name) {
+		p.deferred = append(p.deferred, deferredWrite{routedCommand: routed, index: index, references: references})
+	} else {
+		p.addCommand(index, &routed)
+	}
+	return nil
+}
+
+func (p *writePlan) addCommand(index uint64, routed *routedCommand) {
+	const usualPostBytes = 64
+	part := &p.parts[routed.ledger-1]
+	if part.batch == nil {
+		header := wire.BatchHeader{IsOrdered: p.isOrdered, RevocationSequence: part.revocationSequence}
+		buffer := make([]byte, usualPostBytes*(part.expectedCount+2))
+		part.batch = wire.StartClientWrites(buffer, header, p.client.GetActor())
+		part.indexes = make([]uint64, 0, part.expectedCount)
+	}
+	if p.usage != nil {
+		part.idClasses = append(part.idClasses, classifyID(routed))
+	}
+	part.indexes = append(part.indexes, index)
+	if routed.command == nil {
+		part.batch = wire.AppendPost(part.batch, &routed.post)
+	} else {
+		part.batch = wire.AppendLedgerCommand(part.batch, routed.command)
+		if transfer := routed.command.GetTransfer(); transfer.GetPayer() == swap.Issuer {
+			part.deposits = append(part.deposits, transfer)
+		}
+	}
+}
+
+// submitWrites sends the plan's writes, each of which later adds one result to queue.
+func (p *writePlan) submitWrites(queue *itemstream.Queue[*pb.WriteResult]) {
+	metrics := p.service.metrics
+	for ledgerIndex, part := range p.parts {
+		indexes := part.indexes
+		if len(indexes) == 0 {
+			continue
+		}
+		ledger := p.service.groups.Ledgers[ledgerIndex]
+		p.submitPart(ledger, part, func(response *pb.LedgerResponse) {
+			storage, results := make([]pb.WriteResult, len(indexes)), make([]*pb.WriteResult, len(indexes))
+			for offset, source := range response.Results {
+				result := &storage[offset]
+				result.Index, result.Cursor, result.TimeMs = indexes[offset], response.Cursor, response.TimeMs
+				results[offset] = result
+				if source != groupclient.EmptyResult {
+					result.Error, result.Duplicate, result.Account = source.Error, source.Duplicate, source.Account
+					result.Obligation, result.ObligationState = source.Obligation, source.ObligationState
+					result.Resent = source.Resent
+				}
+			}
+			metrics.countWrites(results...)
+			queue.AddResults(results...)
+		})
+	}
+}
+
+func (p *writePlan) executeWrites(ctx context.Context, writeCount int) ([]*pb.WriteResult, error) {
+	queue := itemstream.NewQueue[*pb.WriteResult]()
+	p.resolveDeferredWrites(ctx, queue)
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	p.submitWrites(queue)
+	return itemstream.CollectResults(ctx, queue, writeCount)
+}
+
+func classifyID(write *routedCommand) quota.IDClass {
+	switch write.command.GetKind().(type) {
+	case nil, *pb.LedgerCommand_Post, *pb.LedgerCommand_PayObligation, *pb.LedgerCommand_CancelObligation:
+		return quota.IDClassDebt
+	}
+	return quota.IDClassRequest
+}
+
+// submitPart sends part to ledger. handle gets one result for each write.
+func (p *writePlan) submitPart(ledger *groupclient.Ledger, part writePart, handle func(*pb.LedgerResponse)) {
+	settle := p.service.quotas.ChargeBatch(p.usage, part.batch, part.idClasses)
+	ledger.SubmitBatch(part.batch, len(part.indexes), replica.PriorityNormal, func(response *pb.LedgerResponse) {
+		settle(response.Results)
+		handle(response)
+	})
+}
+
+// PayObligation implements ClearingService.
+func (s *Service) PayObligation(ctx context.Context, request *pb.PayObligationRequest) (*pb.WriteResult, error) {
+	return s.executeWrite(ctx, &pb.Write{Kind: &pb.Write_Pay{Pay: request}})
+}
+
+// HoldObligation implements ClearingService.
+func (s *Service) HoldObligation(ctx context.Context, request *pb.HoldObligationRequest) (*pb.WriteResult, error) {
+	return s.executeWrite(ctx, &pb.Write{Kind: &pb.Write_Hold{Hold: request}})
+}
+
+// countWrites counts results by their error code.
+func (m *writeMetrics) countWrites(results ...*pb.WriteResult) {
+	acceptedCount := len(results)
+	for _, result := range results {
+		if result.Error != nil {
+			m.writes.WithLabelValues(apierror.FormatCode(result.Error)).Inc()
+			acceptedCount--
+		}
+	}
+	m.acceptedWrites.Add(float64(acceptedCount))
+}
