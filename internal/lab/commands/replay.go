@@ -10,6 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/replay"
 	"github.com/cervane/cervane/internal/operator/cli"
 	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/operator/dayfile"
 	"github.com/cervane/cervane/internal/server/config"
 )
 
@@ -19,6 +20,7 @@ func newReplayCommand() *cobra.Command {
 		local       cluster.Options
 		clusterPath string
 		deferAudit  bool
+		fileFlags   *cli.FileFlags
 	)
 	command := &cobra.Command{
 		Use:   "replay DIRECTORY --output OUTPUT_DIRECTORY",
@@ -26,7 +28,9 @@ func newReplayCommand() *cobra.Command {
 		Long: `Run the day in DIRECTORY (obligations.csv, and optionally accounts.csv, changes.csv and
 faults.json) against a fresh local cluster, or against --cluster. Each row is sent at its at_ms,
 whether or not the cluster keeps up. The command writes cycles.csv, legs.csv, balances.csv and
-report.json, and exits with 0 only if the audit passes.`,
+report.json, and exits with 0 only if the audit passes.
+The flags that describe a file are those of "obligation import". --column, --due, --repeated-ids
+and the control totals concern only obligations.csv.`,
 		Example: "  cervane workload generate --output day --duration 10s\n  cervane replay day --output results",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -35,8 +39,11 @@ report.json, and exits with 0 only if the audit passes.`,
 			}
 			heap.RequestHugePages()
 			options.Observer = replay.NewProgressPrinter(command.ErrOrStderr())
-			loadDay := func(settings config.Settings) (*replay.Day, error) {
-				day, err := replay.LoadDay(arguments[0], settings)
+			loadDay := func(settings config.Settings) (day *replay.Day, err error) {
+				err = fileFlags.LoadFiles(func(readOptions dayfile.ReadOptions) (err error) {
+					day, err = replay.LoadDay(arguments[0], settings, readOptions)
+					return err
+				})
 				if err == nil {
 					day.DeferAudit = deferAudit
 				}
@@ -53,6 +60,7 @@ report.json, and exits with 0 only if the audit passes.`,
 		},
 	}
 	command.Flags().StringVar(&options.OutputDirectory, "output", "", "`directory` for the results (required)")
+	fileFlags = cli.AddObligationFileFlags(command)
 	addLocalClusterFlags(command, &local)
 	addRunningClusterFlag(command, &clusterPath)
 	addDeferAuditFlag(command, &deferAudit)
@@ -119,5 +127,8 @@ func printRunReport(command *cobra.Command, report *replay.Report) error {
 	if report == nil {
 		return nil
 	}
-	return cli.PrintResult(command, report, func(writer io.Writer) { replay.WriteSummary(writer, report) })
+	return cli.PrintResult(command, report, func(writer io.Writer) {
+		cli.WriteExclusions(writer, report.SkippedRows, report.UnusedColumns)
+		replay.WriteSummary(writer, report)
+	})
 }

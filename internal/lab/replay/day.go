@@ -55,6 +55,8 @@ type Day struct {
 	// agents lists the participants that have no mandate and run an agent.
 	agents           []string
 	repeatedRowCount int
+	skippedRows      []dayfile.SkippedRow
+	unusedColumns    []string
 	// generator is set for a day of generated postings.
 	generator *workload.Generator
 	// postings is nil for a generated day, whose IDs carry their at_ms.
@@ -93,8 +95,8 @@ func NewSubmissionDay(pool *workload.CyclePool, concurrency int, length time.Dur
 }
 
 // LoadDay reads and checks every input file in directory.
-func LoadDay(directory string, settings config.Settings) (*Day, error) {
-	reader := NewFormat(settings).NewReader(dayfile.ReadOptions{})
+func LoadDay(directory string, settings config.Settings, options dayfile.ReadOptions) (*Day, error) {
+	reader := NewFormat(settings).NewReader(options)
 	obligationsPath := filepath.Join(directory, dayfile.ObligationsFile)
 	book, err := reader.LoadObligations(obligationsPath)
 	if err != nil {
@@ -125,6 +127,8 @@ func LoadDay(directory string, settings config.Settings) (*Day, error) {
 		Events:           postings.iterateEvents,
 		Faults:           faults,
 		repeatedRowCount: book.RepeatedRowCount,
+		skippedRows:      reader.SkippedRows,
+		unusedColumns:    reader.UnusedColumns,
 		postings:         postings,
 	}
 	day.AddChanges(changes)

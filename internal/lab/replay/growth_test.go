@@ -9,6 +9,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/replay"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/operator/dayfile"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -48,7 +49,7 @@ func TestRunWritesRowsOfAnAddedLedgerInItsPrecision(t *testing.T) {
 	running := clustertest.Start(t, "ledger_count=1", "replica_count=1")
 	input := writeFiles(t, t.TempDir(),
 		map[string]string{"obligations.csv": obligationHeader + "x,A,B,1,3\nx,B,A,1,3\n"})
-	day, err := replay.LoadDay(input, running.Config.Settings)
+	day, err := replay.LoadDay(input, running.Config.Settings, dayfile.ReadOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}

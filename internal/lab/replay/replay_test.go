@@ -185,6 +185,23 @@ func TestReplayRefusesAnInvalidFileBeforeStarting(t *testing.T) {
 	}
 }
 
+func TestReplayPrintsTheCommandThatIgnoresUnknownColumns(t *testing.T) {
+	input := writeFiles(t, t.TempDir(), map[string]string{
+		"obligations.csv": "Invoice,debtor,creditor,ledger,amount,Memo\n1,A,B,1,10,rent\n",
+	})
+	arguments := []string{"replay", input, "--column", "id=Invoice", "--output", t.TempDir()}
+	var errorOutput bytes.Buffer
+	status := commands.Run(arguments, nil, &errorOutput, &errorOutput)
+	arguments = append(arguments, "--ignore", "Memo", "--due", "now")
+	if expected := strings.Join(arguments, " "); status == 0 || !strings.Contains(errorOutput.String(), expected) {
+		t.Errorf("status=%d and output %q, expected a failure with %q", status, &errorOutput, expected)
+	}
+	report := runOnSmallCluster[replay.Report](t, nil, arguments...)
+	if report.ValuePosted != "10.00" || !slices.Equal(report.UnusedColumns, []string{"Memo"}) {
+		t.Errorf("value_posted=%s and unused_columns=%q, expected 10.00 and Memo", report.ValuePosted, report.UnusedColumns)
+	}
+}
+
 func TestWorkloadGenerateKeepsAnExistingDay(t *testing.T) {
 	directory := writeFiles(t, t.TempDir(), map[string]string{"obligations.csv": obligationHeader + "1,A,B,1,10,0\n"})
 	var output bytes.Buffer

@@ -3,6 +3,7 @@ package replay
 import (
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/audit"
+	"github.com/cervane/cervane/internal/operator/dayfile"
 )
 
 // Report is the content of report.json. docs/guides/replay.md describes each field.
@@ -17,6 +18,9 @@ type Report struct {
 	ObligationsDischarged int64 `json:"obligations_discharged"`
 	// RepeatedRows counts the rows that repeated an obligation and had no effect.
 	RepeatedRows int64 `json:"repeated_rows"`
+	// SkippedRows and UnusedColumns list the parts of the input files that had no effect.
+	SkippedRows   []dayfile.SkippedRow `json:"skipped_rows,omitempty"`
+	UnusedColumns []string             `json:"unused_columns,omitempty"`
 	// Outcomes counts cycles by outcome, Refusals the refused ones by reason, and
 	// Rejections the rows that did not take effect, by error code.
 	Outcomes   map[string]int64 `json:"outcomes"`

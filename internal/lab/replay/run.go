@@ -185,6 +185,7 @@ func (r *run) playAndAudit(ctx context.Context) (_ *Report, _ []*pb.Account, err
 	}
 	report.HistoryBytes, report.IsAuditDeferred = historyBytes, r.day.DeferAudit
 	report.SetUpSeconds = roundToHundredths(r.startTime.Sub(setUpStart).Seconds())
+	report.SkippedRows, report.UnusedColumns = r.day.skippedRows, r.day.unusedColumns
 	report.RepeatedRows, report.Audit = int64(r.day.repeatedRowCount), result.Report
 	report.Faults, report.Footprints = append([]fault.Record{}, r.faults.records...), footprints
 	return report, result.Accounts, errors.Join(playErr, result.Report.GetError())

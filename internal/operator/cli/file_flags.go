@@ -1,59 +1,101 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/cervane/cervane/internal/base/money"
 	"github.com/cervane/cervane/internal/operator/dayfile"
 )
 
-// fileFlags describes the layout of a file of obligations.
-type fileFlags struct {
-	columnMappings, skippedKinds []string
-	ledger                       uint32
-	currencyLedgers              []string
-	decimalMark, dateOrder       string
+// FileFlags describes the layout and the control totals of a command's input files.
+type FileFlags struct {
+	command *cobra.Command
+	// layout holds the flags that a mapping file stores.
+	layout                       *pflag.FlagSet
+	mappingPath, saveMappingPath string
+
+	columnMappings, ignoredHeaders, skippedKinds, disabledChecks []string
+	ledger, expectedRowCount                                     uint32
+	currencyLedgers, expectedTotals                              []string
+	decimalMark, dateOrder, defaultValueDate, repeatedIDs        string
 }
 
-func addFileFlags(command *cobra.Command) *fileFlags {
-	flags := &fileFlags{}
-	command.Flags().StringArrayVar(&flags.columnMappings, "column", nil,
+// addFileFlags defines the flags of every input file.
+func addFileFlags(command *cobra.Command) *FileFlags {
+	layout := pflag.NewFlagSet("layout", pflag.ContinueOnError)
+	flags := &FileFlags{command: command, layout: layout}
+	layout.StringArrayVar(&flags.columnMappings, "column", nil,
 		"a column's name in the file, as `COLUMN=HEADER`, such as debtor=Payer; COLUMN= leaves it unused (repeatable)")
-	command.Flags().Var((*decimalFlag)(&flags.ledger), "ledger",
-		"the ledger's `number`, for a file without that column")
-	command.Flags().StringVar(&flags.decimalMark, "decimal-mark", "",
+	layout.StringArrayVar(&flags.ignoredHeaders, "ignore", nil,
+		"the `header` of a column to leave unused, or a position such as '#7' if it has none (repeatable)")
+	layout.Var((*decimalFlag)(&flags.ledger), "ledger", "the ledger's `number`, for a file without that column")
+	layout.StringVar(&flags.decimalMark, "decimal-mark", "",
 		"`point` or comma, for a file whose amounts do not show which it uses")
+	layout.StringSliceVar(&flags.skippedKinds, "skip", nil,
+		"the `kinds` of row to leave out and list: totals, credit-notes or both, separated by a comma")
+	layout.StringSliceVar(&flags.disabledChecks, "disable-check", nil,
+		"the `names` of plausibility checks to disable, as their error messages give them")
+	command.Flags().AddFlagSet(layout)
+	command.Flags().StringVar(&flags.mappingPath, "mapping", "", "read the flags that --save-mapping wrote to `file`")
+	command.Flags().StringVar(&flags.saveMappingPath, "save-mapping", "",
+		"write the flags that describe the input's layout to `file`, if the input is valid")
+	command.Flags().Var((*decimalFlag)(&flags.expectedRowCount), "expect-rows",
+		"refuse the file unless it has this `number` of rows, without the skipped ones")
 	return flags
 }
 
-// addObligationFileFlags also defines the flags that only a file of obligations needs.
-func addObligationFileFlags(command *cobra.Command) *fileFlags {
+// AddObligationFileFlags also defines the flags that only a file of obligations needs.
+func AddObligationFileFlags(command *cobra.Command) *FileFlags {
 	flags := addFileFlags(command)
-	command.Flags().StringSliceVar(&flags.currencyLedgers, "currency-ledger", nil,
+	flags.layout.StringSliceVar(&flags.currencyLedgers, "currency-ledger", nil,
 		"the ledger for each currency, as `CODE=N,...` such as USD=1,JPY=4, for rows without a ledger")
-	command.Flags().StringVar(&flags.dateOrder, "date-order", "",
+	flags.layout.StringVar(&flags.dateOrder, "date-order", "",
 		"`dmy`, mdy or ymd, for a file whose dates do not show which it uses")
-	command.Flags().StringSliceVar(&flags.skippedKinds, "skip", nil,
-		"the `kinds` of row to leave out and list: totals, credit-notes or both, separated by a comma")
+	flags.layout.StringVar(&flags.defaultValueDate, "due", "",
+		"`now` or YYYY-MM-DD: the value date of rows without one; required with ignored columns and no value_date")
+	flags.layout.StringVar(&flags.repeatedIDs, "repeated-ids", "",
+		"`sum` adds up rows with one ID, as lines of one invoice; skip leaves out and lists equal rows")
+	command.Flags().AddFlagSet(flags.layout)
+	command.Flags().StringArrayVar(&flags.expectedTotals, "expect-total", nil,
+		"refuse the file unless its debts sum to `[CODE=]AMOUNT`, without the skipped rows (once for each currency)")
 	command.MarkFlagsMutuallyExclusive("ledger", "currency-ledger")
 	return flags
 }
 
-func (f *fileFlags) getReadOptions() (dayfile.ReadOptions, error) {
-	options := dayfile.ReadOptions{HeaderNames: map[string]string{}, Ledger: f.ledger}
-	for _, mapping := range f.columnMappings {
-		column, headerName, found := strings.Cut(mapping, "=")
-		column = strings.ToLower(strings.TrimSpace(column))
-		if _, isRepeated := options.HeaderNames[column]; !found || isRepeated {
-			return options, fmt.Errorf("--column %q: expected COLUMN=HEADER, once for each column", mapping)
-		}
-		options.HeaderNames[column] = strings.TrimSpace(headerName)
+// LoadFiles calls load with the options of the flags and the mapping file. It adds
+// the corrected command to an error about columns, and saves the mapping after a success.
+func (f *FileFlags) LoadFiles(load func(dayfile.ReadOptions) error) error {
+	commandLine := listCommandWords(f.command)
+	if err := f.loadMapping(); err != nil {
+		return err
+	}
+	options, err := f.getReadOptions()
+	if err != nil {
+		return err
+	}
+	if err := load(options); err != nil {
+		return explainColumnError(err, commandLine)
+	}
+	return f.saveMapping()
+}
+
+func (f *FileFlags) getReadOptions() (options dayfile.ReadOptions, err error) {
+	options = dayfile.ReadOptions{
+		Ledger: f.ledger, IgnoredHeaders: f.ignoredHeaders, ExpectedTotals: f.expectedTotals,
+		DefaultValueDate: strings.ToLower(f.defaultValueDate), RepeatedIDs: dayfile.RepeatedIDPolicy(f.repeatedIDs),
+	}
+	if f.command.Flags().Changed("expect-rows") {
+		options.ExpectedRowCount = new(int(f.expectedRowCount))
+	}
+	if !slices.Contains([]dayfile.RepeatedIDPolicy{"", dayfile.RepeatedIDSum, dayfile.RepeatedIDSkip}, options.RepeatedIDs) {
+		return options, fmt.Errorf("--repeated-ids %q: expected sum or skip", f.repeatedIDs)
 	}
 	marks := map[string]money.DecimalMark{"": money.MarkUnknown, "point": money.MarkPoint, "comma": money.MarkComma}
 	var isKnown bool
@@ -75,9 +117,31 @@ func (f *fileFlags) getReadOptions() (dayfile.ReadOptions, error) {
 		}
 		options.SkippedCauses = append(options.SkippedCauses, cause)
 	}
-	var err error
+	for _, name := range f.disabledChecks {
+		if !slices.Contains(dayfile.Checks, dayfile.Check(name)) {
+			return options, fmt.Errorf("--disable-check %q: expected one of %s", name, dayfile.Checks)
+		}
+		options.DisabledChecks = append(options.DisabledChecks, dayfile.Check(name))
+	}
+	options.HeaderNames, err = parseColumnMappings(f.columnMappings)
+	if err != nil {
+		return options, err
+	}
 	options.CurrencyLedgers, err = parseCurrencyLedgers(f.currencyLedgers)
 	return options, err
+}
+
+func parseColumnMappings(mappings []string) (map[string]string, error) {
+	headerNames := map[string]string{}
+	for _, mapping := range mappings {
+		column, headerName, found := strings.Cut(mapping, "=")
+		column = strings.ToLower(strings.TrimSpace(column))
+		if _, isRepeated := headerNames[column]; !found || isRepeated {
+			return nil, fmt.Errorf("--column %q: expected COLUMN=HEADER, once for each column", mapping)
+		}
+		headerNames[column] = strings.TrimSpace(headerName)
+	}
+	return headerNames, nil
 }
 
 func parseCurrencyLedgers(mappings []string) (map[string]uint32, error) {
@@ -93,33 +157,12 @@ func parseCurrencyLedgers(mappings []string) (map[string]uint32, error) {
 	return ledgers, nil
 }
 
-// explainFileError adds to err the flags that resolve it.
-func explainFileError(err error) error {
-	_, isMissingColumns := errors.AsType[*dayfile.MissingColumnsError](err)
-	switch {
-	case isMissingColumns:
-		return fmt.Errorf("%w; --column debtor=Payer maps another name, "+
-			"and --ledger N or --currency-ledger CODE=N replaces the ledger column", err)
-	case errors.Is(err, money.ErrAmbiguous):
-		return fmt.Errorf("%w, or pass --decimal-mark", err)
-	case errors.Is(err, dayfile.ErrAmbiguousDate):
-		return fmt.Errorf("%w, or pass --date-order", err)
-	case errors.Is(err, dayfile.ErrTotalsRow):
-		return fmt.Errorf("%w, or pass --skip totals", err)
-	case errors.Is(err, dayfile.ErrCreditNote):
-		return fmt.Errorf("%w, or pass --skip credit-notes", err)
-	}
-	return err
-}
-
-func writeSkippedRows(writer io.Writer, rows []dayfile.SkippedRow) {
+// WriteExclusions lists the rows and columns of the input that had no effect.
+func WriteExclusions(writer io.Writer, rows []dayfile.SkippedRow, columns []string) {
 	for _, skipped := range rows {
 		writeCells(writer, fmt.Sprintf("Skipped row %d", skipped.Row),
 			fmt.Sprintf("%s: %.120q", skipped.Kind, skipped.Text))
 	}
-}
-
-func writeUnusedColumns(writer io.Writer, columns []string) {
 	if len(columns) > 0 {
 		writeCells(writer, "Unused columns", strings.Join(columns, ", "))
 	}

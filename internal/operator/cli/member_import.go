@@ -36,6 +36,7 @@ func newMemberImportCommand(connection *connectionFlags) *cobra.Command {
 		Long: `Add the names in the column "participant". Each account opens at its first deposit or debt.
 The optional columns "cap" (0 for none) and "mandate" (yes or no) set those controls, on the row's
 "ledger" or else on all ledgers. An empty cell changes nothing.
+Every other column with a value needs --column or --ignore.
 
 An invalid row, a totals row or a name that looks like another member's is refused with its row,
 and the others are added. The import can be repeated.`,
@@ -43,19 +44,17 @@ and the others are added. The import can be repeated.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	flags := addFileFlags(command)
-	command.Flags().StringSliceVar(&flags.skippedKinds, "skip", nil, "`totals` leaves out and lists the totals rows")
 	command.RunE = connection.withSession(func(s *session) error {
-		options, err := flags.getReadOptions()
-		if err != nil {
-			return err
-		}
 		job := &memberImportJob{session: s}
-		options.OnRowError = job.addError
-		reader := s.getFileFormat().NewReader(options)
-		members, err := reader.LoadMembers(s.arguments[0])
-		if _, isMissing := errors.AsType[*dayfile.MissingColumnsError](err); isMissing {
-			return fmt.Errorf("%w; --column participant=Name maps another name", err)
-		} else if err != nil {
+		var reader *dayfile.Reader
+		var members []dayfile.Member
+		err := flags.LoadFiles(func(options dayfile.ReadOptions) (err error) {
+			options.OnRowError = job.addError
+			reader = s.getFileFormat().NewReader(options)
+			members, err = reader.LoadMembers(s.arguments[0])
+			return err
+		})
+		if err != nil {
 			return err
 		}
 		members, err = job.addMembers(members)
@@ -80,8 +79,7 @@ func (s memberImportSummary) writeText(writer io.Writer) {
 	if s.ConfiguredCount > 0 {
 		writeCells(writer, "Rows with a cap or mandate", s.ConfiguredCount)
 	}
-	writeSkippedRows(writer, s.SkippedRows)
-	writeUnusedColumns(writer, s.UnusedColumns)
+	WriteExclusions(writer, s.SkippedRows, s.UnusedColumns)
 }
 
 type memberImportJob struct {
@@ -97,7 +95,7 @@ func (j *memberImportJob) joinErrors() error {
 	slices.SortFunc(j.rowErrors, func(left, right *dayfile.RowError) int { return cmp.Compare(left.Row, right.Row) })
 	var listed []error
 	for _, rowError := range j.rowErrors[:min(len(j.rowErrors), maxListedRowErrors)] {
-		listed = append(listed, explainFileError(rowError))
+		listed = append(listed, rowError)
 	}
 	return errors.Join(listed...)
 }

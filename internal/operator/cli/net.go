@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cervane/cervane/internal/base/heap"
+	"github.com/cervane/cervane/internal/operator/dayfile"
 	"github.com/cervane/cervane/internal/operator/netplan"
 	"github.com/cervane/cervane/internal/server/config"
 )
@@ -14,7 +15,7 @@ import (
 func newNetCommand() *cobra.Command {
 	var options netplan.Options
 	var overrides []string
-	var flags *fileFlags
+	var flags *FileFlags
 	command := &cobra.Command{
 		Use:   "net OBLIGATIONS_CSV --output OUTPUT_DIRECTORY",
 		Short: "Plan the netting of a file of obligations, without a cluster",
@@ -28,15 +29,16 @@ func newNetCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			options.ReadOptions, err = flags.getReadOptions()
-			if err != nil {
-				return err
-			}
 			heap.LimitGrowth()
 			heap.RequestHugePages()
-			report, err := netplan.Run(command.Context(), options)
+			var report *netplan.Report
+			err = flags.LoadFiles(func(readOptions dayfile.ReadOptions) (err error) {
+				options.ReadOptions = readOptions
+				report, err = netplan.Run(command.Context(), options)
+				return err
+			})
 			if err != nil {
-				return explainFileError(err)
+				return err
 			}
 			return printResult(command, report, func(writer io.Writer) {
 				writeNetSummary(writer, report, options.OutputDirectory)
@@ -46,7 +48,7 @@ func newNetCommand() *cobra.Command {
 	command.Flags().StringVar(&options.OutputDirectory, "output", "", "`directory` for legs.csv and report.json")
 	command.Flags().StringVar(&options.AccountsFile, "accounts", "",
 		"CSV `file` of balances (default: each debtor holds its gross debts)")
-	flags = addObligationFileFlags(command)
+	flags = AddObligationFileFlags(command)
 	addOverrideFlag(command, &overrides)
 	// Marking fails only for an unknown flag.
 	_ = command.MarkFlagRequired("output")
@@ -72,7 +74,6 @@ func writeNetSummary(writer io.Writer, report *netplan.Report, outputDirectory s
 		}
 		fmt.Fprintf(writer, "Cash used\t%s %s\n", figures.CashUsed, figures.Currency)
 	}
-	writeSkippedRows(writer, report.SkippedRows)
-	writeUnusedColumns(writer, report.UnusedColumns)
+	WriteExclusions(writer, report.SkippedRows, report.UnusedColumns)
 	fmt.Fprintf(writer, "Output\t%s\n", outputDirectory)
 }

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/term"
 
 	"github.com/cervane/cervane/client"
-	"github.com/cervane/cervane/internal/base/money"
 	"github.com/cervane/cervane/internal/operator/dayfile"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -37,6 +36,8 @@ type importSummary struct {
 	// RowCount is the number of distinct valid rows.
 	RowCount         int `json:"row_count"`
 	RepeatedRowCount int `json:"repeated_row_count"`
+	// SummedRowCount is the number of rows whose amount was added to an earlier row's.
+	SummedRowCount int `json:"summed_row_count"`
 	// Totals holds the sum of those rows for each currency, as a decimal.
 	Totals             map[string]string `json:"totals"`
 	PostedCount        int               `json:"posted_count"`
@@ -57,7 +58,7 @@ type importError struct {
 func (s *importSummary) addError(rowError *dayfile.RowError) {
 	s.ErrorCount++
 	if s.ErrorCount <= maxListedRowErrors {
-		s.Errors = append(s.Errors, importError{Row: rowError.Row, Message: explainFileError(rowError).Error()})
+		s.Errors = append(s.Errors, importError{Row: rowError.Row, Message: rowError.Error()})
 	}
 }
 
@@ -72,12 +73,13 @@ func newObligationImportCommand(connection *connectionFlags) *cobra.Command {
 		Long: `Post every row of a CSV file with the columns id, debtor, creditor, ledger and amount.
 With a participant's token, the debtor column is optional.
 A currency column must match the ledger. The columns value_date, reference and counterparty_id are stored with the debt.
+Every other column with a value needs --column or --ignore; the error prints the command with those flags.
 
 The whole file is checked first: if a row is invalid, each such row is listed and nothing is posted.
 Posting is idempotent, so an import that was interrupted can simply be repeated.`,
 		Args: cobra.ExactArgs(1),
 	}
-	flags := addObligationFileFlags(command)
+	flags := AddObligationFileFlags(command)
 	var dryRun bool
 	var debtor string
 	command.Flags().StringVar(&debtor, "debtor", "",
@@ -88,15 +90,20 @@ Posting is idempotent, so an import that was interrupted can simply be repeated.
 		job := &importJob{session: s, path: s.arguments[0], summary: importSummary{
 			Totals: map[string]string{}, Errors: []importError{},
 		}}
-		obligations, err := job.loadFile(flags, debtor)
-		if err != nil {
+		var obligations []dayfile.Obligation
+		err := flags.LoadFiles(func(options dayfile.ReadOptions) (err error) {
+			obligations, err = job.loadFile(options, debtor)
+			if err == nil && job.summary.ErrorCount > 0 {
+				return fmt.Errorf("%s: invalid_row_count=%d; nothing was posted", job.path, job.summary.ErrorCount)
+			}
+			return err
+		})
+		if err != nil && job.summary.ErrorCount == 0 {
 			return err
 		}
-		if job.summary.ErrorCount > 0 {
-			err = fmt.Errorf("%s: invalid_row_count=%d; nothing was posted", job.path, job.summary.ErrorCount)
-		} else if dryRun {
+		if err == nil && dryRun {
 			err = job.checkAll(obligations)
-		} else {
+		} else if err == nil {
 			err = job.postAll(obligations)
 		}
 		return errors.Join(job.printSummary(), err)
@@ -119,11 +126,7 @@ type importJob struct {
 }
 
 // loadFile returns the file's obligations, or lists its invalid rows in the summary.
-func (j *importJob) loadFile(flags *fileFlags, debtor string) ([]dayfile.Obligation, error) {
-	options, err := flags.getReadOptions()
-	if err != nil {
-		return nil, err
-	}
+func (j *importJob) loadFile(options dayfile.ReadOptions, debtor string) ([]dayfile.Obligation, error) {
 	identity, err := j.api.GetIdentity(j.ctx, &pb.GetIdentityRequest{})
 	if err != nil {
 		return nil, err
@@ -143,21 +146,13 @@ func (j *importJob) loadFile(flags *fileFlags, debtor string) ([]dayfile.Obligat
 	reader := j.getFileFormat().NewReader(options)
 	book, err := reader.LoadObligations(j.path)
 	j.summary.UnusedColumns, j.summary.SkippedRows = reader.UnusedColumns, reader.SkippedRows
+	if err == nil && j.summary.ErrorCount == 0 && options.IsEnabled(dayfile.CheckIDFormat) {
+		err = j.checkIDPadding(book.Obligations)
+	}
 	if err != nil || j.summary.ErrorCount > 0 {
-		return nil, explainFileError(err)
+		return nil, err
 	}
-	totals := map[string]*money.Total{}
-	for _, ledger := range j.network.Ledgers {
-		totals[ledger.Currency] = &money.Total{}
-	}
-	for _, obligation := range book.Obligations {
-		totals[j.getCurrency(obligation.Ledger)].Add(obligation.Amount)
-	}
-	for _, ledger := range j.network.Ledgers {
-		if total := totals[ledger.Currency]; *total != (money.Total{}) {
-			j.summary.Totals[ledger.Currency] = total.Format(int(ledger.DecimalPlaces))
-		}
-	}
+	j.summary.Totals, j.summary.SummedRowCount = j.getFileFormat().SumByCurrency(book.Obligations), book.SummedRowCount
 	j.summary.RowCount, j.summary.RepeatedRowCount = len(book.Obligations), book.RepeatedRowCount
 	return book.Obligations, nil
 }
@@ -302,14 +297,16 @@ func (j *importJob) printSummary() error {
 		if unlistedCount := summary.ErrorCount - len(summary.Errors); unlistedCount > 0 {
 			fmt.Fprintf(j.command.ErrOrStderr(), "and %d more rows\n", unlistedCount)
 		}
-		writeSkippedRows(writer, summary.SkippedRows)
-		writeUnusedColumns(writer, summary.UnusedColumns)
+		WriteExclusions(writer, summary.SkippedRows, summary.UnusedColumns)
 		if summary.RowCount == 0 && summary.ErrorCount > 0 {
 			return
 		}
 		writeCells(writer, "Rows", summary.RowCount)
 		if summary.RepeatedRowCount > 0 {
 			writeCells(writer, "Repeated rows, skipped", summary.RepeatedRowCount)
+		}
+		if summary.SummedRowCount > 0 {
+			writeCells(writer, "Rows added to an earlier row", summary.SummedRowCount)
 		}
 		for _, currency := range slices.Sorted(maps.Keys(summary.Totals)) {
 			writeCells(writer, "Total "+currency, summary.Totals[currency])

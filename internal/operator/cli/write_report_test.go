@@ -122,7 +122,7 @@ func TestSIGHUPDuringAWriteNamesItsID(t *testing.T) {
 func TestWriteWithoutAVerdictIsReportedAsUncertain(t *testing.T) {
 	for _, commandLine := range []string{
 		"day close 2026-03-02", "day schedule off", "participant remove bob", "token revoke --participant bob",
-		"participant import FILE --column participant=creditor",
+		"participant import FILE --column participant=creditor --ignore id --ignore debtor --ignore amount",
 	} {
 		output := runAgainstGateway(t.Context(), t, &undecidedGateway{}, commandLine)
 		if expected := "it may have taken effect"; !strings.Contains(output, expected) {

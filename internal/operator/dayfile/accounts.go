@@ -30,7 +30,7 @@ func (r *Reader) LoadAccounts(path string) ([]Account, error) {
 	parse := func(r *row) (account Account) {
 		// A spreadsheet also sums the ledger column, so a totals row can be complete. A firm of that name has debts.
 		if name := r.getCell("participant"); r.source.names[name] == "" && wholeTotalsLabel.MatchString(name) {
-			r.rejectColumn("", errUnskippedTotalsRow)
+			r.failCheck(CheckTotals, "", errUnskippedTotalsRow)
 		}
 		account.Participant = r.getParticipant("participant")
 		account.Ledger = r.getLedger()
@@ -49,7 +49,7 @@ func (r *Reader) LoadAccounts(path string) ([]Account, error) {
 		totals[account.Ledger-1] += account.Balance
 		return account
 	}
-	return collectRows(scanRows(r, path, layout, parse))
+	return loadRows(r, path, layout, parse)
 }
 
 // FundGrossDebts returns the accounts of a day without an accounts file: each

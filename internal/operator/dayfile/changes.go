@@ -17,7 +17,7 @@ var changeSchema = schema{
 
 // LoadChanges reads and checks the changes file at path, and orders it by at_ms, then by row.
 func (r *Reader) LoadChanges(path string) ([]Event, error) {
-	changes, err := collectRows(scanRows(r, path, changeSchema, parseChange))
+	changes, err := loadRows(r, path, changeSchema, parseChange)
 	slices.SortStableFunc(changes, func(a, b Event) int { return cmp.Compare(a.AtMS, b.AtMS) })
 	return changes, err
 }

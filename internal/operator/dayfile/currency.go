@@ -55,7 +55,8 @@ func (f Format) isCurrency(text string) bool {
 
 // listHeaderCurrencies returns the currencies in the number column's name, unless the options ignore currencies.
 func (t *table) listHeaderCurrencies() (currencies []string) {
-	if name, isMapped := t.schema.headerNames["currency"]; t.numberIndex < 0 || isMapped && name == "" {
+	name, isMapped := t.schema.headerNames["currency"]
+	if t.numberIndex < 0 || isMapped && name == "" || !t.options.IsEnabled(CheckAmountHeader) {
 		return nil
 	}
 	spacedName := capitalizedWord.ReplaceAllString(t.header[t.numberIndex], " $0 ")
@@ -65,28 +66,6 @@ func (t *table) listHeaderCurrencies() (currencies []string) {
 		}
 	}
 	return currencies
-}
-
-// inferCurrency finds currencies in the number column's name and, for a file
-// without a currency column, in an unused column that holds mostly currencies.
-func (t *table) inferCurrency() error {
-	t.headerCurrencies = t.listHeaderCurrencies()
-	if !t.lacksColumn("currency") {
-		return nil
-	}
-	columnIndex := slices.Index(t.schema.columns, "currency")
-	for _, cellIndex := range t.listUnusedIndexes() {
-		column := t.getSurvey().columns[cellIndex]
-		if column.currencyCount == 0 || 2*column.currencyCount < column.valueCount {
-			continue
-		}
-		if firstIndex := t.cellIndexes[columnIndex]; firstIndex >= 0 {
-			return fmt.Errorf("%s: the columns %q and %q both hold currencies; rename that of the amounts "+
-				"to currency, or pass --column currency=HEADER", t.fileName, t.header[firstIndex], t.header[cellIndex])
-		}
-		t.cellIndexes[columnIndex], t.isCurrencyInferred = cellIndex, true
-	}
-	return nil
 }
 
 // checkLedgerOptions checks ReadOptions.Ledger and ReadOptions.CurrencyLedgers.
@@ -114,34 +93,29 @@ func (r *row) getLedger() uint32 {
 		code = r.table.headerCurrencies[0]
 	}
 	ledger := r.selectLedger(code)
-	other, cellIndex := r.findOtherCurrency(ledger)
-	if other == "" {
-		return ledger
-	}
-	message := fmt.Sprintf("ledger %d is in %s", ledger, r.source.format.Currencies[ledger-1])
-	if r.table.isCurrencyInferred || cellIndex == r.table.numberIndex {
-		message += fmt.Sprintf(", but the column %q says %s (--column currency= ignores it)",
-			r.table.header[cellIndex], other)
-	}
-	if r.source.options.IsOffline {
-		message += "; change that with --set ledger.N.currency=CODE and --set ledger.N.decimals=COUNT"
-	}
-	r.rejectColumn("currency", errors.New(message))
+	r.checkCurrency(ledger)
 	return ledger
 }
 
-// findOtherCurrency returns a currency of the row or its header that is not that of ledger, or "", and its column.
-func (r *row) findOtherCurrency(ledger uint32) (text string, cellIndex int) {
-	codes := r.source.format.Currencies
-	if text := r.getCell("currency"); text != "" && !namesCurrency(text, codes[ledger-1]) {
-		return text, r.table.getCellIndex("currency")
+// checkCurrency rejects the row if its currency cell or the header of its number names another currency than ledger's.
+func (r *row) checkCurrency(ledger uint32) {
+	t, codes := r.table, r.source.format.Currencies
+	describeLedger := func() string {
+		message := fmt.Sprintf("ledger %d is in %s", ledger, codes[ledger-1])
+		if r.source.options.IsOffline {
+			message += " (change that with --set ledger.N.currency=CODE)"
+		}
+		return message
 	}
-	for _, text := range r.table.headerCurrencies {
+	if text := r.getCell("currency"); text != "" && !namesCurrency(text, codes[ledger-1]) {
+		r.rejectColumn("currency", errors.New(describeLedger()))
+	}
+	for _, text := range t.headerCurrencies {
 		if !namesCurrency(text, codes[ledger-1]) {
-			return text, r.table.numberIndex
+			r.failCheck(CheckAmountHeader, t.schema.numberColumn,
+				fmt.Errorf("%s, but the header %q says %s", describeLedger(), t.header[t.numberIndex], text))
 		}
 	}
-	return "", -1
 }
 
 // selectLedger returns a valid ledger, also for a row that it rejects. code is the row's currency, or "".

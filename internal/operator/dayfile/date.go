@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
 // DateOrder is a set of orders in which the fields of a date such as 01/02/27 may be written.
@@ -22,9 +24,6 @@ const (
 
 	allDateOrders = OrderDayFirst | OrderMonthFirst | OrderYearFirst
 )
-
-// ErrAmbiguousDate is the cause for a date with several readings that neither the file nor an option decides.
-var ErrAmbiguousDate = errors.New("the date is ambiguous")
 
 var errInvalidDate = errors.New("expected a date such as 2027-01-31")
 
@@ -91,14 +90,14 @@ func (c dateCell) getOrders() (orders DateOrder) {
 	return orders
 }
 
-func parseDate(text string, today time.Time) (cell dateCell) {
+func (t *table) parseDate(text string) (cell dateCell) {
 	if _, err := time.Parse(time.DateOnly, text); err == nil {
 		return dateCell{readings: []dateReading{{text: text}}}
 	} else if text == "" {
 		return cell
 	}
 	if match := serialDate.FindStringSubmatch(text); match != nil {
-		return parseSerialDate(match[1], today)
+		return t.parseSerialDate(match[1])
 	}
 	text = removeDateExtras(text)
 	if match := numericDate.FindStringSubmatch(text); match != nil {
@@ -125,11 +124,11 @@ func removeDateExtras(text string) string {
 	return ordinalSuffix.ReplaceAllString(dateExtras.ReplaceAllString(text, ""), "$1")
 }
 
-func parseSerialDate(digits string, today time.Time) dateCell {
+func (t *table) parseSerialDate(digits string) dateCell {
 	dayCount, _ := strconv.Atoi(digits)
 	date := time.Date(1899, time.December, 30+dayCount, 0, 0, 0, 0, time.UTC)
 	readings := []dateReading{{text: date.Format(time.DateOnly)}}
-	if date.Before(today.AddDate(-maxSerialAgeYears, 0, 0)) {
+	if t.options.IsEnabled(CheckSerialDate) && date.Before(t.options.Now.AddDate(-maxSerialAgeYears, 0, 0)) {
 		readings = append(readings, dateReading{text: date.AddDate(0, 0, serialEpochDays).Format(time.DateOnly)})
 	}
 	return dateCell{readings: readings}
@@ -158,13 +157,13 @@ func parseNumericDate(fields [3]string, separator string) dateCell {
 
 // listDates returns the distinct dates that text can mean, given the options and the other rows.
 func (t *table) listDates(text string) (dates []string) {
-	cell := parseDate(text, t.options.Now)
+	cell := t.parseDate(text)
 	orders := t.options.DateOrder
 	if orders == 0 {
 		orders = cell.getOrders()
 		// Rows that contradict each other decide nothing, and refute the usual order of their spelling.
 		if len(cell.readings) > 1 && orders != 0 {
-			orders = cmp.Or(t.getSurvey().dateOrders[cell.shape], allDateOrders)
+			orders = cmp.Or(t.getStatistics().dateOrders[cell.shape], allDateOrders)
 		}
 	}
 	for _, reading := range cell.readings {
@@ -175,10 +174,27 @@ func (t *table) listDates(text string) (dates []string) {
 	return dates
 }
 
+// checkDefaultValueDate checks ReadOptions.DefaultValueDate.
+func (r *Reader) checkDefaultValueDate() error {
+	date, today := r.options.DefaultValueDate, r.options.Now.Format(time.DateOnly)
+	if date == "" || date == DueNow {
+		return nil
+	}
+	if _, err := swap.ParseDate("--due", date); err != nil {
+		return fmt.Errorf("%s, or %s", err.Message, DueNow)
+	}
+	if date > today && !r.options.HasAttributes {
+		return fmt.Errorf("--due %s: the date is after today (%s), but this command nets every debt at once", date, today)
+	}
+	return nil
+}
+
 // getValueDate returns YYYY-MM-DD or "". Without ReadOptions.HasAttributes, it only checks that the debt is due.
 func (r *row) getValueDate() string {
 	cell, options := r.getCell("value_date"), &r.source.options
-	if cell == "" {
+	if cell == "" && options.HasAttributes && options.DefaultValueDate != DueNow {
+		return options.DefaultValueDate
+	} else if cell == "" {
 		return ""
 	}
 	dates, today := r.table.listDates(cell), r.table.today
@@ -193,7 +209,11 @@ func (r *row) getValueDate() string {
 	case !slices.ContainsFunc(dates, isValid):
 		r.rejectColumn("value_date", errInvalidDate)
 	case len(dates) > 1 && (options.HasAttributes || slices.ContainsFunc(dates, isFuture)):
-		r.rejectColumn("value_date", fmt.Errorf("%w; write %s", ErrAmbiguousDate, strings.Join(dates, " or ")))
+		cause := fmt.Errorf("the date is ambiguous; write %s", strings.Join(dates, " or "))
+		if serialDate.MatchString(cell) {
+			r.failCheck(CheckSerialDate, "value_date", cause)
+		}
+		r.rejectColumn("value_date", fmt.Errorf("%w, or pass --date-order", cause))
 	case options.HasAttributes:
 		return strings.Clone(dates[0])
 	case isFuture(dates[0]):

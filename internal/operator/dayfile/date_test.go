@@ -33,6 +33,9 @@ func TestValueDateIsStoredAsMeant(t *testing.T) {
 		{date: "Wed, 10 Mar 2027", expected: march10},
 		{date: "2027-03-10T08:00:00Z", expected: march10},
 		{date: "46456", expected: march10},
+		{date: "Sept. 15, 2027", expected: "2027-09-15"},
+		{date: "15-SEPT-27", expected: "2027-09-15"},
+		{date: "28-Mar-15", order: OrderYearFirst, expected: "2028-03-15"},
 		{date: "46456.75", expected: march10},
 		{date: "3/3/2027 9:30 AM", expected: "2027-03-03"},
 		{date: "1/31/27", expected: "2027-01-31"},
@@ -61,6 +64,7 @@ func TestValueDateWithoutOneReadingIsRefused(t *testing.T) {
 	}{
 		{date: "03/04/2026", expectedError: "ambiguous; write 2026-04-03 or 2026-03-04"},
 		{date: "03/04/2026", otherDate: "25.04.2026", expectedError: "ambiguous"},
+		{date: "11.01.2028", otherDate: "10.25.2028", expectedError: "ambiguous"},
 		{date: "28/03/01", expectedError: "ambiguous; write 2001-03-28 or 2028-03-01"},
 		{date: "27-01-31", otherDate: "25/04/2026", expectedError: "ambiguous; write 2031-01-27 or 2027-01-31"},
 		{date: "31/02/27", expectedError: "ambiguous"},
@@ -91,16 +95,15 @@ func TestReaderWithoutAttributesRequiresDebtsToBeDueInUTC(t *testing.T) {
 	}
 }
 
-func TestUnusedColumnOfFutureDatesNeedsAMapping(t *testing.T) {
-	path := writeFile(t, commaHeader+",Invoice date,Invoice,Fällig\n1,a,b,1,5,01.03.27,46999,31.03.2027\n")
-	options := ReadOptions{Now: testNow, HasAttributes: true}
-	_, err := mixedFormat.NewReader(options).LoadObligations(path)
-	requireErrorContaining(t, err, `the column "Fällig" has the future date "31.03.2027"`)
-	for headerName, expected := range map[string]string{"Fällig": "2027-03-31", "": ""} {
-		options.HeaderNames = map[string]string{"value_date": headerName}
-		book, err := mixedFormat.NewReader(options).LoadObligations(path)
-		if err != nil || book.Obligations[0].GetAttributes().ValueDate != expected {
-			t.Errorf("value_date=%q: book = %+v, %v; expected the date %q", headerName, book, err, expected)
+func TestValueDateOfARowWithoutOneIsTheDefault(t *testing.T) {
+	for date, expected := range map[string]string{"": "2027-05-01", "2027-04-01": "2027-04-01"} {
+		options := ReadOptions{Now: testNow, HasAttributes: true, DefaultValueDate: "2027-05-01"}
+		if actual, err := loadValueDate(t, options, date, ""); actual != expected {
+			t.Errorf("cell=%q: value_date=%q with error=%v, expected %q", date, actual, err, expected)
 		}
 	}
+	_, err := loadValueDate(t, ReadOptions{Now: testNow, DefaultValueDate: "2027-05-01"}, "", "")
+	requireErrorContaining(t, err, "--due 2027-05-01: the date is after today")
+	_, err = loadValueDate(t, ReadOptions{DefaultValueDate: "01/05/2027"}, "", "")
+	requireErrorContaining(t, err, "YYYY-MM-DD")
 }

@@ -1,5 +1,5 @@
 // Package dayfile reads and writes the files that describe one day of traffic
-// and its results. docs/guides/replay.md specifies them.
+// and its results. docs/guides/replay.md and docs/reference/input-files.md specify them.
 package dayfile
 
 import (

@@ -55,7 +55,7 @@ func TestLoadObligationsAcceptsFilesAsSaved(t *testing.T) {
 		"concatenated twice":    clean + clean,
 	} {
 		t.Run(name, func(t *testing.T) {
-			book, err := newStandardReader(ReadOptions{}).LoadObligations(writeFile(t, content))
+			book, err := loadIgnoringUnknownColumns(t, NewStandardFormat(), ReadOptions{}, content)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -184,16 +184,19 @@ func FuzzScanRows(f *testing.F) {
 	f.Add("at_ms,action,id,participant,counterparty,ledger,amount\n5,amend,x,A,,3,2.5\n")
 	f.Add("id,debtor,creditor,amount,ledger,currency,value_date,\n1,A,B,\"1,250\",1,USD,1/2/2020,,\n")
 	f.Fuzz(func(t *testing.T, content string) {
-		reader, path := newStandardReader(ReadOptions{OnRowError: func(*RowError) {}}), writeFile(t, content)
-		for obligation, err := range scanRows(reader, path, reader.getObligationSchema(), parseObligation) {
-			if err == nil && (swap.ValidateDebt(obligation.Debtor, obligation.Creditor, obligation.Amount) != nil ||
-				swap.ValidateLedger(obligation.Ledger, 14) != nil || obligation.AtMS < 0) {
+		options := ReadOptions{OnRowError: func(*RowError) {}, IgnoredHeaders: []string{"note"}, DefaultValueDate: DueNow}
+		reader, path := newStandardReader(options), writeFile(t, content)
+		obligations, _ := loadRows(reader, path, reader.getObligationSchema(), parseObligation)
+		for _, obligation := range obligations {
+			if swap.ValidateDebt(obligation.Debtor, obligation.Creditor, obligation.Amount) != nil ||
+				swap.ValidateLedger(obligation.Ledger, 14) != nil || obligation.AtMS < 0 {
 				t.Errorf("accepted the invalid obligation %+v", obligation)
 			}
 		}
-		for change, err := range scanRows(reader, path, changeSchema, parseChange) {
-			if err == nil && (swap.ValidateParticipant("participant", change.Participant) != nil || change.Amount < 0 ||
-				change.Ledger > 14) {
+		changes, _ := reader.LoadChanges(path)
+		for _, change := range changes {
+			if swap.ValidateParticipant("participant", change.Participant) != nil || change.Amount < 0 ||
+				change.Ledger > 14 {
 				t.Errorf("accepted the invalid change %+v", change)
 			}
 		}

@@ -32,9 +32,11 @@ func (t *table) listTitleRows() (titles []SkippedRow, err error) {
 		// A title that is not valid CSV has no cells.
 		cells, _ := newCSVReader(line, t.separator).Read()
 		// Without a number, a member's name cannot be told from a title.
-		if t.resemblesRow(cells) && strings.TrimSpace(t.getCell(cells, t.schema.numberColumn)) != "" {
-			return nil, fmt.Errorf("%s: row %d has the values of a row, but precedes the header in row %d; "+
-				"move the header to the top", t.fileName, rowNumber, t.headerRow)
+		if t.options.IsEnabled(CheckTitleRows) && t.resemblesRow(cells) &&
+			strings.TrimSpace(t.getCell(cells, t.schema.numberColumn)) != "" {
+			return nil, CheckTitleRows.Wrap(fmt.Errorf(
+				"%s: row %d has the values of a row, but precedes the header in row %d; "+
+					"move the header to the top", t.fileName, rowNumber, t.headerRow))
 		}
 		if text := bytes.Trim(line, "\" \r\n"+separators); len(text) > 0 {
 			titles = append(titles, SkippedRow{Row: rowNumber, Kind: "title row", Text: string(text)})
@@ -64,7 +66,7 @@ func (r *row) checkQuotedLines() {
 		}
 		return separatorCount >= max(min(len(r.cells), len(t.header))-2, 1)
 	}) {
-		r.rejectColumn("", errors.New(
+		r.failCheck(CheckQuotedLines, "", errors.New(
 			`a quoted cell spans lines that look like rows; remove the stray quotes, or write a quote in a cell as ""`))
 	}
 }

@@ -47,7 +47,7 @@ func (r *Reader) LoadMembers(path string) ([]Member, error) {
 		column string
 	}
 	firstRows := map[controlKey]int{}
-	return collectRows(scanRows(r, path, layout, func(r *row) Member {
+	members, err := loadRows(r, path, layout, func(r *row) Member {
 		member := r.getMember()
 		for _, column := range []string{"cap", "mandate"} {
 			if r.err != nil || r.getCell(column) == "" {
@@ -60,17 +60,20 @@ func (r *Reader) LoadMembers(path string) ([]Member, error) {
 			}
 		}
 		return member
-	}))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return members, r.checkRowCount(path, len(members)+r.invalidRowCount)
 }
 
 func (r *row) getMember() Member {
 	name := strings.Clone(r.getName("participant", swap.ValidateParticipant))
 	if strictTotalsLabel.MatchString(name) || countedTotalsLabel.MatchString(name) {
-		r.rejectColumn("participant",
-			fmt.Errorf(`%w ("participant add" adds a firm of this name); delete it from the file`, ErrTotalsRow))
+		r.failCheck(CheckTotals, "participant", errUnskippedTotalsRow)
 	}
 	if pageArtifact.MatchString(name) {
-		r.rejectColumn("participant", errors.New("has a Markdown code fence or is a page footer; delete that"))
+		r.failCheck(CheckPageFooter, "participant", errors.New("has a Markdown code fence or is a page footer; delete that"))
 	}
 	member := Member{Row: r.number, Participant: name}
 	if r.getCell("ledger") != "" || r.source.options.Ledger != 0 {
@@ -96,8 +99,6 @@ func (r *row) getCap(ledger uint32) int64 {
 		r.rejectColumn("cap", errors.New("the ledgers differ in currency; give the row a ledger, or pass --ledger"))
 	}
 	ledger = max(ledger, 1)
-	if code, _ := r.findOtherCurrency(ledger); code != "" {
-		r.rejectColumn("cap", fmt.Errorf("is in %s, but ledger %d is in %s", code, ledger, currencies[ledger-1]))
-	}
+	r.checkCurrency(ledger)
 	return r.getMoney(ledger, 0, swap.MaxAmount)
 }

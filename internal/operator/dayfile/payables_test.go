@@ -17,44 +17,13 @@ func TestSplitAmountIsRefusedInARowOfFullLength(t *testing.T) {
 		",at_ms\ns2,a,m,1,1,250.00\n",
 		",at_ms\ns2,a,m,1,1,250\ns1,a,m,1,7\n",
 	} {
-		reader := mixedFormat.NewReader(ReadOptions{HasAttributes: true})
-		_, err := reader.LoadObligations(writeFile(t, commaHeader+rows))
+		_, err := loadIgnoringUnknownColumns(t, mixedFormat, ReadOptions{HasAttributes: true}, commaHeader+rows)
 		requireErrorContaining(t, err, "row 2, column amount")
 		requireErrorContaining(t, err, "the number may continue in the next cell")
 	}
 	accountsFile := writeFile(t, "participant,ledger,balance,note\na,1,1,250\n")
-	_, err := mixedFormat.NewReader(ReadOptions{}).LoadAccounts(accountsFile)
+	_, err := mixedFormat.NewReader(ReadOptions{IgnoredHeaders: []string{"note"}}).LoadAccounts(accountsFile)
 	requireErrorContaining(t, err, "the number may continue in the next cell")
-}
-
-func TestCurrencyIsFoundUnderAnyHeaderName(t *testing.T) {
-	testCases := []struct {
-		content       string
-		headerNames   map[string]string
-		expectedError string
-	}{
-		{content: commaHeader + ",Währung\n1,a,b,1,5,JPY\n", expectedError: `the column "Währung" says JPY`},
-		{content: commaHeader + ",\n1,a,b,1,5,chf\n2,a,b,1,5,n/a\n", expectedError: `column currency, value "chf"`},
-		{content: commaHeader + ",Devise\n1,a,b,1,5,€\n", expectedError: "ledger 1 is in USD"},
-		{content: commaHeader + ",From,To\n1,a,b,1,5,USD,JPY\n", expectedError: `"From" and "To" both hold currencies`},
-		{
-			content:     "id,debtor,creditor,ledger,Amount (JPY)\n1,a,b,1,5\n",
-			headerNames: map[string]string{"amount": "Amount (JPY)"}, expectedError: "says JPY",
-		},
-		{content: commaHeader + ",Währung\n1,a,b,1,5,USD\n2,a,b,2,5,JPY\n"},
-		{content: commaHeader + ",Währung\n1,a,b,1,5,JPY\n", headerNames: map[string]string{"currency": ""}},
-		{content: commaHeader + ",Invoiced in,ccy\n1,a,b,1,5,JPY,USD\n"},
-		{content: commaHeader + ",note\n1,a,b,1,5,all\n2,a,b,1,5,rent\n3,a,b,1,5,fee\n"},
-	}
-	for _, testCase := range testCases {
-		reader := mixedFormat.NewReader(ReadOptions{HeaderNames: testCase.headerNames})
-		_, err := reader.LoadObligations(writeFile(t, testCase.content))
-		if testCase.expectedError != "" {
-			requireErrorContaining(t, err, testCase.expectedError)
-		} else if err != nil {
-			t.Errorf("content=%q: %v, expected no error", testCase.content, err)
-		}
-	}
 }
 
 func newExportOptions() ReadOptions {
@@ -65,7 +34,9 @@ func newExportOptions() ReadOptions {
 }
 
 func TestPayablesExportLoadsUnedited(t *testing.T) {
-	reader := mixedFormat.NewReader(newExportOptions())
+	options := newExportOptions()
+	options.HeaderNames, options.IgnoredHeaders = map[string]string{"currency": "Währung"}, []string{"type"}
+	reader := mixedFormat.NewReader(options)
 	book, err := reader.LoadObligations(writeFile(t, "id,creditor,Währung,amount,due date,reference,Type\n"+
 		"i1,Total SA,USD,10.50,46456,\"rent\r\nMarch\",Invoice\n"+
 		"i2,acme,jpy,700,,,Invoice\n"+
@@ -100,13 +71,12 @@ func TestPayablesExportLoadsUnedited(t *testing.T) {
 func TestPayablesExportKeepsErrorsThatAreNotSkipped(t *testing.T) {
 	const header = "id,creditor,currency,amount,note\n"
 	for content, expected := range map[string]string{
-		header + ",Total SA,USD,5,\n":                    `column id, value "": a value is required`,
-		header + "i1,,USD,5,Total due\n":                 `column creditor, value "": a value is required`,
-		header + "i1,acme,KWD,5,\n":                      `"KWD": expected a currency that --currency-ledger maps`,
-		header + "i1,acme,USD,5,me\ni2,acme,USD,5,you\n": `the column "note" holds "me" and other values`,
-		commaHeader + "\ni1,you,acme,1,5\n":              `value "you": the import can post only the debts of "me"`,
+		header + ",Total SA,USD,5,\n":       `column id, value "": a value is required`,
+		header + "i1,,USD,5,Total due\n":    `column creditor, value "": a value is required`,
+		header + "i1,acme,KWD,5,\n":         `"KWD": expected a currency that --currency-ledger maps`,
+		commaHeader + "\ni1,you,acme,1,5\n": `value "you": the import can post only the debts of "me"`,
 	} {
-		_, err := mixedFormat.NewReader(newExportOptions()).LoadObligations(writeFile(t, content))
+		_, err := loadIgnoringUnknownColumns(t, mixedFormat, newExportOptions(), content)
 		requireErrorContaining(t, err, expected)
 	}
 	options := ReadOptions{CurrencyLedgers: map[string]uint32{"JPY": 1}}

@@ -19,6 +19,18 @@ import (
 type ReadOptions struct {
 	// HeaderNames maps a column of an obligations file to its name in the header, or to "" to leave it unused.
 	HeaderNames map[string]string
+	// IgnoredHeaders names the columns to leave unused, by header or by a position such as #7. A file may lack them.
+	IgnoredHeaders []string
+	// DefaultValueDate is the value date of a row without one: YYYY-MM-DD, or DueNow.
+	// A file with ignored columns and no value dates requires it.
+	DefaultValueDate string
+	// RepeatedIDs, if not empty, decides what rows with one ID mean.
+	RepeatedIDs    RepeatedIDPolicy
+	DisabledChecks []Check
+	// ExpectedRowCount, if not nil, is the number of rows that are not skipped, in a file of obligations or members.
+	ExpectedRowCount *int
+	// ExpectedTotals holds CODE=AMOUNT for each currency of a file of obligations, or AMOUNT if it has only one.
+	ExpectedTotals []string
 	// Ledger, if not 0, is the ledger of every row.
 	Ledger uint32
 	// CurrencyLedgers holds, by currency code in upper case, the ledger of a row that names none.
@@ -46,7 +58,7 @@ type ReadOptions struct {
 
 // Reader reads the input files of one day, which share their participants' names.
 type Reader struct {
-	// UnusedColumns names the columns, of the files read so far, that had no effect.
+	// UnusedColumns names the ignored columns of the files read so far.
 	UnusedColumns []string
 	SkippedRows   []SkippedRow
 
@@ -55,6 +67,7 @@ type Reader struct {
 	// names keeps one copy of each accepted name, and firstNames the first name with each look-alike key.
 	names, firstNames map[string]string
 	wildcardIndex     swap.WildcardIndex
+	invalidRowCount   int
 }
 
 // NewReader returns a reader of files in format f.
@@ -94,6 +107,7 @@ func (r *Reader) addName(name string) (string, error) {
 
 // reportRowError returns nil if reading continues after rowError.
 func (r *Reader) reportRowError(rowError *RowError) error {
+	r.invalidRowCount++
 	if r.options.OnRowError == nil {
 		return rowError
 	}
@@ -101,16 +115,17 @@ func (r *Reader) reportRowError(rowError *RowError) error {
 	return nil
 }
 
-// scanRows yields parse's result for each valid row of the file at path. An error is the last item.
-func scanRows[T any](source *Reader, path string, layout schema, parse func(*row) T) iter.Seq2[T, error] {
+// scanRows yields parse's result for each valid row of input. An error is the last item.
+func scanRows[T any](source *Reader, input *table, parse func(*row) T) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		var zero T
-		input, err := source.openTable(path, layout)
-		if err != nil {
-			yield(zero, err)
-			return
-		}
+		var err error
 		records, current := input.newRecordReader(), row{source: source, table: input}
+		records.onHeader = func(rowNumber int) {
+			source.SkippedRows = append(source.SkippedRows, SkippedRow{
+				Row: rowNumber, Kind: "repeated header", Text: strings.Join(input.header, " | "),
+			})
+		}
 		for err == nil {
 			startOffset := records.reader.InputOffset()
 			current.cells, current.number, err = records.readRecord()
@@ -120,7 +135,8 @@ func scanRows[T any](source *Reader, path string, layout schema, parse func(*row
 			current.text, current.err = input.body[startOffset:records.reader.InputOffset()], nil
 			current.checkQuotedLines()
 			current.checkCellCount()
-			current.checkSplitName()
+			current.checkSplitAmount()
+			current.checkSplitText()
 			value := parse(&current)
 			if current.err == nil {
 				if !yield(value, nil) {
@@ -132,16 +148,18 @@ func scanRows[T any](source *Reader, path string, layout schema, parse func(*row
 		}
 		if !errors.Is(err, io.EOF) {
 			yield(zero, err)
-			return
 		}
-		source.UnusedColumns = append(source.UnusedColumns, input.listUnusedColumns()...)
 	}
 }
 
-// collectRows returns every row, or the first error.
-func collectRows[T any](rows iter.Seq2[T, error]) ([]T, error) {
+// loadRows returns every valid row of the file at path, or the first error.
+func loadRows[T any](source *Reader, path string, layout schema, parse func(*row) T) ([]T, error) {
+	input, err := source.openTable(path, layout)
+	if err != nil {
+		return nil, err
+	}
 	var values []T
-	for value, err := range rows {
+	for value, err := range scanRows(source, input, parse) {
 		if err != nil {
 			return nil, err
 		}

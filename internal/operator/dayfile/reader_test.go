@@ -1,11 +1,17 @@
 package dayfile
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/money"
+	"github.com/cervane/cervane/internal/base/require"
 )
 
 // mixedFormat has ledgers with 2, 0 and 3 decimal places.
@@ -79,8 +85,7 @@ var amountColumnCases = []struct {
 func TestLoadObligationsReadsAmountsByColumn(t *testing.T) {
 	for _, testCase := range amountColumnCases {
 		t.Run(testCase.name, func(t *testing.T) {
-			reader := mixedFormat.NewReader(ReadOptions{DecimalMark: testCase.mark})
-			book, err := reader.LoadObligations(writeFile(t, testCase.content))
+			book, err := loadIgnoringUnknownColumns(t, mixedFormat, ReadOptions{DecimalMark: testCase.mark}, testCase.content)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -116,7 +121,7 @@ func TestLoadObligationsRefusesWhatItWouldMisread(t *testing.T) {
 		"PK\x03\x04\x14\x00[Content_Types].xml":                       "is a spreadsheet workbook",
 		"\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1":                            "is a spreadsheet workbook",
 	} {
-		_, err := mixedFormat.NewReader(ReadOptions{Now: testNow}).LoadObligations(writeFile(t, content))
+		_, err := loadIgnoringUnknownColumns(t, mixedFormat, ReadOptions{Now: testNow}, content)
 		requireErrorContaining(t, err, expected)
 	}
 }
@@ -124,7 +129,8 @@ func TestLoadObligationsRefusesWhatItWouldMisread(t *testing.T) {
 func TestLoadObligationsMapsColumns(t *testing.T) {
 	path := writeFile(t, "Payer,Payee,Debtor,Sum,Currency,Due date,,\na,b,x,700,JPY,2999-01-01,y,\na,b,x,700,JPY,,,\n")
 	headerNames := map[string]string{"debtor": "payer", "creditor": "Payee", "amount": "Sum", "value_date": ""}
-	reader := mixedFormat.NewReader(ReadOptions{HeaderNames: headerNames, IsOffline: true})
+	reader := mixedFormat.NewReader(
+		ReadOptions{HeaderNames: headerNames, IgnoredHeaders: []string{"Debtor", "#7"}, IsOffline: true})
 	book, err := reader.LoadObligations(path)
 	if err != nil {
 		t.Fatal(err)
@@ -136,7 +142,7 @@ func TestLoadObligationsMapsColumns(t *testing.T) {
 	if !slices.Equal(book.Obligations, expected) {
 		t.Errorf("obligations = %+v, expected %+v", book.Obligations, expected)
 	}
-	if expected := []string{"Debtor", "Due date", "unnamed column 7"}; !slices.Equal(reader.UnusedColumns, expected) {
+	if expected := []string{"Debtor", "Due date", "#7"}; !slices.Equal(reader.UnusedColumns, expected) {
 		t.Errorf("unused columns = %q, expected %q", reader.UnusedColumns, expected)
 	}
 }
@@ -169,4 +175,71 @@ func TestReaderChecksAccountsAndChanges(t *testing.T) {
 		writeFile(t, "at_ms,action,id,participant,ledger,amount,currency\n0,amend,1,acme,1,5,JPY\n"),
 	)
 	requireErrorContaining(t, err, "ledger 1 is in USD")
+}
+
+func TestOrdinaryFormsOfAFileGiveTheSameObligations(t *testing.T) {
+	const header = commaHeader + ",reference\n"
+	const plain = header + "1,a,b,1,1250.50,\"rent, May\"\n2,b,\"c, Inc\",1,0.50,parts\n"
+	loadContent := func(content string) ([]Obligation, error) {
+		book, err := loadIgnoringUnknownColumns(t, mixedFormat, ReadOptions{HasAttributes: true}, content)
+		if err != nil {
+			return nil, err
+		}
+		return book.Obligations, nil
+	}
+	expected, err := loadContent(plain)
+	if err != nil || len(expected) != 2 {
+		t.Fatalf("obligations=%+v error=%v, expected two obligations", expected, err)
+	}
+	for name, content := range map[string]string{
+		"bare CR":  strings.ReplaceAll(plain, "\n", "\r"),
+		"exponent": strings.NewReplacer("1250.50", "1.25050E+03", "0.50", "5.0e-1").Replace(plain),
+		"space except before a quote": strings.ReplaceAll(header, ",", ", ") +
+			"1, a, b, 1, 1250.50,\"rent, May\"\n2, b,\"c, Inc\", 1, 0.50, parts\n",
+		"space except in a quoted amount": strings.ReplaceAll(header, ",", ", ") +
+			"1, a, b, 1, \"1,250.50\", \"rent, May\"\n2, b, \"c, Inc\", 1, 0.50, parts\n",
+	} {
+		if actual, err := loadContent(content); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%s: obligations=%+v error=%v, expected %+v", name, actual, err, expected)
+		}
+	}
+}
+
+func TestAmbiguousFormsOfAFileAreRefusedWithTheCause(t *testing.T) {
+	for content, expectedError := range map[string]string{
+		commaHeader + "\r1,a,b,1,5\r2,a,b,1,5\n":                                 "mix a bare carriage return with LF",
+		commaHeader + ",reference\n1,a,b,1,1,25050E+03\n":                        "the number may continue",
+		commaHeader + "\n1,a,b,1,1.2505E+03\n":                                   "scientific notation may have lost digits",
+		commaHeader + "\n1,a,b,1,1.250505E+03\n":                                 "too many decimal places",
+		"id,ledger,amount,debtor,creditor,note\n\"1\",1,5,Smith, John,\"b\"\n":   "the name may continue",
+		"id, ledger, amount, debtor, creditor, note\n1, 1, 5,\"a\", Acme, Inc\n": "the name may continue",
+	} {
+		_, err := loadIgnoringUnknownColumns(t, mixedFormat, ReadOptions{HasAttributes: true}, content)
+		requireErrorContaining(t, err, expectedError)
+	}
+}
+
+func TestMarkdownIsNoMember(t *testing.T) {
+	testCases := []struct{ name, content, expected string }{
+		{"fence", "```csv\nparticipant\nacme\nzeta\n```\n", "[acme zeta]"},
+		{"tildes", "~~~\r\nparticipant,cap\r\nacme,5\r\n~~~,\r\n\r\n", "[acme]"},
+		{"table", "| participant | cap |\n|:---|---:|\n| acme | 5 |\n", "[acme]"},
+		{"fence in a quoted cell", "participant,note\nacme,\"a\n```\nb\"\nzeta,\n", "[acme zeta]"},
+		{"prose after the fence", "```\nparticipant\nacme\n```\nRegards\n", "row 4 is a Markdown code fence"},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "members.csv")
+			require.NoError(t, os.WriteFile(path, []byte(testCase.content), 0o600))
+			format := Format{DecimalPlaces: []int{2}, Currencies: []string{"USD"}}
+			members, err := format.NewReader(ReadOptions{IgnoredHeaders: []string{"note"}}).LoadMembers(path)
+			var names []string
+			for _, member := range members {
+				names = append(names, member.Participant)
+			}
+			if actual := fmt.Sprint(names, err); !strings.Contains(actual, testCase.expected) {
+				t.Errorf("LoadMembers returned %s, expected %s", actual, testCase.expected)
+			}
+		})
+	}
 }

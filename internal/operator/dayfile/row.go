@@ -101,6 +101,9 @@ func (r *row) getMoney(ledger uint32, minimum, maximum int64) int64 {
 	number, err := money.ParseWithMark(text, max(decimalPlaces, 1), money.MarkUnknown)
 	if errors.Is(err, money.ErrAmbiguous) {
 		number, err = money.ParseWithMark(text, decimalPlaces, r.table.inferDecimalMark(text, decimalPlaces))
+		if errors.Is(err, money.ErrAmbiguous) {
+			err = fmt.Errorf("%w, or pass --decimal-mark", err)
+		}
 	} else if decimalPlaces == 0 {
 		number, err = money.Parse(text, 0)
 	}

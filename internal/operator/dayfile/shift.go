@@ -18,31 +18,49 @@ func (r *row) checkCellCount() {
 	t, cellCount := r.table, len(r.cells)
 	switch isShort := cellCount < len(t.header) && cellCount >= t.minCellCount; {
 	case cellCount > len(t.header) && !r.hasTrailingSeparators():
-		r.rejectColumn("", fmt.Errorf(
-			"has %d cells, expected the header's %d; quote a value that contains the separator %q",
-			cellCount, len(t.header), t.separator))
+		cause := fmt.Errorf("has %d cells, expected the header's %d; quote a value that contains the separator %q",
+			cellCount, len(t.header), t.separator)
+		if slices.ContainsFunc(r.cells[len(t.header):], isNotEmpty) {
+			r.rejectColumn("", fmt.Errorf("%w, or give every column a header", cause))
+		}
+		r.failCheck(CheckCellCount, "", cause)
 	case isShort && !bytes.HasSuffix(r.text, []byte("\n")) && !t.hasEqualRows(cellCount):
-		r.rejectColumn("", fmt.Errorf("has %d of the header's %d cells and no line ending, so the file may be cut off",
+		r.failCheck(CheckCellCount, "", fmt.Errorf(
+			"has %d of the header's %d cells and no line ending, so the file may be cut off",
 			cellCount, len(t.header)))
 	// In a file whose rows may omit their last cells, a row of the header's length may be a shifted one.
-	case isShort && t.canShiftText() && t.getSurvey().minCellCount != t.getSurvey().maxCellCount:
-		r.rejectColumn("", fmt.Errorf("has %d cells, but another row has %d; give every row the header's %d, "+
-			"and quote a value that contains the separator %q",
-			cellCount, t.getSurvey().getOtherCellCount(cellCount), len(t.header), t.separator))
-	// With one cell fewer, the row would still have every required column.
-	case cellCount <= len(t.header) && cellCount > t.lastRequiredIndex+1 &&
-		t.isSplitNumber(r.cells, t.options.DecimalMark) && !t.hasIntegerNeighbor(r.cells):
-		number, next := r.cells[t.numberIndex], r.cells[t.numberIndex+1]
-		r.rejectColumn(t.schema.numberColumn, fmt.Errorf(
-			"the number may continue in the next cell; write \"%s,%s\" in quotes, or %s.00 if it does not",
-			number, next, number))
+	case isShort && t.canShiftText() && t.getStatistics().minCellCount != t.getStatistics().maxCellCount:
+		r.failCheck(CheckCellCount, "", fmt.Errorf(
+			"has %d cells, but another row has %d; give every row the header's %d, "+
+				"and quote a value that contains the separator %q",
+			cellCount, t.getStatistics().getOtherCellCount(cellCount), len(t.header), t.separator))
 	}
 }
 
+// checkSplitAmount refuses a row in which an unquoted number such as 1,250 may fill two cells.
+// The row's cell count does not show that if the row also omits its last cell.
+func (r *row) checkSplitAmount() {
+	t := r.table
+	// With one cell fewer, the row must still have every required column.
+	if len(r.cells) <= t.lastRequiredIndex+1 || !t.isSplitNumber(r.cells, t.options.DecimalMark) ||
+		t.hasNumericNeighbor(r.cells) {
+		return
+	}
+	number, next := r.cells[t.numberIndex], r.cells[t.numberIndex+1]
+	advice := fmt.Sprintf(`write "%s,%s" in quotes if it does`, number, next)
+	if !t.isSplitNumber(r.cells, money.MarkPoint) {
+		advice += ", or pass --decimal-mark point"
+	}
+	r.failCheck(CheckSplitAmount, t.schema.numberColumn,
+		errors.New("the number may continue in the next cell; "+advice))
+}
+
+func isNumeric(cell string) bool { return cell != "" && strings.Trim(cell, "0123456789.-") == "" }
+
 // hasEqualRows reports whether the file has several rows, all of cellCount cells.
 func (t *table) hasEqualRows(cellCount int) bool {
-	survey := t.getSurvey()
-	return survey.rowCount > 1 && survey.minCellCount == cellCount && survey.maxCellCount == cellCount
+	statistics := t.getStatistics()
+	return statistics.rowCount > 1 && statistics.minCellCount == cellCount && statistics.maxCellCount == cellCount
 }
 
 // hasTrailingSeparators reports whether the cells beyond the header's cannot be the result of a shift.
@@ -62,22 +80,33 @@ func (r *row) hasTrailingSeparators() bool {
 	return !t.canShiftText() || t.hasEqualRows(len(r.cells)) && (t.isHeaderPadded || !hasSpacedSeparator)
 }
 
-// canShiftText reports whether a used column follows one of free text. No check sees that text move into it.
-func (t *table) canShiftText() bool {
+// canShiftText reports whether a used column follows one of free text.
+func (t *table) canShiftText() bool { return len(t.listShiftingIndexes()) > 0 }
+
+// listShiftingIndexes returns the index in a record of each column of free text that precedes a used column.
+func (t *table) listShiftingIndexes() []int {
 	lastUsedIndex := slices.Max(t.cellIndexes)
 	textIndexes := append(t.listUnusedIndexes(), t.getCellIndex("reference"), t.getCellIndex("counterparty_id"))
-	return slices.ContainsFunc(textIndexes, func(index int) bool { return index >= 0 && index < lastUsedIndex })
+	return slices.DeleteFunc(textIndexes, func(index int) bool { return index < 0 || index >= lastUsedIndex })
 }
 
-// hasIntegerNeighbor reports whether the cell after the number cell is a value of a column that no row leaves out.
-func (t *table) hasIntegerNeighbor(cells []string) bool {
-	index := t.numberIndex + 1
-	if t.getSurvey().minCellCount < len(t.header) || strings.Contains(cells[index], ".") {
+// hasNumericNeighbor reports whether the cell after the number cell is a value of a column that no row omits.
+func (t *table) hasNumericNeighbor(cells []string) bool {
+	index, statistics := t.numberIndex+1, t.getStatistics()
+	if statistics.minCellCount < len(t.header) {
+		return false
+	}
+	// If the number were split, this row alone would have text in a numeric column.
+	if statistics.hasUnsplitRow && !statistics.hasTextAfterNumber && index+1 < len(cells) &&
+		cells[index+1] != "" && !isNumeric(cells[index+1]) {
+		return true
+	}
+	if strings.Contains(cells[index], ".") {
 		return false
 	}
 	// Only a replay needs at_ms, so an import's rows may all have left it out.
 	return index == t.getCellIndex("ledger") || index == t.getCellIndex("at_ms") && cells[index][0] != '0' &&
-		(!t.options.HasAttributes || t.getSurvey().hasUnsplitRow)
+		(!t.options.HasAttributes || statistics.hasUnsplitRow)
 }
 
 // isSplitNumber reports whether the number cell, the separator and the next cell form one amount with mark.

@@ -21,7 +21,7 @@ func TestSplitCellIsRefusedWhenTheLastCellIsOmitted(t *testing.T) {
 		nameHeader + "1,1,5,a,b,\"rent, May\"\n":                  "",
 		commaHeader + "\n1,a, b,1,5\n":                            "",
 	} {
-		_, err := mixedFormat.NewReader(ReadOptions{HasAttributes: true}).LoadObligations(writeFile(t, content))
+		_, err := loadIgnoringUnknownColumns(t, mixedFormat, ReadOptions{HasAttributes: true}, content)
 		if expectedError != "" {
 			requireErrorContaining(t, err, expectedError)
 		} else if err != nil {
@@ -32,7 +32,7 @@ func TestSplitCellIsRefusedWhenTheLastCellIsOmitted(t *testing.T) {
 
 func TestSplitMemberNameIsRefused(t *testing.T) {
 	for _, content := range []string{"participant,city\nSmith, John\n", "participant,city,cap\nAcme, Inc,\n"} {
-		_, err := mixedFormat.NewReader(ReadOptions{}).LoadMembers(writeFile(t, content))
+		_, err := mixedFormat.NewReader(ReadOptions{IgnoredHeaders: []string{"city"}}).LoadMembers(writeFile(t, content))
 		requireErrorContaining(t, err, "the name may continue")
 	}
 }

@@ -14,12 +14,15 @@ var (
 	ErrCreditNote = errors.New("is a credit note")
 )
 
-var errUnskippedTotalsRow = fmt.Errorf("%w; delete it from the file", ErrTotalsRow)
+var (
+	errUnskippedCreditNote = fmt.Errorf("%w; delete it from the file, or pass --skip credit-notes", ErrCreditNote)
+	errUnskippedTotalsRow  = fmt.Errorf("%w; delete it from the file, or pass --skip totals", ErrTotalsRow)
+)
 
-// SkippedRow is a title, or a row that ReadOptions.SkippedCauses has excluded.
+// SkippedRow is a line with values that has no effect.
 type SkippedRow struct {
 	Row int `json:"row"`
-	// Kind is "title row", "totals row" or "credit note".
+	// Kind is "title row", "repeated header", "repetition", "totals row" or "credit note".
 	Kind string `json:"kind"`
 	// Text holds the row's values.
 	Text string `json:"text"`
@@ -69,23 +72,23 @@ func (r *row) rejectNonDebt() {
 	// The tests of single characters and lengths keep the patterns off the path of ordinary rows.
 	if id := r.getCell("id"); strings.ContainsAny(id, "MTmt") && totalsID.MatchString(id) {
 		if r.isPartyTotal(id) {
-			r.rejectColumn("", errUnskippedTotalsRow)
+			r.failCheck(CheckTotals, "", errUnskippedTotalsRow)
 		}
-		r.rejectColumn("id", errors.New("may be a total; delete the row if it is, and otherwise change the ID"))
+		r.failCheck(CheckTotals, "id", errors.New("may be a total; delete the row if it is"))
 	}
 	if !r.hasColumn("id") && slices.ContainsFunc(r.table.listUnusedIndexes(), func(index int) bool {
 		return index < len(r.cells) && r.isPartyTotal(r.cells[index])
 	}) {
-		r.rejectColumn("", errUnskippedTotalsRow)
+		r.failCheck(CheckTotals, "", errUnskippedTotalsRow)
 	}
 	if amount := r.getCell("amount"); strings.ContainsAny(amount, "-−(Rr") && negativeAmount.MatchString(amount) {
-		r.rejectColumn("amount", fmt.Errorf("%w; expected a positive amount", ErrCreditNote))
+		r.rejectColumn("amount", errUnskippedCreditNote)
 	}
 	// Some exports give a credit note a positive amount and a document type.
 	if slices.ContainsFunc(r.cells, func(cell string) bool {
 		return len(cell) >= len("creditnote") && len(cell) <= len("credit note") && creditNoteLabel.MatchString(cell)
 	}) {
-		r.rejectColumn("", ErrCreditNote)
+		r.failCheck(CheckCreditNotes, "", errUnskippedCreditNote)
 	}
 }
 

@@ -18,28 +18,6 @@ const (
 	separators       = ",;\t|"
 )
 
-// columnAliases lists other header names of the columns that restrict a row, which must not go unnoticed.
-var columnAliases = map[string][]string{
-	"currency": {"ccy", "currency_code"}, "value_date": {"due_date"}, "cap": {"escrow_cap"},
-}
-
-// schema lists a file's columns.
-type schema struct {
-	columns, requiredColumns []string
-	// headerNames is ReadOptions.HeaderNames.
-	headerNames map[string]string
-	// numberColumn is the column that holds money.
-	numberColumn string
-}
-
-// listHeaderNames returns the names that column may have in the header, in order of preference.
-func (s schema) listHeaderNames(column string) []string {
-	if name, isMapped := s.headerNames[column]; isMapped {
-		return slices.DeleteFunc([]string{name}, func(name string) bool { return name == "" })
-	}
-	return append([]string{column}, columnAliases[column]...)
-}
-
 // table is a CSV file whose header has been found.
 type table struct {
 	fileName  string
@@ -52,10 +30,10 @@ type table struct {
 	headerRow int
 	// preamble and body are the text before and after the header.
 	preamble, body []byte
-	// getSurvey reads every row on its first call. Only ambiguous cells and unused columns need it.
-	getSurvey func() *survey
-	format    Format
-	options   *ReadOptions
+	// getStatistics reads every row on its first call. Only ambiguous cells and unused columns need it.
+	getStatistics func() *statistics
+	format        Format
+	options       *ReadOptions
 	// today is the date of ReadOptions.Now as YYYY-MM-DD.
 	today string
 	// numberIndex is the number column's index in a record, or -1.
@@ -67,12 +45,13 @@ type table struct {
 	splittableIndexes []int
 	isHeaderPadded    bool
 	// headerCurrencies holds the codes and symbols in a header name such as "Amount (JPY)".
-	headerCurrencies   []string
-	isCurrencyInferred bool
+	headerCurrencies []string
+	// ignoredNames names the ignored columns that have a value.
+	ignoredNames []string
 }
 
 func (r *Reader) openTable(path string, layout schema) (*table, error) {
-	if err := r.checkLedgerOptions(); err != nil {
+	if err := errors.Join(r.checkLedgerOptions(), r.checkDefaultValueDate()); err != nil {
 		return nil, err
 	}
 	for _, column := range slices.Sorted(maps.Keys(layout.headerNames)) {
@@ -99,7 +78,7 @@ func (r *Reader) openTable(path string, layout schema) (*table, error) {
 		today:            r.options.Now.Format(time.DateOnly),
 		maxDecimalPlaces: slices.Max(append([]int{0}, r.format.DecimalPlaces...)),
 	}
-	input.getSurvey = sync.OnceValue(input.surveyRows)
+	input.getStatistics = sync.OnceValue(input.collectStatistics)
 	if err := input.findHeader(text); err != nil {
 		return nil, err
 	}
@@ -110,9 +89,13 @@ func (r *Reader) openTable(path string, layout schema) (*table, error) {
 		input.minCellCount = max(input.minCellCount, input.getCellIndex(column)+1)
 	}
 	input.splittableIndexes = input.listSplittableIndexes()
+	input.headerCurrencies = input.listHeaderCurrencies()
 	titles, err := input.listTitleRows()
-	r.SkippedRows = append(r.SkippedRows, titles...)
-	return input, errors.Join(err, input.inferCurrency(), input.checkDefaultDebtor(), input.checkUnusedDates())
+	if err == nil {
+		err = input.resolveUnusedColumns()
+	}
+	r.SkippedRows, r.UnusedColumns = append(r.SkippedRows, titles...), append(r.UnusedColumns, input.ignoredNames...)
+	return input, err
 }
 
 // findHeader finds the first line that names every required or mapped column.
@@ -143,18 +126,6 @@ func (t *table) findHeader(text []byte) error {
 	return &MissingColumnsError{File: t.fileName, Columns: fewestMissing, RequiredColumns: t.schema.requiredColumns}
 }
 
-// MissingColumnsError reports a file without a header row.
-type MissingColumnsError struct {
-	File string
-	// Columns is what the most complete line lacks.
-	Columns, RequiredColumns []string
-}
-
-func (e *MissingColumnsError) Error() string {
-	return fmt.Sprintf("%s: no header row has the column %s; expected CSV with the columns %s",
-		e.File, strings.Join(e.Columns, ", "), strings.Join(e.RequiredColumns, ","))
-}
-
 func newCSVReader(input []byte, separator rune) *csv.Reader {
 	reader := csv.NewReader(bytes.NewReader(input))
 	reader.Comma = separator
@@ -165,103 +136,12 @@ func newCSVReader(input []byte, separator rune) *csv.Reader {
 	return reader
 }
 
-// matchHeader takes line as the header and returns the required or mapped columns that it lacks.
-func (t *table) matchHeader(line []byte, separator rune) (missing []string) {
-	// A title that is not valid CSV has no cells, so it lacks every column.
-	t.header, _ = newCSVReader(line, separator).Read()
-	t.cellIndexes = t.cellIndexes[:0]
-	for _, column := range t.schema.columns {
-		cellIndex := -1
-		for _, name := range t.schema.listHeaderNames(column) {
-			if cellIndex < 0 {
-				cellIndex = slices.IndexFunc(t.header, func(cell string) bool { return isSameName(cell, name) })
-			}
-		}
-		t.cellIndexes = append(t.cellIndexes, cellIndex)
-		if mappedName := t.schema.headerNames[column]; cellIndex < 0 && mappedName != "" {
-			missing = append(missing, fmt.Sprintf("%q", mappedName))
-		} else if cellIndex < 0 && slices.Contains(t.schema.requiredColumns, column) {
-			missing = append(missing, column)
-		}
-	}
-	return missing
-}
-
-func (t *table) checkHeader() error {
-	for columnIndex, cellIndex := range t.cellIndexes {
-		if cellIndex < 0 {
-			continue
-		}
-		column, name := t.schema.columns[columnIndex], t.header[cellIndex]
-		if slices.ContainsFunc(t.header[cellIndex+1:], func(cell string) bool { return isSameName(cell, name) }) {
-			return fmt.Errorf("%s: row %d: the header has column %s twice", t.fileName, t.headerRow, column)
-		}
-		if otherIndex := slices.Index(t.cellIndexes, cellIndex); otherIndex != columnIndex {
-			return fmt.Errorf("%s: row %d: column %q is mapped to both %s and %s",
-				t.fileName, t.headerRow, name, t.schema.columns[otherIndex], column)
-		}
-	}
-	return nil
-}
-
-var nameSeparatorRemover = strings.NewReplacer(" ", "", "\u00a0", "", "_", "", "-", "")
-
-// isSameName ignores letter case and word separators, so "At MS" names at_ms.
-func isSameName(cell, column string) bool {
-	return strings.EqualFold(
-		nameSeparatorRemover.Replace(strings.TrimSpace(cell)),
-		nameSeparatorRemover.Replace(column),
-	)
-}
-
-// getCellIndex returns the index of column in a record, or -1.
-func (t *table) getCellIndex(column string) int {
-	if columnIndex := slices.Index(t.schema.columns, column); columnIndex >= 0 {
-		return t.cellIndexes[columnIndex]
-	}
-	return -1
-}
-
-// lacksColumn reports whether the schema has column, but neither the header nor ReadOptions.HeaderNames does.
-func (t *table) lacksColumn(column string) bool {
-	_, isMapped := t.schema.headerNames[column]
-	return !isMapped && slices.Contains(t.schema.columns, column) && t.getCellIndex(column) < 0
-}
-
-// getCell returns the cell of column, or "" if the header or cells lacks it.
-func (t *table) getCell(cells []string, column string) string {
-	if cellIndex := t.getCellIndex(column); cellIndex >= 0 && cellIndex < len(cells) {
-		return cells[cellIndex]
-	}
-	return ""
-}
-
-// listUnusedIndexes returns the indexes of the header's cells that name no column of the schema.
-func (t *table) listUnusedIndexes() (cellIndexes []int) {
-	for cellIndex := range t.header {
-		if !slices.Contains(t.cellIndexes, cellIndex) {
-			cellIndexes = append(cellIndexes, cellIndex)
-		}
-	}
-	return cellIndexes
-}
-
-// listUnusedColumns includes a column without a name only if it has a value.
-func (t *table) listUnusedColumns() (names []string) {
-	for _, cellIndex := range t.listUnusedIndexes() {
-		if name := strings.TrimSpace(t.header[cellIndex]); name != "" {
-			names = append(names, name)
-		} else if t.getSurvey().columns[cellIndex].valueCount > 0 {
-			names = append(names, fmt.Sprintf("unnamed column %d", cellIndex+1))
-		}
-	}
-	return names
-}
-
 // recordReader is one pass over the rows of a table.
 type recordReader struct {
 	table  *table
 	reader *csv.Reader
+	// onHeader, if not nil, receives the number of each row that repeats the header.
+	onHeader func(rowNumber int)
 }
 
 func (t *table) newRecordReader() recordReader {
@@ -279,14 +159,17 @@ func (r recordReader) readRecord() (cells []string, rowNumber int, err error) {
 		} else if err != nil {
 			return nil, 0, err
 		}
+		line, _ := r.reader.FieldPos(0)
 		if slices.Equal(cells, r.table.header) {
+			if r.onHeader != nil {
+				r.onHeader(r.table.headerRow + line)
+			}
 			continue
 		}
 		for index, cell := range cells {
 			cells[index] = strings.TrimSpace(cell)
 		}
 		if slices.ContainsFunc(cells, isNotEmpty) && !isMarkdownRule(cells) {
-			line, _ := r.reader.FieldPos(0)
 			return cells, r.table.headerRow + line, nil
 		}
 	}

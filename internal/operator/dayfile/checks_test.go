@@ -2,6 +2,7 @@ package dayfile
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cervane/cervane/internal/base/require"
@@ -24,7 +25,7 @@ func runFileCases(t *testing.T, testCases []fileCase) {
 			if testCase.amountHeader != "" {
 				options.HeaderNames = map[string]string{"amount": testCase.amountHeader}
 			}
-			_, err := euroFormat.NewReader(options).LoadObligations(writeFile(t, testCase.content))
+			_, err := loadIgnoringUnknownColumns(t, euroFormat, options, testCase.content)
 			if testCase.expectedError == "" {
 				require.NoError(t, err)
 			} else {
@@ -45,6 +46,14 @@ func TestRowThatIsNoDebtAsWrittenIsRefused(t *testing.T) {
 			content: taxHeader + "1,a,b,1,Doe, J,1.90,11.90,\n2,a,b,1,Roe, R,3.80,23.80,\n",
 		},
 		{name: "shifted among short", content: taxHeader + paper + "\n" + bolts + "\n", expectedError: "row has 8"},
+		{
+			name: "shifted without its last cell", expectedError: "the text may continue",
+			content: taxHeader + paper + ",\n2,a,b,1,Bolts, nuts,190.00,1190.00\n",
+		},
+		{
+			name:    "whole amount before a numeric column",
+			content: commaHeader + ",Quantity,Site\n1,a,b,1,1250.75,4,North\n2,a,b,1,640,160,South\n",
+		},
 		{name: "equally short", content: taxHeader + paper + "\n2,a,b,1,Ink,1.90,11.90"},
 		{name: "equally long", content: taxHeader + paper + ",,\n2,a,b,1,\"Ink, red\",1.90,11.90,x,\n"},
 		{name: "omitted note", content: commaHeader + ",note\n1,a,b,1,5.00,rent\n2,a,b,1,7.00\n"},
@@ -59,9 +68,10 @@ func TestRowThatIsNoDebtAsWrittenIsRefused(t *testing.T) {
 		},
 		{name: "invoice of Total", content: commaHeader + "\nTOTAL-17,a,Total SA,1,5\n"},
 		{name: "credit note", content: commaHeader + ",type\n1,a,b,1,5,Credit note\n", expectedError: "credit note"},
-		{name: "shortened ID", content: commaHeader + "\n1.23457E+11,a,b,1,5\n", expectedError: "has shortened"},
+		{name: "shortened ID", content: commaHeader + "\n1.23457E+11,a,b,1,5\n", expectedError: "formatted or shortened"},
 	})
-	offline := mixedFormat.NewReader(ReadOptions{IsOffline: true})
+	offline := mixedFormat.NewReader(
+		ReadOptions{IsOffline: true, IgnoredHeaders: []string{"invoice", "note"}, DefaultValueDate: DueNow})
 	_, err := offline.LoadObligations(writeFile(t, "debtor,creditor,invoice,amount\na,b,Subtotal,5\n"))
 	requireErrorContaining(t, err, "is a totals row")
 	_, err = offline.LoadObligations(
@@ -89,39 +99,16 @@ func TestNoRowIsDropped(t *testing.T) {
 		{name: "address", content: noteHeader + "1,a,b,1,5,\"c/o Doe, J, floor 2\nMain St, 5, Leeds, LS1, UK\"\n"},
 		{name: "address first", content: "note," + commaHeader + "\n\"Main St\nLeeds\",1,a,b,1,5\n"},
 	})
-	reader := mixedFormat.NewReader(ReadOptions{})
+	reader := mixedFormat.NewReader(ReadOptions{IgnoredHeaders: []string{"address"}})
 	_, err := reader.LoadMembers(writeFile(t, "participant,address\nacme,\"12 Main St\nSpringfield, IL\"\n"))
 	require.NoError(t, err)
-	_, err = reader.LoadObligations(writeFile(t, "Payables,,,,\n,,,,\n"+commaHeader+"\n1,a,b,1,5\n"))
-	expected := []SkippedRow{{1, "title row", "Payables"}}
+	_, err = reader.LoadObligations(writeFile(t, "Payables,,,,\n,,,,\n"+strings.Repeat(commaHeader+"\n1,a,b,1,5\n", 2)))
+	expected := []SkippedRow{
+		{1, "title row", "Payables"}, {5, "repeated header", "id | debtor | creditor | ledger | amount"},
+		{6, "repetition", "1, as in row 4"},
+	}
 	if err != nil || !slices.Equal(reader.SkippedRows, expected) {
 		t.Errorf("error=%v and skipped_rows=%v, expected %v", err, reader.SkippedRows, expected)
-	}
-}
-
-func TestDueDatesAreNeverMissed(t *testing.T) {
-	const unused, future = commaHeader + ",Payment due\n1,a,b,1,5.00,", "has the future date"
-	const dated = commaHeader + ",due_date\n1,a,b,1,5.00,"
-	runFileCases(t, []fileCase{
-		{name: "short year", content: unused + "15/04/27\n", expectedError: future},
-		{name: "stated order", content: unused + "15/04/27\n", order: OrderDayFirst, expectedError: future},
-		{name: "points", content: unused + "15.04.27\n", expectedError: future},
-		{name: "compact", content: unused + "20270415\n", expectedError: future},
-		{name: "serial", content: unused + "46492\n", expectedError: future},
-		{
-			name: "compact beside none", expectedError: future,
-			content: unused + "20270415\n2,a,b,1,5.00,00000000\n3,a,b,1,5.00,00000000\n",
-		},
-		{name: "beside text", content: unused + "2027-04-15\n2,a,b,1,5.00,on receipt\n", expectedError: future},
-		{name: "past by its stated order", content: unused + "31/01/27\n", order: OrderDayFirst},
-		{name: "past by another row", content: unused + "01/06/2027\n2,a,b,1,5.00,12/25/2026\n"},
-		{name: "order numbers", content: unused + "46492\n2,a,b,1,5.00,91000\n"},
-		{name: "taxes", content: unused + "0\n2,a,b,1,5.00,48000\n"},
-		{name: "both orders", content: dated + "10.25.2028\n2,a,b,1,5.00,11.01.2028\n", expectedError: "ambiguous"},
-	})
-	options := ReadOptions{Now: testNow, HasAttributes: true, DateOrder: OrderYearFirst}
-	if date, err := loadValueDate(t, options, "28-Mar-15", ""); date != "2028-03-15" {
-		t.Errorf("value_date=%q with error=%v, expected 2028-03-15", date, err)
 	}
 }
 
@@ -145,9 +132,9 @@ func TestCurrencyOfTheAmountColumnMustBeTheLedgers(t *testing.T) {
 		},
 		fileCase{
 			name: "among dollars", expectedError: "is in USD",
-			content: commaHeader + ",Cur\n1,a,b,1,5,$\n2,a,b,1,5,$\n3,a,b,1,5,€\n",
+			content: commaHeader + ",Ccy\n1,a,b,1,5,$\n2,a,b,1,5,$\n3,a,b,1,5,€\n",
 		},
-		fileCase{name: "symbols", content: commaHeader + ",Cur\n1,a,b,1,5,$\n2,a,b,2,5,€\n"}))
+		fileCase{name: "symbols", content: commaHeader + ",Ccy\n1,a,b,1,5,$\n2,a,b,2,5,€\n"}))
 }
 
 func TestSymbolOfSeveralLedgersSelectsNone(t *testing.T) {
@@ -162,4 +149,84 @@ func TestFenceAndFooterAreNoMembers(t *testing.T) {
 		_, err := mixedFormat.NewReader(ReadOptions{}).LoadMembers(writeFile(t, "participant\n"+name+"\n"))
 		requireErrorContaining(t, err, "code fence or is a page footer")
 	}
+}
+
+func TestFormattedNumberIsNoID(t *testing.T) {
+	var testCases []fileCase
+	for id, expectedError := range map[string]string{
+		"70411.0": "has formatted", "70411,00": "has formatted", "70,411": "has formatted", "70.411": "has formatted",
+		"1 070 411": "has formatted", "70\u00a0411": "has formatted", "70,411.00": "has formatted",
+		"70411": "", "0070411": "", "2027.001": "", "70411.1": "", "70-411": "", "INV 70,411": "",
+	} {
+		content := commaHeader + "\n\"" + id + "\",a,b,1,5\n"
+		testCases = append(testCases, fileCase{name: id, content: content, expectedError: expectedError})
+	}
+	runFileCases(t, testCases)
+}
+
+func TestEveryCheckNamesTheOptionThatDisablesIt(t *testing.T) {
+	const noteHeader = commaHeader + ",reference\n"
+	contents := map[Check][]string{
+		CheckCellCount:    {noteHeader + "1,a,b,1,5.00,\n2,a,b,1,12", "reference," + noteHeader[:len(commaHeader)] + ",ccy\nx,1,a,b,1,5,,\n"},
+		CheckSplitAmount:  {noteHeader + "1,a,b,1,640,160\n"},
+		CheckSplitText:    {"id,ledger,amount,debtor,creditor,reference\n1,1,5,a,Acme,Inc\n"},
+		CheckQuotedLines:  {noteHeader + "1,a,b,1,5,\"x\n2,a,b,1,5,y\"\n"},
+		CheckTitleRows:    {"1,a,b,1,5\n" + commaHeader + "\n"},
+		CheckTotals:       {commaHeader + "\nTOTAL 4711,a,b,1,5\n", commaHeader + "\nSum,a,b,1,5\n", commaHeader + "\n1,a,b,1,2\n2,a,b,1,3\nrent,a,b,1,5\n"},
+		CheckCreditNotes:  {noteHeader + "1,a,b,1,5,Credit note\n"},
+		CheckIDFormat:     {commaHeader + "\n1.001,a,b,1,5\n"},
+		CheckAmountHeader: {"id,debtor,creditor,ledger,Total all items\n1,a,b,1,5\n"},
+		CheckSerialDate:   {commaHeader + ",due_date\n1,a,b,1,5,44994\n"},
+		CheckPageFooter:   {"participant\nPage 1\n"},
+	}
+	for _, check := range Checks {
+		if len(contents[check]) == 0 {
+			t.Errorf("check=%s has no case", check)
+		}
+		for _, content := range contents[check] {
+			loadContent := func(disabledChecks ...Check) (err error) {
+				options := ReadOptions{Now: testNow, HasAttributes: true, DisabledChecks: disabledChecks}
+				if check == CheckAmountHeader {
+					options.HeaderNames = map[string]string{"amount": "Total all items"}
+				}
+				if reader := mixedFormat.NewReader(options); check == CheckPageFooter {
+					_, err = reader.LoadMembers(writeFile(t, content))
+				} else {
+					_, err = reader.LoadObligations(writeFile(t, content))
+				}
+				return err
+			}
+			requireErrorContaining(t, loadContent(), "--disable-check "+string(check))
+			if err := loadContent(check); err != nil {
+				t.Errorf("content=%q without check=%s: %v, expected no error", content, check, err)
+			}
+		}
+	}
+}
+
+func TestSubtotalWithAnUnknownLabelIsRefused(t *testing.T) {
+	const header, invoices = commaHeader + "\n", "I-1,a,firm-7,1,100\nI-2,a,firm-7,1,200\n"
+	const doubtful = "may be the total"
+	testCases := []fileCase{
+		{name: "above its rows", content: header + "Saldo,a,firm-7,1,300\n" + invoices, expectedError: doubtful},
+		{name: "of one row", content: header + "INV 1,a,f7,1,5\nSaldo f7,a,f7,1,5\n", expectedError: doubtful},
+		{
+			name: "of one currency", expectedError: doubtful,
+			content: header + invoices + "I-3,a,firm-7,2,50\nSaldo,a,firm-7,1,300\n",
+		},
+		{name: "invoice that equals a sum", content: header + invoices + "X/3,a,firm-7,1,300\n"},
+		{name: "word with another amount", content: header + invoices + "rent,a,firm-7,1,200\n"},
+		{name: "word with another creditor", content: header + invoices + "rent,a,c,1,300\n"},
+		{name: "equal rents", content: header + "Rent Jan 2027,a,b,1,5\nRent Feb 2027,a,b,1,5\n"},
+		{name: "equal invoices with IDs of different forms", content: header + "I-1,a,b,1,5\nrent,a,b,1,5\nINV 2,a,c,1,5\n3,a,c,1,5\n"},
+		{name: "only words", content: header + "rent,a,b,1,5\nfee,a,b,1,5\n"},
+	}
+	for _, label := range []string{"Sous-total firm-7", "Balance", "Totaal 70001", "小計", "2 invoices"} {
+		testCases = append(testCases,
+			fileCase{name: label, content: header + invoices + label + ",a,firm-7,1,300\n", expectedError: doubtful})
+	}
+	runFileCases(t, testCases)
+	_, err := mixedFormat.NewReader(newExportOptions()).LoadObligations(
+		writeFile(t, "id,creditor,currency,amount\nC-1,b,USD,-30\nI-1,b,USD,100\nSaldo,b,USD,70\n"))
+	requireErrorContaining(t, err, doubtful)
 }

@@ -14,9 +14,9 @@ var (
 	legalForm   = regexp.MustCompile(`(?i)^(inc|ltd|llc|llp|l\.?p|plc|corp|co|gmbh|n\.a|s\.a|n\.v|b\.v)\.?$`)
 )
 
-// checkSplitName refuses a row in which an unquoted name such as "Acme, Inc" may fill two cells.
-// The row's cell count does not show that if the row also leaves out its last cell.
-func (r *row) checkSplitName() {
+// checkSplitText refuses a row in which unquoted text such as "Acme, Inc" may fill two cells.
+// The row's cell count does not show that if the row also omits its last cell.
+func (r *row) checkSplitText() {
 	t := r.table
 	// With one cell fewer, the row must still have every required column.
 	if t.separator != ',' || len(r.cells) <= t.minCellCount {
@@ -26,12 +26,18 @@ func (r *row) checkSplitName() {
 		if cellIndex+1 >= len(r.cells) || r.cells[cellIndex] == "" || r.cells[cellIndex+1] == "" {
 			continue
 		}
-		name, next := r.cells[cellIndex], r.cells[cellIndex+1]
-		if r.hasSpacedComma(name, next) ||
-			legalForm.MatchString(next) && bytes.Contains(r.text, []byte(name+","+next)) {
-			r.rejectColumn(t.schema.columns[slices.Index(t.cellIndexes, cellIndex)], fmt.Errorf(
-				`the name may continue in the next cell; write "%s, %s" in quotes, or "%[1]s" if it does not`,
-				name, next))
+		text, next := r.cells[cellIndex], r.cells[cellIndex+1]
+		column, kind := "", "text"
+		if columnIndex := slices.Index(t.cellIndexes, cellIndex); columnIndex >= 0 {
+			column = t.schema.columns[columnIndex]
+		}
+		if slices.Contains(nameColumns, column) {
+			kind = "name"
+		}
+		if r.hasSpacedComma(text, next) ||
+			kind == "name" && legalForm.MatchString(next) && bytes.Contains(r.text, []byte(text+","+next)) {
+			r.failCheck(CheckSplitText, column, fmt.Errorf(
+				`the %s may continue in the next cell; write "%s, %s" in quotes if it does`, kind, text, next))
 		}
 	}
 }
@@ -52,7 +58,8 @@ func (r *row) hasSpacedComma(name, next string) bool {
 	return !r.table.isHeaderPadded || legalForm.MatchString(next)
 }
 
-// listSplittableIndexes returns the index in a record of each name that precedes a text column or an unused one.
+// listSplittableIndexes returns the index in a record of each name that precedes a text column or an unused one,
+// and of all free text that precedes a used column.
 func (t *table) listSplittableIndexes() (cellIndexes []int) {
 	for _, column := range nameColumns {
 		cellIndex := t.getCellIndex(column)
@@ -61,5 +68,5 @@ func (t *table) listSplittableIndexes() (cellIndexes []int) {
 			cellIndexes = append(cellIndexes, cellIndex)
 		}
 	}
-	return cellIndexes
+	return append(cellIndexes, t.listShiftingIndexes()...)
 }

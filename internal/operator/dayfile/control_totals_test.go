@@ -1,0 +1,63 @@
+package dayfile
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/test/knownissue"
+)
+
+// damagedFiles have a source of two debts that sum to 300. Each is also a valid file with another meaning.
+var damagedFiles = map[string]string{
+	"truncated last cell":                commaHeader + "\nI-1,a,b,1,100\nI-2,a,b,1,20",
+	"subtotal with the ID of an invoice": commaHeader + "\nI-1,a,b,1,100\nI-2,a,b,1,200\nS-1,a,b,1,300\n",
+	"shift that leaves no trace": "id,debtor,creditor,ledger,text,vat,amount,note\n" +
+		"I-1,a,b,1,Paper,16.00,100.00,\nI-2,a,b,1,Bolts,nuts,32.00,200.00\n",
+}
+
+func TestKnownIssueFaultThatLeavesAValidFileIsRefused(t *testing.T) {
+	for name, content := range damagedFiles {
+		t.Run(name, func(t *testing.T) {
+			var err error
+			if _, loadErr := loadIgnoringUnknownColumns(t, mixedFormat, ReadOptions{}, content); loadErr == nil {
+				err = errors.New("the file loads, expected a refusal")
+			}
+			knownissue.ExpectFailure(t, "expected a refusal", err)
+		})
+	}
+}
+
+func TestControlTotalDetectsAFaultThatLeavesAValidFile(t *testing.T) {
+	for _, content := range damagedFiles {
+		_, err := loadIgnoringUnknownColumns(t, mixedFormat, ReadOptions{ExpectedTotals: []string{"300"}}, content)
+		requireErrorContaining(t, err, "differs from --expect-total 300")
+	}
+}
+
+func TestControlTotalsCoverEveryCurrencyAndExcludeSkippedRows(t *testing.T) {
+	const content = commaHeader + "\n1,a,b,1,1000.50\n2,a,b,2,700\n3,a,b,1,-5\n1,a,b,1,1000.50\n"
+	for _, testCase := range []struct {
+		totals        []string
+		rowCount      int
+		expectedError string
+	}{
+		{totals: []string{"usd=1,000.50", "JPY=700", "KWD=0"}, rowCount: 2},
+		{rowCount: 4, expectedError: "row_count=2, without skipped_row_count=2, differs from --expect-rows 4"},
+		{totals: []string{"USD=1000.50"}, rowCount: 2, expectedError: "lacks currency=JPY"},
+		{totals: []string{"1700.50"}, rowCount: 2, expectedError: "expected CODE=AMOUNT"},
+		{totals: []string{"USD=1000.51"}, rowCount: 2, expectedError: "total=1000.50 USD"},
+		{totals: []string{"CHF=1"}, rowCount: 2, expectedError: `no ledger has currency="CHF"`},
+	} {
+		_, err := mixedFormat.NewReader(ReadOptions{
+			ExpectedTotals: testCase.totals, ExpectedRowCount: &testCase.rowCount, SkippedCauses: []error{ErrCreditNote},
+		}).LoadObligations(writeFile(t, content))
+		if testCase.expectedError == "" {
+			require.NoError(t, err)
+		} else {
+			requireErrorContaining(t, err, testCase.expectedError)
+		}
+	}
+	_, err := mixedFormat.NewReader(ReadOptions{ExpectedRowCount: new(2)}).LoadMembers(writeFile(t, "participant\na\n"))
+	requireErrorContaining(t, err, "differs from --expect-rows 2")
+}
