@@ -151,6 +151,9 @@ func (f *Finder) applyLeg(paid debt, e *event) {
 	}
 	switch e.kind {
 	case kindLegGranted:
+		if hop != 0 {
+			f.passLedgerProbe(paid.ledger, e.number)
+		}
 		change.addGrant(cash)
 		own.setHeld(hop, false, &change)
 		if hop != 0 && own.heldHops == 0 && own.roundedHops != 0 {

@@ -64,6 +64,8 @@ type ledgerState struct {
 	timeMS int64
 	// refusedUntilMS is nonzero while the ledger is avoided because a coordinator could not reach it.
 	refusedUntilMS int64
+	// probeNumber is the number of the last cycle that has probed the ledger.
+	probeNumber uint64
 }
 
 func (s *ledgerState) isReachable() bool { return !s.isUnreachable && s.refusedUntilMS == 0 }
@@ -96,6 +98,7 @@ type Finder struct {
 
 	pending   []pendingChanges
 	hold      holdState
+	probes    ledgerProbes
 	takeover  takeoverState
 	window    windowState
 	linkTasks [linkTaskCount]linkTask
@@ -171,7 +174,7 @@ func (f *Finder) GetStatus() *pb.FinderStatus {
 		ParticipantCount:    uint64(f.graph.GetParticipantCount()),
 		InFlightCycleCount:  uint64(f.cycles.inFlightCount),
 		PendingSearchCount:  uint64(pendingCount),
-		SubmittedCycleCount: f.cycles.getNextNumber(),
+		SubmittedCycleCount: f.cycles.getNextNumber() - f.probes.withheldCount,
 		SettledCycleCount:   f.cycles.settledCount,
 		RefusedCycleCount:   f.cycles.refusedCount,
 		StaleCycleCount:     f.cycles.staleCount,

@@ -11,14 +11,9 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const (
-	// refusalHoldMS is how long a refused cycle keeps its holds. Meanwhile the
-	// event that made it stale arrives, and its cancelled legs are released.
-	// It also bounds the rate of retries.
-	refusalHoldMS = 500
-	// ledgerRetryMS is how long a ledger is avoided after a coordinator reports it unavailable.
-	ledgerRetryMS = 1_000
-)
+// refusalHoldMS is how long a refused cycle keeps its holds. Meanwhile the event that made it stale arrives, and its
+// cancelled legs are released. It also bounds the rate of retries.
+const refusalHoldMS = 500
 
 // Refusal describes a cycle that finished without settling, or whose submission failed without an answer.
 type Refusal struct {
@@ -99,6 +94,7 @@ func (f *Finder) applyRefusal(refusal Refusal) {
 	if isStale {
 		f.cycles.staleCount++
 	}
+	f.observeProbeRefusal(refusal)
 	switch {
 	case blocking.Participant == compact.None:
 	case isStale:
@@ -108,8 +104,7 @@ func (f *Finder) applyRefusal(refusal Refusal) {
 		f.queueLockReport(blocking.Participant, lockReport{isUnresponsive: true})
 		f.countMissedDebt(refused, blockingDebt)
 	case refusal.Reason == pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE:
-		f.ledgers[blocking.Ledger].refusedUntilMS = f.nowMS + ledgerRetryMS
-		f.updateUsable(blocking.Ledger)
+		f.refuseLedger(blocking.Ledger)
 	}
 	f.cycles.refusals.Push(hold)
 }
@@ -125,10 +120,5 @@ func (f *Finder) expireRefusals() {
 			f.finishCycle(hold.number)
 		}
 	}
-	for index := range f.ledgers {
-		if ledger := &f.ledgers[index]; ledger.refusedUntilMS != 0 && ledger.refusedUntilMS <= f.nowMS {
-			ledger.refusedUntilMS = 0
-			f.updateUsable(graph.Ledger(index))
-		}
-	}
+	f.expireAvoidedLedgers()
 }

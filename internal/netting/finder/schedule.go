@@ -110,6 +110,7 @@ func (f *Finder) Plan(nowMS int64) []Cycle {
 	f.continueSweep()
 	f.followPlan(shareBackground, stepCycleCount)
 	f.continueDustPass()
+	f.selectLedgerProbes()
 	f.graph.RemoveEmptyPairs()
 	f.pruneQueues()
 	started := slices.Clone(f.cycles.started)
