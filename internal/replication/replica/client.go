@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -25,7 +26,8 @@ const (
 
 var acceptLargeMessages = grpc.MaxCallRecvMsgSize(MaxMessageBytes)
 
-// Client reaches a group through its leader. It is safe for concurrent use.
+// Client reaches a group through its leader or, while the link to that is cut, through a follower that relays its
+// calls. It is safe for concurrent use.
 type Client struct {
 	config  ClientConfig
 	members []pb.GroupServiceClient
@@ -35,17 +37,23 @@ type Client struct {
 	// commands holds the submitted commands that have no reply yet.
 	commands     *commandTable
 	startSending sync.Once
+	// id and streamCount order the Submit streams. The goroutine that sends commands owns streamCount.
+	id, streamCount uint64
+	// openCallCount counts the running calls of retryCall.
+	openCallCount atomic.Int64
 }
 
 // NewClient returns a client that connects on first use.
 func NewClient(config ClientConfig) *Client {
 	config.SubmitTimeout = cmp.Or(config.SubmitTimeout, defaultSubmitTimeout)
-	c := &Client{config: config, commands: newCommandTable()}
+	c := &Client{config: config, commands: newCommandTable(), id: rand.Uint64()}
 	for _, connection := range config.Members {
 		c.members = append(c.members, pb.NewGroupServiceClient(connection))
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.leaders = newLeaderTracker(c.ctx, c.members)
+	c.leaders = newLeaderTracker(c.ctx, config.Members, func() bool {
+		return c.openCallCount.Load() > 0 || c.commands.hasCommands()
+	})
 	return c
 }
 
@@ -56,15 +64,15 @@ func (c *Client) Connect() { c.leaders.getLeader() }
 // connections.
 func (c *Client) Close() { c.cancel() }
 
-// HasLeader reports, without I/O, whether a connected member claims to lead. A
+// HasLeader reports, without I/O, whether a replica claims to lead, directly or through a relay. A
 // group that is paused as a whole still counts as having a leader.
-func (c *Client) HasLeader() bool { return c.leaders.getLeader().member != nil }
+func (c *Client) HasLeader() bool { return c.leaders.getLeader().route != nil }
 
 // WaitForLeaderLoss returns true once HasLeader is false, or false once ctx has ended.
 func (c *Client) WaitForLeaderLoss(ctx context.Context) bool {
 	for ctx.Err() == nil && c.ctx.Err() == nil {
 		leader := c.leaders.getLeader()
-		if leader.member == nil {
+		if leader.route == nil {
 			return true
 		}
 		select {
@@ -142,11 +150,19 @@ func (c *Client) ExportSnapshot(ctx context.Context, writer io.Writer) error {
 
 // GetStatus returns each member's status, by member ID - 1.
 func (c *Client) GetStatus(ctx context.Context) []*pb.MemberStatus {
+	return fetchStatuses(ctx, c.members)
+}
+
+// fetchStatuses returns a nil status for a nil element of members.
+func fetchStatuses(ctx context.Context, members []pb.GroupServiceClient) []*pb.MemberStatus {
 	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 	defer cancel()
-	statuses := make([]*pb.MemberStatus, len(c.members))
+	statuses := make([]*pb.MemberStatus, len(members))
 	var calls sync.WaitGroup
-	for index, member := range c.members {
+	for index, member := range members {
+		if member == nil {
+			continue
+		}
 		calls.Go(func() {
 			status, err := member.GetStatus(ctx, &pb.GroupEmpty{})
 			if err != nil {
@@ -159,18 +175,26 @@ func (c *Client) GetStatus(ctx context.Context) []*pb.MemberStatus {
 	return statuses
 }
 
-// retryCall runs attempt at the leader until it succeeds, fails permanently or
-// ctx ends. A change of leader cancels the attempt. If allowsFollowers is set, the
+// retryCall is runAttempts for a call that expects messages, so that an idle route is probed meanwhile.
+func (c *Client) retryCall(
+	ctx context.Context, allowsFollowers bool, attempt func(context.Context, pb.GroupServiceClient) error,
+) error {
+	c.openCallCount.Add(1)
+	defer c.openCallCount.Add(-1)
+	return c.runAttempts(ctx, allowsFollowers, attempt)
+}
+
+// runAttempts runs attempt at the leader until it succeeds, fails permanently or
+// ctx ends. A change of leader or of route cancels the attempt. If allowsFollowers is set, the
 // members take turns while there is no leader. The first is random, because one that
 // is cut off from its group would otherwise give every call the same stale answer.
-func (c *Client) retryCall(
+func (c *Client) runAttempts(
 	ctx context.Context, allowsFollowers bool, attempt func(context.Context, pb.GroupServiceClient) error,
 ) error {
 	var lastErr error
 	for turn := rand.IntN(len(c.members)); ctx.Err() == nil && c.ctx.Err() == nil; turn++ {
 		leader := c.leaders.getLeader()
-		member := leader.member
-		if member == nil && !allowsFollowers {
+		if leader.route == nil && !allowsFollowers {
 			select {
 			case <-leader.ctx.Done():
 			case <-ctx.Done():
@@ -179,8 +203,10 @@ func (c *Client) retryCall(
 		}
 		attemptCtx, cancel := context.WithCancel(ctx)
 		stopWatching := context.AfterFunc(leader.ctx, cancel)
-		if member == nil {
-			member = c.members[turn%len(c.members)]
+		member := c.members[turn%len(c.members)]
+		if leader.route != nil {
+			member = leader.route.client
+		} else {
 			time.AfterFunc(memberTimeout, cancel)
 		}
 		lastErr = attempt(attemptCtx, member)

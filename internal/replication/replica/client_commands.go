@@ -65,6 +65,12 @@ func (t *commandTable) addCommand(command *pb.GroupCommand, deadline time.Time, 
 	return nil
 }
 
+func (t *commandTable) hasCommands() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.calls) > 0
+}
+
 // takeUnsent returns about one message of the commands from fromID on, and the
 // ID that follows them. The caller sends the message copyCount times.
 func (t *commandTable) takeUnsent(fromID uint64, copyCount int) (commands []*pb.GroupCommand, nextID uint64) {

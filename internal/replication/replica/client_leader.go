@@ -14,10 +14,11 @@ import (
 // watchRetryInterval separates the attempts to watch a member that refuses.
 const watchRetryInterval = 100 * time.Millisecond
 
-// leaderChoice is the member that a client takes for the leader, or nil. Its ctx
-// ends when the choice changes.
+// leaderChoice is the route to the replica that a client takes for the leader of term, or nil. Its ctx ends when the
+// choice changes.
 type leaderChoice struct {
-	member pb.GroupServiceClient
+	route  *route
+	term   uint64
 	ctx    context.Context
 	cancel context.CancelFunc
 }
@@ -25,32 +26,41 @@ type leaderChoice struct {
 // leaderTracker keeps a stream open to every member, and chooses the one that
 // claims leadership in the highest term. A new leader thereby announces itself,
 // so a client leaves a paused or partitioned one without any timeout of its own.
+// monitorRoute handles a leader that still leads, and that the client does not reach.
 type leaderTracker struct {
-	ctx           context.Context
-	members       []pb.GroupServiceClient
+	ctx context.Context
+	// routes is the result of listRoutes.
+	routes        []*route
+	hasOpenCalls  func() bool
 	startWatching sync.Once
 	versions      *versionTracker
 
 	mutex sync.Mutex
 	// claims is nil for a member that is not connected.
-	claims  []*pb.GroupLeadership
+	claims []*pb.GroupLeadership
+	// relayed is set while choice has a relayed route.
+	relayed routedClaim
 	choice  leaderChoice
 	lastErr error
 }
 
-func newLeaderTracker(ctx context.Context, members []pb.GroupServiceClient) *leaderTracker {
-	t := &leaderTracker{ctx: ctx, members: members, claims: make([]*pb.GroupLeadership, len(members))}
-	t.versions = newVersionTracker()
+func newLeaderTracker(
+	ctx context.Context, connections []grpc.ClientConnInterface, hasOpenCalls func() bool,
+) *leaderTracker {
+	t := &leaderTracker{
+		ctx: ctx, routes: listRoutes(connections), hasOpenCalls: hasOpenCalls, versions: newVersionTracker(),
+		claims: make([]*pb.GroupLeadership, len(connections)),
+	}
 	t.choice.ctx, t.choice.cancel = context.WithCancel(ctx)
 	return t
 }
 
 func (t *leaderTracker) getLeader() leaderChoice {
 	t.startWatching.Do(func() {
-		for index := range t.members {
+		for index := range t.claims {
 			go t.watchMember(index)
-			go t.probeMember(index)
 		}
+		go t.monitorRoute()
 	})
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -66,7 +76,7 @@ func (t *leaderTracker) getLastError() error {
 
 func (t *leaderTracker) watchMember(index int) {
 	for t.ctx.Err() == nil {
-		stream, err := t.members[index].WatchLeadership(t.ctx, &pb.GroupEmpty{}, grpc.WaitForReady(true))
+		stream, err := t.routes[index].client.WatchLeadership(t.ctx, &pb.GroupEmpty{}, grpc.WaitForReady(true))
 		for err == nil {
 			var claim *pb.GroupLeadership
 			claim, err = stream.Recv()
@@ -79,37 +89,25 @@ func (t *leaderTracker) watchMember(index int) {
 	}
 }
 
-// probeMember calls the member while no leader is known. A connection that the
-// member dropped during a partition is noticed only when something is written to
-// it, and until then hides the member's claim.
-func (t *leaderTracker) probeMember(index int) {
-	for t.ctx.Err() == nil {
-		if choice := t.getLeader(); choice.member != nil {
-			<-choice.ctx.Done()
-			continue
-		}
-		ctx, cancel := context.WithTimeout(t.ctx, memberTimeout)
-		_, _ = t.members[index].GetStatus(ctx, &pb.GroupEmpty{})
-		<-ctx.Done()
-		cancel()
-	}
-}
-
 func (t *leaderTracker) recordClaim(index int, claim *pb.GroupLeadership, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.claims[index], t.lastErr = claim, err
 	t.versions.observeClaim(claim)
-	var leader pb.GroupServiceClient
-	var highestTerm uint64
+	t.updateChoiceLocked()
+}
+
+// updateChoiceLocked prefers a relay to a direct claim of the same term, which may precede a cut of its link.
+func (t *leaderTracker) updateChoiceLocked() {
+	best := t.relayed
 	for index, claim := range t.claims {
-		if claim.GetIsLeader() && claim.GetTerm() > highestTerm {
-			leader, highestTerm = t.members[index], claim.GetTerm()
+		if claim.GetIsLeader() && claim.GetTerm() > best.claim.GetTerm() {
+			best, t.relayed = routedClaim{route: t.routes[index], claim: claim}, routedClaim{}
 		}
 	}
-	if leader != t.choice.member {
+	if best.route != t.choice.route || best.claim.GetTerm() != t.choice.term {
 		t.choice.cancel()
-		t.choice.member = leader
+		t.choice.route, t.choice.term = best.route, best.claim.GetTerm()
 		t.choice.ctx, t.choice.cancel = context.WithCancel(t.ctx)
 	}
 }

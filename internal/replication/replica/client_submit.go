@@ -20,8 +20,8 @@ var (
 )
 
 // Submit sends a command without blocking, and takes ownership of payload. After
-// a failover it resends the unanswered commands in their order, so a command can
-// be applied more than once and must be idempotent.
+// a failover or a change of route it resends the unanswered commands in their order, so a command can
+// be applied more than once and must be idempotent. No copy is applied after the one that is answered.
 func (c *Client) Submit(payload []byte, priority Priority, callback Callback) {
 	c.SubmitReportingResend(payload, priority, func(response []byte, _ bool, err error) { callback(response, err) })
 }
@@ -65,7 +65,7 @@ func (c *Client) Execute(ctx context.Context, payload []byte, priority Priority)
 func (c *Client) sendCommands() {
 	for c.ctx.Err() == nil {
 		// The call ends early only on a refusal, which a new certificate can cure.
-		c.leaders.setLastError(c.retryCall(c.ctx, false, c.runSubmitStream))
+		c.leaders.setLastError(c.runAttempts(c.ctx, false, c.runSubmitStream))
 		wait.SleepUnlessDone(c.ctx, watchRetryInterval)
 	}
 }
@@ -89,6 +89,9 @@ func (c *Client) runSubmitStream(ctx context.Context, member pb.GroupServiceClie
 // writeCommands sends every unanswered command, and then each new one, until ctx ends.
 func (c *Client) writeCommands(ctx context.Context, stream pb.GroupService_SubmitClient) error {
 	var commands []*pb.GroupCommand
+	// If the choice has changed since the stream was opened, ctx is about to end.
+	term, streamNumber := c.leaders.getLeader().term, c.streamCount
+	c.streamCount++
 	for nextID := uint64(0); ctx.Err() == nil; {
 		copyCount := c.config.Faults.getCopyCount()
 		commands, nextID = c.commands.takeUnsent(nextID, copyCount)
@@ -99,7 +102,10 @@ func (c *Client) writeCommands(ctx context.Context, stream pb.GroupService_Submi
 			}
 			continue
 		}
-		batch := &pb.GroupCommandBatch{Commands: commands, Version: c.getPayloadVersion()}
+		batch := &pb.GroupCommandBatch{
+			Commands: commands, Version: c.getPayloadVersion(),
+			Term: term, ClientId: c.id, StreamNumber: streamNumber,
+		}
 		if c.config.GetSenderTimeMS != nil {
 			batch.SenderTimeMs = c.config.GetSenderTimeMS()
 		}

@@ -3,22 +3,19 @@ package replica
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"time"
-
-	"google.golang.org/grpc"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// A subscription is reopened after a silence, because a connection that the
+// A subscription is reopened after it has been idle, because a connection that the
 // member has dropped is noticed only when something is written to it. The timeout
 // doubles while it keeps expiring. It has no maximum, because nothing bounds the time that
 // a member needs to read a large record. The transport's keepalive ends a dead connection.
-const minSilenceTimeout = 1500 * time.Millisecond
+const minIdleTimeout = 1500 * time.Millisecond
 
 // Subscribe passes the records of stream after afterCursor to handle, and
 // resumes by itself after failures. It returns the error of ctx or of handle, or
@@ -34,20 +31,20 @@ func (c *Client) SubscribeReduced(ctx context.Context, afterCursor uint64, handl
 }
 
 func (c *Client) runSubscriber(ctx context.Context, s *subscriber) error {
-	s.silenceTimeout, s.onCommitted = minSilenceTimeout, c.config.OnCommitted
+	s.idleTimeout, s.onCommitted = minIdleTimeout, c.config.OnCommitted
 	err := c.retryCall(ctx, false, s.followMember)
 	return cmp.Or(s.handlerErr, ctx.Err(), err)
 }
 
 // subscriber is the state of a subscription that outlasts its streams.
 type subscriber struct {
-	stream         machine.Stream
-	isReduced      bool
-	cursor         uint64
-	handle         RecordHandler
-	handlerErr     error
-	onCommitted    func(committed core.CommitBound)
-	silenceTimeout time.Duration
+	stream      machine.Stream
+	isReduced   bool
+	cursor      uint64
+	handle      RecordHandler
+	handlerErr  error
+	onCommitted func(committed core.CommitBound)
+	idleTimeout time.Duration
 	// parts holds the start of the next record, as received on the current stream.
 	parts []byte
 }
@@ -56,21 +53,20 @@ type subscriber struct {
 func (s *subscriber) followMember(ctx context.Context, member pb.GroupServiceClient) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(s.silenceTimeout, cancel)
+	watchdog := time.AfterFunc(s.idleTimeout, cancel)
 	defer watchdog.Stop()
 	s.parts = nil
 	request := &pb.GroupSubscription{
 		Stream: uint32(s.stream), AfterCursor: s.cursor, Reduced: s.isReduced, AcceptsParts: true,
 	}
-	// A member of release 0.3.0 or earlier sends a record of any size in one message.
-	stream, err := member.Subscribe(ctx, request, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+	stream, err := member.Subscribe(ctx, request, acceptLargeMessages)
 	if err != nil {
 		return err
 	}
 	for {
 		batch, err := stream.Recv()
 		if hasExpired := !watchdog.Stop(); hasExpired {
-			s.silenceTimeout *= 2
+			s.idleTimeout *= 2
 		}
 		if err != nil {
 			return err
@@ -78,7 +74,7 @@ func (s *subscriber) followMember(ctx context.Context, member pb.GroupServiceCli
 		if !s.deliverRecords(batch.GetRecords()) {
 			return nil
 		}
-		watchdog.Reset(s.silenceTimeout)
+		watchdog.Reset(s.idleTimeout)
 	}
 }
 
@@ -97,7 +93,7 @@ func (s *subscriber) deliverRecords(records []*pb.GroupRecord) (isHandled bool) 
 		}
 		if len(data) == 0 {
 			// A heartbeat shows that no backlog is in transit.
-			s.silenceTimeout = minSilenceTimeout
+			s.idleTimeout = minIdleTimeout
 		}
 		s.handlerErr = s.handle(record.GetCursor(), record.GetTimeMs(), data)
 		if s.handlerErr != nil {

@@ -154,9 +154,11 @@ func (g *testGroup) dialMembers(caller Caller) (connections []grpc.ClientConnInt
 	return connections
 }
 
+// identifyByMetadata reads the last values, because a relay passes on those of its own caller.
 func identifyByMetadata(ctx context.Context) (Caller, error) {
-	role, err := strconv.Atoi(metadata.ValueFromIncomingContext(ctx, "role")[0])
-	return Caller{Role: machine.Role(role), Group: metadata.ValueFromIncomingContext(ctx, "group")[0]}, err
+	roles, groups := metadata.ValueFromIncomingContext(ctx, "role"), metadata.ValueFromIncomingContext(ctx, "group")
+	role, err := strconv.Atoi(roles[len(roles)-1])
+	return Caller{Role: machine.Role(role), Group: groups[len(groups)-1]}, err
 }
 
 func (g *testGroup) newClient(caller Caller) *Client {

@@ -70,6 +70,7 @@ type metrics struct {
 	snapshots                                  *prometheus.CounterVec
 	writeSeconds                               prometheus.Histogram
 	applySeconds, undecodableReads             prometheus.Counter
+	relayedCalls                               prometheus.Counter
 }
 
 func newMetrics(node *Node) *metrics {
@@ -99,11 +100,17 @@ func newMetrics(node *Node) *metrics {
 			Name: metricPrefix + "undecodable_reads_total",
 			Help: "Calls that failed on stored data with a valid checksum.",
 		}),
+		relayedCalls: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: metricPrefix + "relayed_calls_total",
+			Help: "Calls passed on to the leader for a node that does not reach it, without the probes of routes.",
+		}),
 	}
 	if m.registerer == nil {
 		return m
 	}
-	m.collectors = []prometheus.Collector{commands, m.snapshots, m.writeSeconds, m.applySeconds, m.undecodableReads}
+	m.collectors = []prometheus.Collector{
+		commands, m.snapshots, m.writeSeconds, m.applySeconds, m.undecodableReads, m.relayedCalls,
+	}
 	m.collectors = append(m.collectors, prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{
 			Name: metricPrefix + "has_quarantine", Help: "1 while damaged or diverged files are kept.",

@@ -68,6 +68,9 @@ type Node struct {
 	// termStart is the last one that the member has applied, or nil.
 	termStart atomic.Pointer[core.TermStart]
 
+	// missingLeaderCause is nil while the replica knows a leader.
+	missingLeaderCause atomic.Pointer[error]
+
 	isCaughtUp  atomic.Bool
 	peers       map[uint64]*peerLink
 	writes      *queue[core.Write]
@@ -120,6 +123,7 @@ func Start(config Config) (*Node, error) {
 		gaps := n.readMarker().UncheckedGaps
 		n.workers.Go(func() { n.runGapChecks(gaps) })
 	}
+	n.workers.Go(n.diagnoseMissingLeader)
 	n.workers.Go(n.runTimer)
 	n.workers.Go(n.runWrites)
 	n.workers.Go(n.runTasks)
@@ -217,7 +221,9 @@ func (n *Node) stopIfCorrupt(err error) {
 
 // Register adds the group service to server.
 func (n *Node) Register(server grpc.ServiceRegistrar) {
-	pb.RegisterGroupServiceServer(server, &service{node: n})
+	groupService := &service{node: n}
+	pb.RegisterGroupServiceServer(server, groupService)
+	groupService.registerRelayServices(server)
 }
 
 // Stop hands over leadership, ends the member's open RPCs and closes its

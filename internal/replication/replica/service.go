@@ -23,7 +23,8 @@ type service struct {
 	pb.UnimplementedGroupServiceServer
 	node *Node
 	// queryMutex lets one query at a time contend for the state lock, so an entry waits for at most one.
-	queryMutex sync.Mutex
+	queryMutex  sync.Mutex
+	streamOrder streamOrder
 }
 
 // allowNodes admits every role of the node network. State machines decide what
@@ -45,7 +46,7 @@ func (s *service) serveCall(
 	ctx context.Context, allow func(Caller) bool, handle func(context.Context, Caller) error,
 ) error {
 	n := s.node
-	caller, err := n.config.Identify(ctx)
+	caller, err := s.identifyCaller(ctx)
 	if err != nil {
 		return status.Errorf(codes.Unauthenticated, "identify caller: %v", err)
 	}

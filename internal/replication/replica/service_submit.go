@@ -24,6 +24,7 @@ func (s *service) Submit(stream pb.GroupService_SubmitServer) error {
 		defer cancel(nil)
 		session := &submitSession{
 			node:    s.node,
+			order:   &s.streamOrder,
 			stream:  stream,
 			caller:  caller,
 			replies: newQueue[*pb.GroupReply](),
@@ -37,6 +38,7 @@ func (s *service) Submit(stream pb.GroupService_SubmitServer) error {
 // submitSession is the server's side of one Submit stream.
 type submitSession struct {
 	node    *Node
+	order   *streamOrder
 	stream  pb.GroupService_SubmitServer
 	caller  Caller
 	replies *queue[*pb.GroupReply]
@@ -77,7 +79,13 @@ func (s *submitSession) receiveCommands(ctx context.Context) error {
 				Done:         func(response []byte, err error) { s.replies.push(newReply(id, response, err)) },
 			}
 		}
-		for index, refusal := range s.node.submitCommands(commands...) {
+		var refusals []error
+		leadership, _ := s.node.getLeadership()
+		err = s.order.admitBatch(batch, leadership.GetTerm(), func() { refusals = s.node.submitCommands(commands...) })
+		if err != nil {
+			return err
+		}
+		for index, refusal := range refusals {
 			if refusal != nil {
 				commands[index].Done(nil, refusal)
 			}

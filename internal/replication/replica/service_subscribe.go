@@ -59,7 +59,7 @@ func (s *service) Subscribe(request *pb.GroupSubscription, stream pb.GroupServic
 				records = append(records, &pb.GroupRecord{Cursor: index, TimeMs: timeMS})
 			}
 			if len(records) > 0 {
-				if err := sendRecords(stream, records, request.GetAcceptsParts()); err != nil {
+				if err := sendRecords(stream, records); err != nil {
 					return err
 				}
 				cursor, lastSentAt = records[len(records)-1].GetCursor(), time.Now()
@@ -76,9 +76,9 @@ func (s *service) Subscribe(request *pb.GroupSubscription, stream pb.GroupServic
 }
 
 // sendRecords sends the result of readRecords, in which only the last record can exceed targetMessageBytes.
-func sendRecords(stream pb.GroupService_SubscribeServer, records []*pb.GroupRecord, acceptsParts bool) error {
+func sendRecords(stream pb.GroupService_SubscribeServer, records []*pb.GroupRecord) error {
 	last := records[len(records)-1]
-	if !acceptsParts || len(last.Data) <= maxWholeRecordBytes {
+	if len(last.Data) <= maxWholeRecordBytes {
 		return stream.Send(&pb.GroupRecordBatch{Records: records})
 	}
 	unsent, remainingBytes := records[:len(records)-1:len(records)-1], len(last.Data)

@@ -45,8 +45,8 @@ func checkLargeRecordDelivery(t *testing.T, g *testGroup) {
 	}
 
 	// This stream has gRPC's default limit of 4 MiB for a message.
-	leader := g.client.leaders.getLeader().member
-	stream, err := leader.Subscribe(ctx, &pb.GroupSubscription{AcceptsParts: true})
+	leader := g.client.leaders.getLeader().route.client
+	stream, err := leader.Subscribe(ctx, &pb.GroupSubscription{})
 	requireNoError(t, err)
 	for byteCount := 0; byteCount < len(payload); {
 		batch, err := stream.Recv()

@@ -56,7 +56,7 @@ func (e *Environment) getReadiness() error {
 		case status.Fenced:
 			return errors.New("fenced until it has caught up")
 		case status.LeaderId == 0:
-			return errors.New("the group has no leader")
+			return e.replica.ExplainMissingLeader()
 		}
 		if err := e.replica.CheckProgress(); err != nil {
 			return err

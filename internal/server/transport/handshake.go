@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/credentials"
@@ -25,6 +26,8 @@ type handshaker struct {
 	network *Network
 	// server is the expected peer of an outgoing connection.
 	server config.NodeID
+	// socket receives that of each outgoing connection.
+	socket *atomic.Pointer[socket]
 }
 
 func (h *handshaker) ClientHandshake(
@@ -33,6 +36,7 @@ func (h *handshaker) ClientHandshake(
 	tlsConfig := h.network.credentials.NewClientConfig(h.server)
 	tlsConfig.NextProtos = []string{nodeProtocol}
 	peer := h.newPeerConnection(raw, keepaliveInterval)
+	h.socket.Store(peer.socket)
 	return peer.admitPeer(credentials.NewTLS(tlsConfig).ClientHandshake(ctx, tlsConfig.ServerName, peer.socket))
 }
 
@@ -60,7 +64,10 @@ type peerConnection struct {
 func (h *handshaker) newPeerConnection(raw net.Conn, pingInterval time.Duration) *peerConnection {
 	c := &peerConnection{socket: &socket{Conn: raw}, network: h.network, silence: silenceWatch{
 		pingInterval: pingInterval, startedAt: time.Now(),
-		getAcknowledgedBytes: func() uint64 { return getAcknowledgedBytes(raw) },
+		getAcknowledgedBytes: func() uint64 {
+			acknowledgedBytes, _ := getSendProgress(raw)
+			return acknowledgedBytes
+		},
 	}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c

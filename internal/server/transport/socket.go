@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 // tlsRecordBytes is the largest payload of a TLS record, and tlsOverheadDivisor bounds what records add to a payload.
@@ -18,6 +19,15 @@ type socket struct {
 	mutex sync.Mutex
 	// collected is nil except during writeBatched.
 	collected *[]byte
+	// transferredBytes is the result of sharedConnection.CountTransferredBytes, and acknowledgedBytes its last sample.
+	transferredBytes, acknowledgedBytes atomic.Uint64
+}
+
+// Read implements net.Conn.
+func (s *socket) Read(buffer []byte) (int, error) {
+	byteCount, err := s.Conn.Read(buffer)
+	s.transferredBytes.Add(uint64(byteCount))
+	return byteCount, err
 }
 
 // Write implements net.Conn.

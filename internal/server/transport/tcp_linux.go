@@ -23,12 +23,13 @@ func limitUnacknowledgedWrites(raw net.Conn) {
 	})
 }
 
-// getAcknowledgedBytes returns 0 if the number is unknown.
-func getAcknowledgedBytes(raw net.Conn) (acknowledgedBytes uint64) {
+// getSendProgress returns the bytes that the peer has acknowledged, or 0 if that is unknown, and whether others wait to
+// be sent.
+func getSendProgress(raw net.Conn) (acknowledgedBytes uint64, hasBacklog bool) {
 	controlSocket(raw, func(descriptor int) {
 		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			acknowledgedBytes = info.Bytes_acked
+			acknowledgedBytes, hasBacklog = info.Bytes_acked, info.Notsent_bytes > 0
 		}
 	})
-	return acknowledgedBytes
+	return acknowledgedBytes, hasBacklog
 }

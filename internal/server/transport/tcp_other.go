@@ -7,5 +7,5 @@ import "net"
 // limitUnacknowledgedWrites does nothing, because only Linux has TCP_USER_TIMEOUT.
 func limitUnacknowledgedWrites(net.Conn) {}
 
-// getAcknowledgedBytes returns 0, so a transfer does not extend the timeout of a ping.
-func getAcknowledgedBytes(net.Conn) uint64 { return 0 }
+// getSendProgress reports none, so an upload does not extend the timeout of a ping or a probe.
+func getSendProgress(net.Conn) (acknowledgedBytes uint64, hasBacklog bool) { return 0, false }

@@ -55,7 +55,7 @@ type Network struct {
 	peerOptions func(peer config.NodeID) []grpc.DialOption
 
 	mutex       sync.Mutex
-	connections map[config.NodeID]*grpc.ClientConn
+	connections map[config.NodeID]sharedConnection
 
 	// peerConnections is the set of open *peerConnection, in both directions.
 	peerConnections sync.Map
@@ -67,7 +67,7 @@ func NewNetwork(
 	cluster *config.Cluster, credentials *auth.Credentials, peerOptions func(config.NodeID) []grpc.DialOption,
 ) *Network {
 	network := &Network{
-		credentials: credentials, peerOptions: peerOptions, connections: map[config.NodeID]*grpc.ClientConn{},
+		credentials: credentials, peerOptions: peerOptions, connections: map[config.NodeID]sharedConnection{},
 	}
 	network.cluster.Store(cluster)
 	return network
@@ -81,20 +81,30 @@ func (n *Network) SetCluster(cluster *config.Cluster) {
 // GetConnection returns the shared connection to peer. It connects on first use
 // and reconnects by itself.
 func (n *Network) GetConnection(peer config.NodeID) *grpc.ClientConn {
+	return n.getSharedConnection(peer).ClientConn
+}
+
+func (n *Network) getSharedConnection(peer config.NodeID) sharedConnection {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if connection, found := n.connections[peer]; found {
-		return connection
+	connection, found := n.connections[peer]
+	if !found {
+		connection.socket = new(atomic.Pointer[socket])
+		connection.ClientConn = n.dialPeer(&handshaker{network: n, server: peer, socket: connection.socket})
+		n.connections[peer] = connection
 	}
-	n.connections[peer] = n.NewConnection(peer)
-	return n.connections[peer]
+	return connection
 }
 
 // NewConnection returns a connection to peer that is not shared. The caller closes it.
 func (n *Network) NewConnection(peer config.NodeID) *grpc.ClientConn {
-	connection, err := grpc.NewClient("passthrough:///"+peer.String(), n.buildDialOptions(peer)...)
+	return n.dialPeer(&handshaker{network: n, server: peer, socket: new(atomic.Pointer[socket])})
+}
+
+func (n *Network) dialPeer(handshakes *handshaker) *grpc.ClientConn {
+	connection, err := grpc.NewClient("passthrough:///"+handshakes.server.String(), n.buildDialOptions(handshakes)...)
 	if err != nil {
-		panic(fmt.Sprintf("invalid dial options for %s: %v", peer, err))
+		panic(fmt.Sprintf("invalid dial options for %s: %v", handshakes.server, err))
 	}
 	return connection
 }
@@ -104,7 +114,7 @@ func (n *Network) NewConnection(peer config.NodeID) *grpc.ClientConn {
 func (n *Network) GetGroupConnections(role config.Role, group uint32) []grpc.ClientConnInterface {
 	var connections []grpc.ClientConnInterface
 	for _, node := range n.cluster.Load().ListNodes(role, group) {
-		connections = append(connections, n.GetConnection(node.ID))
+		connections = append(connections, n.getSharedConnection(node.ID))
 	}
 	return connections
 }
@@ -140,9 +150,10 @@ func (n *Network) NewServer(options ...grpc.ServerOption) *grpc.Server {
 	}, options...)...)
 }
 
-func (n *Network) buildDialOptions(peer config.NodeID) []grpc.DialOption {
+func (n *Network) buildDialOptions(handshakes *handshaker) []grpc.DialOption {
+	peer := handshakes.server
 	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(&handshaker{network: n, server: peer}),
+		grpc.WithTransportCredentials(handshakes),
 		// The address is looked up for each attempt, so a replaced node is found.
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 			address, err := n.cluster.Load().GetAddress(peer)

@@ -751,7 +751,12 @@ type GroupCommandBatch struct {
 	// The state-machine version of the payloads. A leader that logs an earlier version ends the stream.
 	Version uint32 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// The time of the last entry that the sender has applied in its own group, or 0.
-	SenderTimeMs  int64 `protobuf:"varint,3,opt,name=sender_time_ms,json=senderTimeMs,proto3" json:"sender_time_ms,omitempty"`
+	SenderTimeMs int64 `protobuf:"varint,3,opt,name=sender_time_ms,json=senderTimeMs,proto3" json:"sender_time_ms,omitempty"`
+	// The term of the leader that the client has chosen. Release 0.4.0 omits it and the next two fields.
+	Term uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	// A random ID of the client, and the number of its earlier streams. A leader refuses a batch of a replaced stream.
+	ClientId      uint64 `protobuf:"fixed64,5,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	StreamNumber  uint64 `protobuf:"varint,6,opt,name=stream_number,json=streamNumber,proto3" json:"stream_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -803,6 +808,27 @@ func (x *GroupCommandBatch) GetVersion() uint32 {
 func (x *GroupCommandBatch) GetSenderTimeMs() int64 {
 	if x != nil {
 		return x.SenderTimeMs
+	}
+	return 0
+}
+
+func (x *GroupCommandBatch) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *GroupCommandBatch) GetClientId() uint64 {
+	if x != nil {
+		return x.ClientId
+	}
+	return 0
+}
+
+func (x *GroupCommandBatch) GetStreamNumber() uint64 {
+	if x != nil {
+		return x.StreamNumber
 	}
 	return 0
 }
@@ -1005,7 +1031,7 @@ type GroupSubscription struct {
 	AfterCursor uint64 `protobuf:"varint,2,opt,name=after_cursor,json=afterCursor,proto3" json:"after_cursor,omitempty"`
 	// Asks for the records as the role of the group reduces them, if it does.
 	Reduced bool `protobuf:"varint,3,opt,name=reduced,proto3" json:"reduced,omitempty"`
-	// Allows a large record to be sent in parts.
+	// Always true. Without it, a replica of release 0.4.0 would not send a large record in parts.
 	AcceptsParts  bool `protobuf:"varint,50,opt,name=accepts_parts,json=acceptsParts,proto3" json:"accepts_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2385,11 +2411,14 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\fGroupCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12#\n" +
-	"\rhigh_priority\x18\x03 \x01(\bR\fhighPriority\"\x89\x01\n" +
+	"\rhigh_priority\x18\x03 \x01(\bR\fhighPriority\"\xdf\x01\n" +
 	"\x11GroupCommandBatch\x124\n" +
 	"\bcommands\x18\x01 \x03(\v2\x18.cervane.v1.GroupCommandR\bcommands\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12$\n" +
-	"\x0esender_time_ms\x18\x03 \x01(\x03R\fsenderTimeMs\"h\n" +
+	"\x0esender_time_ms\x18\x03 \x01(\x03R\fsenderTimeMs\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tclient_id\x18\x05 \x01(\x06R\bclientId\x12#\n" +
+	"\rstream_number\x18\x06 \x01(\x04R\fstreamNumber\"h\n" +
 	"\n" +
 	"GroupReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +

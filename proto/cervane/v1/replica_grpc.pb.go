@@ -37,7 +37,8 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// GroupService is served by each member of a ledger or of a coordinator shard.
+// GroupService is served by each member of a ledger or of a coordinator shard. A client that cannot reach the leader
+// calls the same methods of cervane.v1.GroupRelayService on a follower, which calls cervane.v1.RelayedGroupService.
 type GroupServiceClient interface {
 	// Submit pipelines commands to the leader. Replies may arrive in any order.
 	Submit(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[GroupCommandBatch, GroupReplyBatch], error)
@@ -204,7 +205,8 @@ type GroupService_InstallSnapshotClient = grpc.ClientStreamingClient[SnapshotChu
 // All implementations must embed UnimplementedGroupServiceServer
 // for forward compatibility.
 //
-// GroupService is served by each member of a ledger or of a coordinator shard.
+// GroupService is served by each member of a ledger or of a coordinator shard. A client that cannot reach the leader
+// calls the same methods of cervane.v1.GroupRelayService on a follower, which calls cervane.v1.RelayedGroupService.
 type GroupServiceServer interface {
 	// Submit pipelines commands to the leader. Replies may arrive in any order.
 	Submit(grpc.BidiStreamingServer[GroupCommandBatch, GroupReplyBatch]) error

@@ -606,6 +606,22 @@ func (m *GroupCommandBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StreamNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamNumber))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.ClientId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClientId))
+		i--
+		dAtA[i] = 0x29
+	}
+	if m.Term != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.SenderTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SenderTimeMs))
 		i--
@@ -2205,6 +2221,15 @@ func (m *GroupCommandBatch) SizeVT() (n int) {
 	}
 	if m.SenderTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SenderTimeMs))
+	}
+	if m.Term != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
+	}
+	if m.ClientId != 0 {
+		n += 9
+	}
+	if m.StreamNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StreamNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4227,6 +4252,54 @@ func (m *GroupCommandBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SenderTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientId", wireType)
+			}
+			m.ClientId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClientId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamNumber", wireType)
+			}
+			m.StreamNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StreamNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
