@@ -33,7 +33,7 @@ func ParseTarget(text string, settings config.Settings) (Target, error) {
 	target, isValid := parseTargetSyntax(text)
 	if !isValid {
 		return Target{}, fmt.Errorf("target=%q: expected ledger/N, ledger/N/leader, ledger/N/follower, "+
-			"coordinator, coordinator/leader, finder, gateway, all or the name of a node", text)
+			"coordinator, coordinator/leader, finder, gateway, archive, all or the name of a node", text)
 	}
 	minimumCount := 1
 	if target.Selector == SelectFollower {
@@ -79,7 +79,7 @@ func parseTargetSyntax(text string) (target Target, isValid bool) {
 			target.Group = max(target.Group, 1)
 		}
 		return target, true
-	case config.RoleGateway:
+	case config.RoleGateway, config.RoleArchive:
 		return target, !selectsOne
 	}
 	return target, target.Role == config.RoleFinder

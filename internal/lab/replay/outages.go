@@ -36,7 +36,7 @@ func disablesAt(record fault.Record, atMS int64) bool {
 
 // isFenced reports whether node, restarted by record, still waits at atMS for a
 // peer that has been disabled ever since. A replica serves only after hearing every
-// peer, and a group that was wiped whole waits for a restore.
+// peer, and a group that was wiped whole waits for a restore unless it has a log archive.
 func (h faultHistory) isFenced(node config.NodeID, record fault.Record, atMS int64) bool {
 	if !node.Role.IsReplicated() || !record.Action.StopsProcess() || record.EndedAtMS == 0 || atMS < record.EndedAtMS {
 		return false
@@ -44,7 +44,7 @@ func (h faultHistory) isFenced(node config.NodeID, record fault.Record, atMS int
 	isPeer := func(other config.NodeID) bool {
 		return other.Role == node.Role && other.Group == node.Group && other != node
 	}
-	if record.Action == fault.ActionWipe &&
+	if record.Action == fault.ActionWipe && h.settings.ArchiveCount == 0 &&
 		(h.settings.ReplicaCount == 1 || slices.ContainsFunc(record.Nodes, isPeer)) {
 		return true
 	}
@@ -109,8 +109,12 @@ func (h faultHistory) listOutages() []audit.Outage {
 	return outages
 }
 
-// visitLostGroups visits each group with role of which one fault has wiped every replica.
+// visitLostGroups visits each group with role of which one fault has wiped every replica, in a cluster
+// without a log archive.
 func (h faultHistory) visitLostGroups(role config.Role, visit func(group uint32, cause string)) {
+	if h.settings.ArchiveCount > 0 {
+		return
+	}
 	for _, record := range h.records {
 		wipedCounts := map[uint32]int{}
 		for _, node := range record.Nodes {

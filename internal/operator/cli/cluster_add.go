@@ -13,14 +13,14 @@ import (
 
 var addableRoles = map[string]config.Role{
 	"ledger": config.RoleLedger, "shard": config.RoleCoordinator,
-	"gateway": config.RoleGateway, "finder": config.RoleFinder,
+	"gateway": config.RoleGateway, "finder": config.RoleFinder, "archive": config.RoleArchive,
 }
 
 func newClusterAddCommand() *cobra.Command {
 	var addition cluster.Addition
 	command := &cobra.Command{
-		Use:   "add ledger|shard|gateway|finder",
-		Short: "Add a ledger, a shard, a gateway or a finder to a running cluster",
+		Use:   "add ledger|shard|gateway|finder|archive",
+		Short: "Add a ledger, a shard, a gateway, a finder or a log archive to a running cluster",
 		Long: `Write the files of the new nodes, wait until they run, and put them into service.
 
 "cluster up" starts the new nodes by itself. On separate machines, copy each
@@ -30,7 +30,7 @@ Gateways restart one at a time, and for a ledger so do the coordinators. If the
 command is interrupted, "cluster restart" completes the addition.`,
 		Example:   "  cervane cluster add ledger --set currency=EUR --set commit_delay=50ms",
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
-		ValidArgs: []string{"ledger", "shard", "gateway", "finder"},
+		ValidArgs: []string{"ledger", "shard", "gateway", "finder", "archive"},
 	}
 	flag, flags := addClusterFlag(command), command.Flags()
 	flags.StringArrayVar(&addition.LedgerValues, "set", nil,

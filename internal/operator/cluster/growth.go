@@ -16,7 +16,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// Addition describes one more ledger, shard, finder or gateway.
+// Addition describes one more ledger, shard, finder, gateway or log archive.
 type Addition struct {
 	Role config.Role
 	// LedgerValues are KEY=VALUE pairs for a new ledger.

@@ -208,8 +208,11 @@ func (l *Local) GetCrashes() []Crash {
 // GetLogPath returns the file that receives a node's output.
 func (l *Local) GetLogPath(id config.NodeID) string { return l.layout.getNodePath(id, logFileName) }
 
-// GetDataDirectory returns the directory of a node's replica.
+// GetDataDirectory returns the directory of a node's replica or log archive.
 func (l *Local) GetDataDirectory(id config.NodeID) string {
+	if id.Role == config.RoleArchive {
+		return config.GetArchiveDirectory(l.layout.getNodePath(id, dataDirectoryName))
+	}
 	return config.GetReplicaDirectory(l.layout.getNodePath(id, dataDirectoryName))
 }
 

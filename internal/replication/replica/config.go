@@ -140,6 +140,8 @@ type Config struct {
 	QueryWitnesses func(ctx context.Context) (report *pb.WitnessReport, silent []Witness)
 	// ListWitnesses returns a new list of every witness. It is set if QueryWitnesses is.
 	ListWitnesses func() []Witness
+	// Archive is the connection to the group's log archive, or nil. See also Node.SetArchive.
+	Archive grpc.ClientConnInterface
 	// OnSenderTime, which may be nil, precedes the commands of another group. It receives a time that that group has
 	// committed.
 	OnSenderTime func(group string, timeMS int64)

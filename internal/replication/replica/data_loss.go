@@ -85,15 +85,20 @@ func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.GroupEmpty) (*pb.Gro
 		n.markerMutex.Lock()
 		defer n.markerMutex.Unlock()
 		var marker *pb.WitnessReport
-		var refusalErr error
+		var obstacleErr, refusalErr error
 		var wasAccepted, isAccepted bool
 		n.driveCore(func(now core.Instant) {
+			if obstacleErr = n.getRebuildObstacle(); obstacleErr != nil {
+				return
+			}
 			wasAccepted = n.core.HasAcceptedDataLoss()
 			if isAccepted, refusalErr = n.core.AcceptComparedLoss(now, incarnations); isAccepted {
 				marker = n.core.GetAcceptanceBound().BuildReport()
 			}
 		})
 		switch {
+		case obstacleErr != nil:
+			return convertRebuildObstacle(obstacleErr)
 		case refusalErr != nil:
 			return convertComparisonError(refusalErr)
 		case wasAccepted:

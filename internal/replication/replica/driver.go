@@ -47,6 +47,7 @@ func (n *Node) driveCore(input func(now core.Instant)) bool {
 	for _, transfer := range output.Transfers {
 		n.peers[transfer.To].startTransfer(transfer)
 	}
+	n.archive.dispatchOutput(output)
 	if output.NeedsWitnessReport {
 		n.workers.Go(n.queryWitnesses)
 	}

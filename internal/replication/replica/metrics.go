@@ -49,6 +49,11 @@ var statusGauges = []struct {
 	{"pending_bytes", "Size of the admitted, unanswered commands.", func(s *pb.MemberStatus) float64 {
 		return float64(s.GetPendingBytes())
 	}},
+	{"archive_detached", "1 on a leader that applies entries without its log archive.", func(s *pb.MemberStatus) float64 {
+		return convertBool(s.GetArchive().GetDetachmentReason() != "")
+	}},
+	{"archive_lag_seconds", "On a leader, the time from the last archived entry to the last applied one.",
+		func(s *pb.MemberStatus) float64 { return float64(s.GetArchive().GetLagMs()) / 1000 }},
 	{"clock_error_seconds", "The member's wall clock less the median of the members' wall clocks.",
 		func(s *pb.MemberStatus) float64 {
 			return float64(s.GetClockErrorMs()) / 1000
@@ -85,7 +90,7 @@ func newMetrics(node *Node) *metrics {
 		notLeader:  commands.WithLabelValues("not_leader"),
 		snapshots: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: metricPrefix + "snapshots_total",
-			Help: "Snapshots taken, sent to a peer and installed from the leader.",
+			Help: "Snapshots taken, sent to a peer, sent to the log archive and installed from the leader.",
 		}, []string{"event"}),
 		writeSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name:    metricPrefix + "log_write_seconds",
@@ -116,6 +121,11 @@ func newMetrics(node *Node) *metrics {
 			Name: metricPrefix + "has_quarantine", Help: "1 while damaged or diverged files are kept.",
 		},
 		func() float64 { return convertBool(storage.HasQuarantine(node.config.getStorageOptions())) }))
+	m.collectors = append(m.collectors, prometheus.NewCounterFunc(
+		prometheus.CounterOpts{
+			Name: metricPrefix + "archive_detachments_total", Help: "Times that the replica has stopped waiting for its log archive.",
+		},
+		func() float64 { return float64(node.getArchiveDetachmentCount()) }))
 	for _, gauge := range statusGauges {
 		m.collectors = append(m.collectors, prometheus.NewGaugeFunc(
 			prometheus.GaugeOpts{Name: metricPrefix + gauge.name, Help: gauge.help},

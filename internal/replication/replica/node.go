@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -60,6 +61,9 @@ type Node struct {
 	// silentWitnesses are those of the last query, until their check begins. coreMutex guards it.
 	silentWitnesses []Witness
 	newGapChecks    *queue[*gapCheck]
+	// archive is nil if the group has no log archive. coreMutex guards it.
+	archive *archiveLink
+	rebuild rebuildState
 
 	// markerMutex serializes the writes of the marker.
 	markerMutex   sync.Mutex
@@ -116,6 +120,12 @@ func Start(config Config) (*Node, error) {
 	}
 	n.timer = time.NewTimer(0)
 	n.metrics = newMetrics(n)
+	n.discardStagedCopy()
+	if config.Archive != nil {
+		n.coreMutex.Lock()
+		n.startArchiveLink(config.Archive)
+		n.coreMutex.Unlock()
+	}
 	for _, link := range n.peers {
 		n.workers.Go(link.sendMessages)
 	}
@@ -189,6 +199,7 @@ func (c *Config) buildCoreConfig() core.Config {
 		ClockDriftPPM:   c.ClockDriftPPM,
 		MaxVersion:      machine.NewestVersion,
 		HasWitnesses:    c.QueryWitnesses != nil,
+		HasArchive:      c.Archive != nil,
 		Entropy:         rand.Reader,
 		Logger:          c.Logger,
 	}
@@ -247,7 +258,7 @@ func (n *Node) Stop() error {
 	return n.err
 }
 
-// Done is closed when the member has stopped, by Stop or by a storage failure.
+// Done is closed when the member has stopped, by Stop, a storage failure or a rebuild.
 func (n *Node) Done() <-chan struct{} { return n.done }
 
 func (n *Node) shutDown() {
@@ -272,7 +283,10 @@ func (n *Node) shutDown() {
 		n.discardSupersededBounds()
 	}
 	n.err = errors.Join(closeErr, n.records.closeFile())
-	if !errors.Is(cause, errStopped) {
+	if errors.Is(cause, ErrRebuilt) {
+		// After a failure, the next start repeats the rebuild.
+		n.err = cmp.Or(n.err, n.installStagedCopy(), ErrRebuilt)
+	} else if !errors.Is(cause, errStopped) {
 		n.err = fmt.Errorf("member %d of %s failed: %w", n.config.MemberID, n.config.Group, cause)
 	}
 	close(n.done)
@@ -328,7 +342,9 @@ func (n *Node) submitCommands(commands ...core.Command) []error {
 func (n *Node) GetStatus() *pb.MemberStatus {
 	n.coreMutex.Lock()
 	defer n.coreMutex.Unlock()
-	return n.core.GetStatus(n.readClocks())
+	status := n.core.GetStatus(n.readClocks())
+	n.addRebuildStatus(status)
+	return status
 }
 
 // GetTimeMS estimates the group's clock now.

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/cervane/cervane/internal/base/chunks"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/replication/storage"
@@ -59,7 +60,7 @@ func (l *peerLink) sendSnapshot(ctx context.Context, term uint64) error {
 	if err != nil {
 		return err
 	}
-	err = writeChunks(l.node.store.ExportSnapshot, func(data []byte) error {
+	err = chunks.WriteBuffered(l.node.store.ExportSnapshot, func(data []byte) error {
 		watchdog.Reset(transferStallTimeout)
 		isBlocked := true
 		l.node.driveCore(func(core.Instant) { isBlocked = l.node.core.IsBlocked(l.id) })
@@ -88,7 +89,7 @@ func (s *service) InstallSnapshot(stream pb.GroupService_InstallSnapshotServer) 
 		if !isAccepted {
 			return status.Errorf(codes.Unavailable, "member is fenced against term=%d", first.GetTerm())
 		}
-		staged, err := n.store.ImportSnapshot(&chunkReader{data: first.GetData(), receive: func() ([]byte, error) {
+		staged, err := n.store.ImportSnapshot(&chunks.Reader{Data: first.GetData(), Receive: func() ([]byte, error) {
 			chunk, err := stream.Recv()
 			return chunk.GetData(), err
 		}})

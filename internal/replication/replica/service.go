@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/cervane/cervane/internal/base/chunks"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -123,9 +124,9 @@ func (s *service) ExportSnapshot(_ *pb.GroupEmpty, stream pb.GroupService_Export
 			return errStatusStopped
 		}
 		send := func(data []byte) error { return stream.Send(&pb.GroupChunk{Data: data}) }
-		return writeChunks(func(buffered io.Writer) error {
+		return chunks.WriteBuffered(func(buffered io.Writer) error {
 			// The first bytes tell a backup that the snapshot is fixed, so they wait for no full message.
-			return n.store.ExportSnapshot(&switchingWriter{current: chunkWriter(send), later: buffered})
+			return n.store.ExportSnapshot(&switchingWriter{current: chunks.Writer(send), later: buffered})
 		}, send)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/cervane/cervane/internal/base/chunks"
 	"github.com/cervane/cervane/internal/base/fairshare"
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -49,7 +50,7 @@ func (s *service) Query(query *pb.GroupQuery, stream pb.GroupService_QueryServer
 		if err != nil {
 			return err
 		}
-		_, err = chunkWriter(func(data []byte) error { return stream.Send(&pb.GroupChunk{Data: data}) }).Write(response)
+		_, err = chunks.Writer(func(data []byte) error { return stream.Send(&pb.GroupChunk{Data: data}) }).Write(response)
 		return err
 	})
 }

@@ -50,6 +50,8 @@ func (e *Environment) getReadiness() error {
 		switch status := e.replica.GetStatus(); {
 		case len(status.AwaitedMemberIds) > 0:
 			return fmt.Errorf("fenced until members %v answer", status.AwaitedMemberIds)
+		case status.IsRebuilding:
+			return errors.New("fenced while it rebuilds its data from the log archive")
 		case status.DataLoss != "":
 			return fmt.Errorf(`fenced because the group has lost data (%s); restore a backup, `+
 				`or run "cervane cluster accept-loss %s"`, status.DataLoss, e.ID.GetGroupName())

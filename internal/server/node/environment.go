@@ -78,9 +78,7 @@ func newEnvironment(ctx context.Context, options Options) (*Environment, error) 
 		return nil, err
 	}
 	e.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", e.ID.String())
-	if err := e.createNetwork(); err != nil {
-		return nil, err
-	}
+	e.createNetwork()
 	e.successors = newSuccessorTracker(e)
 	e.permit = &permitFiles{directory: config.GetPermitDirectory(e.CredentialsDirectory)}
 	e.witness = newWitnessServer(e)
@@ -117,18 +115,14 @@ func (e *Environment) loadFiles() (err error) {
 	return transport.CheckMembership(e.Cluster, identity)
 }
 
-func (e *Environment) createNetwork() error {
+func (e *Environment) createNetwork() {
 	if !e.options.EnableFaults {
 		e.network = transport.NewNetwork(e.Cluster, e.Credentials, nil)
 		e.Server = e.network.NewServer()
-		return nil
-	}
-	if err := e.loadInitialFaults(); err != nil {
-		return err
+		return
 	}
 	e.network = transport.NewNetwork(e.Cluster, e.Credentials, e.options.Faults.GetDialOptions)
 	e.Server = e.network.NewServer(e.options.Faults.GetServerOptions()...)
-	return nil
 }
 
 // Go runs a task until the node shuts down. If the task fails before that, the

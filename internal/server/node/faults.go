@@ -35,8 +35,11 @@ type Faults interface {
 }
 
 // loadInitialFaults continues the faults that were active before a restart.
-func (e *Environment) loadInitialFaults() error {
-	if e.options.Faults == nil {
+func (o Options) loadInitialFaults() error {
+	if !o.EnableFaults {
+		return nil
+	}
+	if o.Faults == nil {
 		return errors.New("--enable-faults: this program has no fault injection")
 	}
 	if encoded := os.Getenv(config.FaultStateVariable); encoded != "" {
@@ -44,7 +47,7 @@ func (e *Environment) loadInitialFaults() error {
 		if err := protojson.Unmarshal([]byte(encoded), &state); err != nil {
 			return fmt.Errorf("parse %s: %w", config.FaultStateVariable, err)
 		}
-		e.options.Faults.Set(&state)
+		o.Faults.Set(&state)
 	}
 	return nil
 }

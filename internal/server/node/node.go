@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/cervane/cervane/internal/base/version"
+	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
 )
 
@@ -30,6 +31,7 @@ var roles = map[config.Role]func(*Environment) error{
 	config.RoleCoordinator: startCoordinator,
 	config.RoleFinder:      startFinder,
 	config.RoleGateway:     startGateway,
+	config.RoleArchive:     startArchive,
 }
 
 // Options holds the command-line flags of a node.
@@ -60,6 +62,20 @@ func Run(ctx context.Context, options Options) error {
 	if options.Supervised {
 		go exitWithParent()
 	}
+	if err := options.loadInitialFaults(); err != nil {
+		return err
+	}
+	for {
+		// A rebuilt replica starts again in the same process, so that it needs no service manager.
+		if err := runEnvironment(ctx, options); !errors.Is(err, replica.ErrRebuilt) {
+			return err
+		} else if ctx.Err() != nil {
+			return nil
+		}
+	}
+}
+
+func runEnvironment(ctx context.Context, options Options) error {
 	environment, err := newEnvironment(ctx, options)
 	if err != nil {
 		return err
@@ -92,7 +108,7 @@ func (e *Environment) startNode() error {
 		return err
 	}
 	e.serveMonitoring(metricsListener)
-	if !e.ID.Role.IsReplicated() {
+	if !e.ID.Role.IsReplicated() && e.ID.Role != config.RoleArchive {
 		if err := e.serveFaultsDuring(e.followSettings); err != nil {
 			return err
 		}

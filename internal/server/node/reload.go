@@ -76,5 +76,8 @@ func (e *Environment) reloadCluster() error {
 	}
 	e.successors.observeFile(cluster)
 	e.settings.observeFile(cluster.Settings)
+	if archive := e.connectToArchive(cluster.Settings); archive != nil {
+		e.replica.SetArchive(archive)
+	}
 	return nil
 }

@@ -70,6 +70,9 @@ func (e *Environment) StartReplica(
 	e.Go("replica", func(ctx context.Context) error {
 		select {
 		case <-member.Done():
+			if err := member.Stop(); errors.Is(err, replica.ErrRebuilt) {
+				return err
+			}
 			return errors.New("stopped by a storage failure")
 		case <-ctx.Done():
 			return nil
@@ -166,6 +169,7 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 		Permit:         e.permit.readKind(),
 		Successors:     e.successors,
 		RecordPath:     selectRecordPath(GetRecordPath(e.Cluster.ID, e.ID, e.node.Generation), e.Logger),
+		Archive:        e.connectToArchive(e.Cluster.Settings),
 		QueryWitnesses: e.queryWitnesses,
 		ListWitnesses:  e.listLateWitnesses,
 		OnSenderTime: func(group string, timeMS int64) {

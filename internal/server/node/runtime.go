@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/heap"
@@ -13,6 +14,8 @@ import (
 // tuningInterval bounds the delay with which a node adds threads for a rising load.
 const tuningInterval = wait.SharedPeriod
 
+var requestHugePagesOnce = sync.OnceFunc(heap.RequestHugePages)
+
 // startRuntimeTuning adapts the thread count and the collector to the load. It
 // must run before the heap grows.
 func (e *Environment) startRuntimeTuning() {
@@ -21,7 +24,7 @@ func (e *Environment) startRuntimeTuning() {
 		runtime.MemProfileRate = 0
 	}
 	// This allocates gigabytes of address space, which the pacer must not take for load.
-	heap.RequestHugePages()
+	requestHugePagesOnce()
 	e.threadScaler = threads.NewScaler(e.file.MaxProcs)
 	pacer := heap.NewPacer()
 	e.Go("tune the runtime", func(ctx context.Context) error {

@@ -73,6 +73,13 @@ func (t *settingsTracker) observeStored(group *pb.GroupSettings) error {
 	return nil
 }
 
+// followFileOnly is for a role on which no stored setting acts.
+func (t *settingsTracker) followFileOnly() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.mismatch = nil
+}
+
 // observeFile takes the settings of a reloaded cluster file.
 func (t *settingsTracker) observeFile(file config.Settings) {
 	t.mutex.Lock()

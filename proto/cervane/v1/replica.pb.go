@@ -1307,7 +1307,11 @@ type MemberStatus struct {
 	// The group's settings at applied_index. Absent until the group has logged them.
 	Settings *GroupSettings `protobuf:"bytes,20,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The evidence that the group has lost committed entries, or empty. It keeps the member fenced.
-	DataLoss      string `protobuf:"bytes,40,opt,name=data_loss,json=dataLoss,proto3" json:"data_loss,omitempty"`
+	DataLoss string `protobuf:"bytes,40,opt,name=data_loss,json=dataLoss,proto3" json:"data_loss,omitempty"`
+	// Set by the leader of a group that has a log archive.
+	Archive *ArchiveStatus `protobuf:"bytes,80,opt,name=archive,proto3" json:"archive,omitempty"`
+	// The group has lost data, and the replica is loading the log archive's copy. data_loss is empty meanwhile.
+	IsRebuilding  bool `protobuf:"varint,81,opt,name=is_rebuilding,json=isRebuilding,proto3" json:"is_rebuilding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1482,6 +1486,75 @@ func (x *MemberStatus) GetDataLoss() string {
 	return ""
 }
 
+func (x *MemberStatus) GetArchive() *ArchiveStatus {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *MemberStatus) GetIsRebuilding() bool {
+	if x != nil {
+		return x.IsRebuilding
+	}
+	return false
+}
+
+// ArchiveStatus is a leader's view of its group's log archive.
+type ArchiveStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why the group applies entries without the archive. Empty while it is attached: the archive then has every applied entry.
+	DetachmentReason string `protobuf:"bytes,1,opt,name=detachment_reason,json=detachmentReason,proto3" json:"detachment_reason,omitempty"`
+	// The group's time from the last entry in the archive to the last applied one.
+	LagMs         int64 `protobuf:"varint,2,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveStatus) Reset() {
+	*x = ArchiveStatus{}
+	mi := &file_cervane_v1_replica_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveStatus) ProtoMessage() {}
+
+func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_replica_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
+func (*ArchiveStatus) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ArchiveStatus) GetDetachmentReason() string {
+	if x != nil {
+		return x.DetachmentReason
+	}
+	return ""
+}
+
+func (x *ArchiveStatus) GetLagMs() int64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
 // MemberReport asks for, or answers with, a member's log position and wall clock.
 type MemberReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1545,7 +1618,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[19]
+	mi := &file_cervane_v1_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1630,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[19]
+	mi := &file_cervane_v1_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1643,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MemberReport) GetIsAnswer() bool {
@@ -1810,7 +1883,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[20]
+	mi := &file_cervane_v1_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1895,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[20]
+	mi := &file_cervane_v1_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1908,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PeerMessage) GetBody() isPeerMessage_Body {
@@ -1893,7 +1966,7 @@ type PeerMessageBatch struct {
 
 func (x *PeerMessageBatch) Reset() {
 	*x = PeerMessageBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[21]
+	mi := &file_cervane_v1_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1978,7 @@ func (x *PeerMessageBatch) String() string {
 func (*PeerMessageBatch) ProtoMessage() {}
 
 func (x *PeerMessageBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[21]
+	mi := &file_cervane_v1_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +1991,7 @@ func (x *PeerMessageBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessageBatch.ProtoReflect.Descriptor instead.
 func (*PeerMessageBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PeerMessageBatch) GetFromMemberId() uint64 {
@@ -1963,7 +2036,7 @@ type MemberSuccessor struct {
 
 func (x *MemberSuccessor) Reset() {
 	*x = MemberSuccessor{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[22]
+	mi := &file_cervane_v1_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2048,7 @@ func (x *MemberSuccessor) String() string {
 func (*MemberSuccessor) ProtoMessage() {}
 
 func (x *MemberSuccessor) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[22]
+	mi := &file_cervane_v1_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2061,7 @@ func (x *MemberSuccessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberSuccessor.ProtoReflect.Descriptor instead.
 func (*MemberSuccessor) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MemberSuccessor) GetMemberId() uint64 {
@@ -2031,7 +2104,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[23]
+	mi := &file_cervane_v1_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2116,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[23]
+	mi := &file_cervane_v1_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2129,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SnapshotChunk) GetFromMemberId() uint64 {
@@ -2091,7 +2164,7 @@ type LoggedRequest struct {
 
 func (x *LoggedRequest) Reset() {
 	*x = LoggedRequest{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[24]
+	mi := &file_cervane_v1_replica_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2176,7 @@ func (x *LoggedRequest) String() string {
 func (*LoggedRequest) ProtoMessage() {}
 
 func (x *LoggedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[24]
+	mi := &file_cervane_v1_replica_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2189,7 @@ func (x *LoggedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoggedRequest.ProtoReflect.Descriptor instead.
 func (*LoggedRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LoggedRequest) GetCaller() uint32 {
@@ -2142,14 +2215,16 @@ type LogEntry struct {
 	Entropy   []byte           `protobuf:"bytes,3,opt,name=entropy,proto3" json:"entropy,omitempty"`
 	Requests  []*LoggedRequest `protobuf:"bytes,4,rep,name=requests,proto3" json:"requests,omitempty"`
 	// Replaces the group's settings after this entry, if its revision is greater.
-	Settings      *GroupSettings `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Settings *GroupSettings `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
+	// For one lease from the append of this entry, a replica applies only entries that the log archive has.
+	RenewsArchiveLease bool `protobuf:"varint,11,opt,name=renews_archive_lease,json=renewsArchiveLease,proto3" json:"renews_archive_lease,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[25]
+	mi := &file_cervane_v1_replica_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2236,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[25]
+	mi := &file_cervane_v1_replica_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2249,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LogEntry) GetTimeMs() int64 {
@@ -2212,6 +2287,13 @@ func (x *LogEntry) GetSettings() *GroupSettings {
 	return nil
 }
 
+func (x *LogEntry) GetRenewsArchiveLease() bool {
+	if x != nil {
+		return x.RenewsArchiveLease
+	}
+	return false
+}
+
 // GroupSettings is the part of a group's replicated state that only an operator changes.
 type GroupSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2242,7 +2324,7 @@ type GroupSettings struct {
 
 func (x *GroupSettings) Reset() {
 	*x = GroupSettings{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[26]
+	mi := &file_cervane_v1_replica_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2336,7 @@ func (x *GroupSettings) String() string {
 func (*GroupSettings) ProtoMessage() {}
 
 func (x *GroupSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[26]
+	mi := &file_cervane_v1_replica_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2349,7 @@ func (x *GroupSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSettings.ProtoReflect.Descriptor instead.
 func (*GroupSettings) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GroupSettings) GetRevision() uint64 {
@@ -2453,7 +2535,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\aversion\x18\n" +
 	" \x01(\rH\x00R\aversion\x88\x01\x01B\n" +
 	"\n" +
-	"\b_version\"\xd6\x05\n" +
+	"\b_version\"\xb0\x06\n" +
 	"\fMemberStatus\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.cervane.v1.MemberRoleR\x04role\x12\x12\n" +
@@ -2476,7 +2558,12 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x13excluded_member_ids\x18\x11 \x03(\x04R\x11excludedMemberIds\x12,\n" +
 	"\x12blocked_member_ids\x18\x12 \x03(\x04R\x10blockedMemberIds\x125\n" +
 	"\bsettings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\x12\x1b\n" +
-	"\tdata_loss\x18( \x01(\tR\bdataLoss\"\xc3\n" +
+	"\tdata_loss\x18( \x01(\tR\bdataLoss\x123\n" +
+	"\aarchive\x18P \x01(\v2\x19.cervane.v1.ArchiveStatusR\aarchive\x12#\n" +
+	"\ris_rebuilding\x18Q \x01(\bR\fisRebuilding\"S\n" +
+	"\rArchiveStatus\x12+\n" +
+	"\x11detachment_reason\x18\x01 \x01(\tR\x10detachmentReason\x12\x15\n" +
+	"\x06lag_ms\x18\x02 \x01(\x03R\x05lagMs\"\xc3\n" +
 	"\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
@@ -2543,7 +2630,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"A\n" +
 	"\rLoggedRequest\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\rR\x06caller\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"\xca\x01\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\xfc\x01\n" +
 	"\bLogEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +
@@ -2551,7 +2638,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\aentropy\x18\x03 \x01(\fR\aentropy\x125\n" +
 	"\brequests\x18\x04 \x03(\v2\x19.cervane.v1.LoggedRequestR\brequests\x125\n" +
 	"\bsettings\x18\n" +
-	" \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\"\xf5\x03\n" +
+	" \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\x120\n" +
+	"\x14renews_archive_lease\x18\v \x01(\bR\x12renewsArchiveLease\"\xf5\x03\n" +
 	"\rGroupSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\tR\x06values\x12&\n" +
@@ -2605,7 +2693,7 @@ func file_cervane_v1_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_cervane_v1_replica_proto_goTypes = []any{
 	(GroupReplyCode)(0),          // 0: cervane.v1.GroupReplyCode
 	(MemberRole)(0),              // 1: cervane.v1.MemberRole
@@ -2628,64 +2716,66 @@ var file_cervane_v1_replica_proto_goTypes = []any{
 	(*GroupRecordBatch)(nil),     // 18: cervane.v1.GroupRecordBatch
 	(*GroupLeadership)(nil),      // 19: cervane.v1.GroupLeadership
 	(*MemberStatus)(nil),         // 20: cervane.v1.MemberStatus
-	(*MemberReport)(nil),         // 21: cervane.v1.MemberReport
-	(*PeerMessage)(nil),          // 22: cervane.v1.PeerMessage
-	(*PeerMessageBatch)(nil),     // 23: cervane.v1.PeerMessageBatch
-	(*MemberSuccessor)(nil),      // 24: cervane.v1.MemberSuccessor
-	(*SnapshotChunk)(nil),        // 25: cervane.v1.SnapshotChunk
-	(*LoggedRequest)(nil),        // 26: cervane.v1.LoggedRequest
-	(*LogEntry)(nil),             // 27: cervane.v1.LogEntry
-	(*GroupSettings)(nil),        // 28: cervane.v1.GroupSettings
-	nil,                          // 29: cervane.v1.StoredWitnessCommits.CommitsEntry
-	nil,                          // 30: cervane.v1.StoredWitnessCommits.TermsEntry
+	(*ArchiveStatus)(nil),        // 21: cervane.v1.ArchiveStatus
+	(*MemberReport)(nil),         // 22: cervane.v1.MemberReport
+	(*PeerMessage)(nil),          // 23: cervane.v1.PeerMessage
+	(*PeerMessageBatch)(nil),     // 24: cervane.v1.PeerMessageBatch
+	(*MemberSuccessor)(nil),      // 25: cervane.v1.MemberSuccessor
+	(*SnapshotChunk)(nil),        // 26: cervane.v1.SnapshotChunk
+	(*LoggedRequest)(nil),        // 27: cervane.v1.LoggedRequest
+	(*LogEntry)(nil),             // 28: cervane.v1.LogEntry
+	(*GroupSettings)(nil),        // 29: cervane.v1.GroupSettings
+	nil,                          // 30: cervane.v1.StoredWitnessCommits.CommitsEntry
+	nil,                          // 31: cervane.v1.StoredWitnessCommits.TermsEntry
 }
 var file_cervane_v1_replica_proto_depIdxs = []int32{
 	8,  // 0: cervane.v1.WitnessReport.unchecked_gaps:type_name -> cervane.v1.RestartGap
 	6,  // 1: cervane.v1.WitnessReport.saved_commit:type_name -> cervane.v1.SavedCommit
 	4,  // 2: cervane.v1.WitnessReport.terms:type_name -> cervane.v1.WitnessedTerm
 	4,  // 3: cervane.v1.WitnessedTerms.terms:type_name -> cervane.v1.WitnessedTerm
-	29, // 4: cervane.v1.StoredWitnessCommits.commits:type_name -> cervane.v1.StoredWitnessCommits.CommitsEntry
-	30, // 5: cervane.v1.StoredWitnessCommits.terms:type_name -> cervane.v1.StoredWitnessCommits.TermsEntry
+	30, // 4: cervane.v1.StoredWitnessCommits.commits:type_name -> cervane.v1.StoredWitnessCommits.CommitsEntry
+	31, // 5: cervane.v1.StoredWitnessCommits.terms:type_name -> cervane.v1.StoredWitnessCommits.TermsEntry
 	11, // 6: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
 	0,  // 7: cervane.v1.GroupReply.code:type_name -> cervane.v1.GroupReplyCode
 	13, // 8: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
 	17, // 9: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
 	1,  // 10: cervane.v1.MemberStatus.role:type_name -> cervane.v1.MemberRole
-	28, // 11: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
-	28, // 12: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
-	6,  // 13: cervane.v1.MemberReport.saved_commit:type_name -> cervane.v1.SavedCommit
-	21, // 14: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
-	22, // 15: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
-	24, // 16: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
-	26, // 17: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
-	28, // 18: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
-	6,  // 19: cervane.v1.StoredWitnessCommits.CommitsEntry.value:type_name -> cervane.v1.SavedCommit
-	5,  // 20: cervane.v1.StoredWitnessCommits.TermsEntry.value:type_name -> cervane.v1.WitnessedTerms
-	12, // 21: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
-	15, // 22: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
-	16, // 23: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
-	9,  // 24: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
-	9,  // 25: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
-	9,  // 26: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
-	9,  // 27: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
-	23, // 28: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
-	25, // 29: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
-	2,  // 30: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
-	14, // 31: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
-	10, // 32: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
-	18, // 33: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
-	19, // 34: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
-	20, // 35: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
-	10, // 36: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
-	9,  // 37: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
-	9,  // 38: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
-	9,  // 39: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
-	3,  // 40: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
-	31, // [31:41] is the sub-list for method output_type
-	21, // [21:31] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	29, // 11: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
+	21, // 12: cervane.v1.MemberStatus.archive:type_name -> cervane.v1.ArchiveStatus
+	29, // 13: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
+	6,  // 14: cervane.v1.MemberReport.saved_commit:type_name -> cervane.v1.SavedCommit
+	22, // 15: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
+	23, // 16: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
+	25, // 17: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
+	27, // 18: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
+	29, // 19: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
+	6,  // 20: cervane.v1.StoredWitnessCommits.CommitsEntry.value:type_name -> cervane.v1.SavedCommit
+	5,  // 21: cervane.v1.StoredWitnessCommits.TermsEntry.value:type_name -> cervane.v1.WitnessedTerms
+	12, // 22: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
+	15, // 23: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
+	16, // 24: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
+	9,  // 25: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
+	9,  // 26: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
+	9,  // 27: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
+	9,  // 28: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
+	24, // 29: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
+	26, // 30: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
+	2,  // 31: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
+	14, // 32: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
+	10, // 33: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
+	18, // 34: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
+	19, // 35: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
+	20, // 36: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
+	10, // 37: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
+	9,  // 38: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
+	9,  // 39: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
+	9,  // 40: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
+	3,  // 41: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
+	32, // [32:42] is the sub-list for method output_type
+	22, // [22:32] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_replica_proto_init() }
@@ -2694,8 +2784,8 @@ func file_cervane_v1_replica_proto_init() {
 		return
 	}
 	file_cervane_v1_replica_proto_msgTypes[17].OneofWrappers = []any{}
-	file_cervane_v1_replica_proto_msgTypes[19].OneofWrappers = []any{}
-	file_cervane_v1_replica_proto_msgTypes[20].OneofWrappers = []any{
+	file_cervane_v1_replica_proto_msgTypes[20].OneofWrappers = []any{}
+	file_cervane_v1_replica_proto_msgTypes[21].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_Report)(nil),
 	}
@@ -2705,7 +2795,7 @@ func file_cervane_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_replica_proto_rawDesc), len(file_cervane_v1_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -197,6 +197,7 @@ func (c *Core) encodeBatch(sealed *batch) []byte {
 		}
 	}
 	c.addUnloggedSettings(logEntry)
+	c.lease.markEntry(logEntry)
 	return encodeEntry(c.GetLoggedVersion(), logEntry)
 }
 

@@ -73,6 +73,8 @@ type Core struct {
 	loss       lossEvidence
 	voting     votingState
 	restartGap restartGap
+	archive    archiveLink
+	lease      archiveLease
 	// lateCommits are the saved commits of late witnesses that the member's log lacks.
 	lateCommits []*lateCommit
 	// witnessedTerms holds, by term ID, the last witnessed commit of each term that has yet to be compared.
@@ -178,6 +180,7 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 		return nil, fmt.Errorf("start Raft: %w", err)
 	}
 	c.pipeline.earliestDueAt = now.Monotonic + c.getCommitDelay()
+	c.startArchiveLease()
 	c.postponeElection()
 	c.startFence(incarnation)
 	return c, nil
@@ -223,6 +226,7 @@ func (c *Core) receiveRaft(sender *peer, message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgApp {
 		c.backlog.observeAppend(c.now.Monotonic, message)
 	}
+	c.lease.observeCommitIndex(message)
 	c.observeForElection(message)
 	c.stepRaft(message)
 }
@@ -253,6 +257,7 @@ func (c *Core) Advance(now Instant) (Output, error) {
 	c.runLeaderTimer()
 	c.issueReads()
 	c.drainRaft()
+	c.advanceArchive()
 	c.releaseEntries()
 	c.releaseReads()
 	output := c.output
@@ -298,6 +303,7 @@ func (c *Core) GetStatus(now Instant) *pb.MemberStatus {
 		Version:             uint32(c.applied.Version),
 		DigestMismatchCount: c.digests.mismatchCount,
 		DataLoss:            c.getDataLoss(),
+		Archive:             c.getArchiveStatus(),
 	}
 }
 

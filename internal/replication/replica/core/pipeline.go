@@ -13,7 +13,7 @@ type hold struct {
 	dueAt time.Duration
 }
 
-// pipeline keeps committed entries until their commit delay has passed.
+// pipeline keeps committed entries until their commit delay has passed and the log archive has them.
 type pipeline struct {
 	// holds is in index order, and covers the entries appended since the start.
 	holds []hold
@@ -53,12 +53,13 @@ func (c *Core) getNextCommitted() (dueAt time.Duration, own *batch) {
 	}
 	switch proposed := c.batcher.proposed; {
 	case len(proposed) > 0 && proposed[0].position == position:
-		return c.getDueAt(proposed[0]), proposed[0]
+		dueAt, own = c.getDueAt(proposed[0]), proposed[0]
 	case len(p.holds) > 0 && p.holds[0].index == position.index:
-		return p.holds[0].dueAt, nil
+		dueAt = p.holds[0].dueAt
 	default:
-		return p.earliestDueAt, nil
+		dueAt = p.earliestDueAt
 	}
+	return max(dueAt, c.lease.getReleaseTime(position.index)), own
 }
 
 // getReleaseDeadline sets no timer on a follower that has caught up: nobody
@@ -82,6 +83,7 @@ func (c *Core) releaseEntries() {
 		c.backlog.observeRelease(c.now.Monotonic, task.entry)
 		c.voting.observeRelease(task.entry)
 		c.observeRestartGap(task.entry)
+		c.lease.lastReleasedIndex = task.entry.GetIndex()
 		if own != nil {
 			task.commands = own.commands
 			c.batcher.released = append(c.batcher.released, popFront(&c.batcher.proposed))

@@ -58,12 +58,14 @@ func (c *Core) handleReady(ready raft.Ready) {
 		c.last = logPosition{
 			term: ready.Snapshot.GetMetadata().GetTerm(), index: ready.Snapshot.GetMetadata().GetIndex(),
 		}
+		c.extendArchiveLease()
 		c.terms, c.termStarts = termLog{c.last}, termStartLog{snapshotIndex: c.last.index}
 		c.exclusions = exclusionLog{{decodeConfState(c.incoming.Metadata.GetConfState()), c.last.index}}
 	}
 	if count := len(ready.Entries); count > 0 {
 		c.last = logPosition{term: ready.Entries[count-1].GetTerm(), index: ready.Entries[count-1].GetIndex()}
 		c.holdEntries(ready.Entries)
+		c.observeEntriesForArchive(ready.Entries)
 		c.terms.appendEntries(ready.Entries)
 		c.termStarts.appendEntries(ready.Entries, c.applied.Term)
 		c.loss.observeEntries(ready.Entries)
@@ -134,6 +136,7 @@ func (c *Core) FinishWrites(now Instant, writes []Write) {
 func (c *Core) sendRaft(message *raftpb.Message) {
 	if !c.isWithheld(message) && !c.isRedundant(c.getPeer(message.GetTo()), message) {
 		c.attachFingerprints(message)
+		c.lease.limitCommitIndex(c.now.Monotonic, message)
 		c.output.Messages = append(c.output.Messages,
 			Message{From: c.config.MemberID, To: message.GetTo(), Raft: message})
 	}

@@ -61,6 +61,7 @@ func (c *Core) GetCompactionIndex(now Instant, previousSnapshotIndex uint64) uin
 	// Raft reads the entries after its applied index, which trails the Applier
 	// until FinishTasks, and panics if they are gone.
 	index := min(max(previousSnapshotIndex, appliedByAllIndex), c.raft.BasicStatus().Applied)
+	index = c.limitCompactionForArchive(index, previousSnapshotIndex)
 	if c.state.RaftState != raft.StateLeader {
 		return index
 	}

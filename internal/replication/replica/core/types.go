@@ -65,6 +65,8 @@ type Config struct {
 	ExclusionDelay time.Duration
 	// HasWitnesses is true if the driver answers Output.NeedsWitnessReport.
 	HasWitnesses bool
+	// HasArchive is true if the driver carries out Output.ArchiveRequests and Output.NeedsArchiveSnapshot.
+	HasArchive bool
 	// Entropy supplies the entries' entropy, the incarnation and election jitter.
 	// It must not fail.
 	Entropy io.Reader
@@ -125,6 +127,10 @@ type Output struct {
 	Tasks     []Task
 	// NeedsWitnessReport asks the driver to query nodes outside the group, and then to call ReceiveWitnessReport.
 	NeedsWitnessReport bool
+	// ArchiveRequests go to the log archive in order. Responses go to ReceiveArchiveResponse.
+	ArchiveRequests []*pb.ArchiveRequest
+	// NeedsArchiveSnapshot asks the driver to send the latest snapshot there, and then to call FinishArchiveSnapshot.
+	NeedsArchiveSnapshot bool
 }
 
 // Position describes the last entry that an Applier has applied.

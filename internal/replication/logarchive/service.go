@@ -1,0 +1,180 @@
+package logarchive
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cervane/cervane/internal/base/chunks"
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/replication/archivestore"
+	"github.com/cervane/cervane/internal/replication/replica/core"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// stopTimeout bounds the wait for the leaders to learn of a stop.
+	stopTimeout = 250 * time.Millisecond
+	// commitReportIntervalMS is the least group time between two calls of OnCommitted for one stream.
+	commitReportIntervalMS = 100
+)
+
+var errStatusStopped = status.Error(codes.Unavailable, ErrStopped.Error())
+
+// ServiceConfig connects a Service to its process.
+type ServiceConfig struct {
+	Store *archivestore.Store
+	// IdentifyGroup authenticates the sender of an RPC, and fails with a gRPC status unless it is a replica.
+	IdentifyGroup func(ctx context.Context) (group string, err error)
+	// OnCommitted receives a commit of group that is durable in the archive.
+	OnCommitted func(group string, committed core.CommitBound)
+	// OnFailure receives a failure of the store, after which the process must stop.
+	OnFailure func(err error)
+}
+
+// Service implements pb.LogArchiveServiceServer.
+type Service struct {
+	pb.UnimplementedLogArchiveServiceServer
+	config    ServiceConfig
+	archive   *Archive
+	startTime time.Time
+	// stopped is closed after Archive.Stop.
+	stopped         chan struct{}
+	openStreamCount atomic.Int32
+	// callsMutex is held for reading by each call that uses the store's files.
+	callsMutex sync.RWMutex
+}
+
+// NewService takes a store that has just been opened.
+func NewService(config ServiceConfig) *Service {
+	return &Service{config: config, archive: New(config.Store, rand.Uint64()), startTime: time.Now(), stopped: make(chan struct{})}
+}
+
+// RevokeLeases starts a graceful stop, so that no group waits for the end of its lease.
+func (s *Service) RevokeLeases() {
+	s.archive.Stop()
+	close(s.stopped)
+	for deadline := time.Now().Add(stopTimeout); s.openStreamCount.Load() > 0 && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// WaitForCalls follows RevokeLeases and the stop of the server. The store may then be closed.
+func (s *Service) WaitForCalls() {
+	s.callsMutex.Lock()
+	defer s.callsMutex.Unlock()
+	s.config.Store = nil
+}
+
+// serveCall runs handle with the caller's group.
+func (s *Service) serveCall(ctx context.Context, handle func(group string) error) error {
+	group, err := s.config.IdentifyGroup(ctx)
+	if err != nil {
+		return err
+	}
+	s.callsMutex.RLock()
+	defer s.callsMutex.RUnlock()
+	if s.config.Store == nil {
+		return errStatusStopped
+	}
+	return handle(group)
+}
+
+// pendingResponse awaits a synchronization. It replaces an earlier one, which it covers.
+type pendingResponse struct {
+	response  *pb.ArchiveResponse
+	committed core.CommitBound
+}
+
+// Append implements the log archive service. It receives requests while the store synchronizes earlier ones.
+func (s *Service) Append(stream pb.LogArchiveService_AppendServer) error {
+	return s.serveCall(stream.Context(), func(group string) error {
+		s.openStreamCount.Add(1)
+		defer s.openStreamCount.Add(-1)
+		var pending atomic.Pointer[pendingResponse]
+		signal, receiveErr := make(chan struct{}, 1), make(chan error, 1)
+		go func() { receiveErr <- s.receiveRequests(stream, group, &pending, signal) }()
+		var reportedTimeMS int64
+		for stopped := s.stopped; ; {
+			var err error
+			select {
+			case <-signal:
+				next := pending.Swap(nil)
+				if next == nil {
+					continue
+				}
+				if err = s.sendResponse(stream, next.response); err == nil && next.committed.TimeMS >= reportedTimeMS+commitReportIntervalMS {
+					reportedTimeMS = next.committed.TimeMS
+					s.config.OnCommitted(group, next.committed)
+				}
+			case <-stopped:
+				// The leader then ends the stream.
+				stopped, err = nil, stream.Send(&pb.ArchiveResponse{IsStopping: true})
+			case err = <-receiveErr:
+			}
+			if err != nil {
+				return err
+			}
+		}
+	})
+}
+
+func (s *Service) receiveRequests(
+	stream pb.LogArchiveService_AppendServer, group string, pending *atomic.Pointer[pendingResponse], signal chan struct{},
+) error {
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		response, err := s.archive.HandleRequest(time.Since(s.startTime), group, request)
+		if errors.Is(err, ErrStopped) {
+			continue
+		} else if err != nil {
+			return s.reportFailure(err)
+		}
+		next := &pendingResponse{response: response}
+		if response.IsAppended {
+			next.committed = core.CommitBound{Term: request.Committed.GetTerm(), TimeMS: request.CommittedTimeMs}
+		}
+		pending.Store(next)
+		wait.NotifyWaiter(signal)
+	}
+}
+
+func (s *Service) sendResponse(stream pb.LogArchiveService_AppendServer, response *pb.ArchiveResponse) error {
+	if err := s.config.Store.Sync(); err != nil {
+		return s.reportFailure(err)
+	}
+	return stream.Send(response)
+}
+
+func (s *Service) reportFailure(err error) error {
+	s.config.OnFailure(err)
+	return status.Error(codes.Unavailable, err.Error())
+}
+
+// SaveSnapshot implements the log archive service.
+func (s *Service) SaveSnapshot(stream pb.LogArchiveService_SaveSnapshotServer) error {
+	return s.serveCall(stream.Context(), func(group string) error {
+		err := s.config.Store.SaveSnapshot(group, &chunks.Reader{Receive: func() ([]byte, error) {
+			chunk, err := stream.Recv()
+			return chunk.GetData(), err
+		}})
+		if err != nil {
+			return status.Errorf(codes.Aborted, "save the snapshot of group=%s: %v", group, err)
+		}
+		return stream.SendAndClose(&pb.ArchiveSnapshotResult{})
+	})
+}
+
+// FetchCopy implements the log archive service.
+func (s *Service) FetchCopy(last *pb.ArchivePosition, stream pb.LogArchiveService_FetchCopyServer) error {
+	return s.serveCall(stream.Context(), func(group string) error { return s.archive.SendCopy(group, last, stream.Send) })
+}

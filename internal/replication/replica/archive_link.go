@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/cervane/cervane/internal/base/chunks"
+	"github.com/cervane/cervane/internal/replication/replica/core"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// archiveLink carries a leader's requests to one log archive, and the responses.
+type archiveLink struct {
+	node       *Node
+	connection grpc.ClientConnInterface
+	client     pb.LogArchiveServiceClient
+	requests   *queue[*pb.ArchiveRequest]
+	// ctx ends when the replica stops, or when another archive replaces this one.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// SetArchive connects the group to its log archive. A repetition changes nothing.
+func (n *Node) SetArchive(connection grpc.ClientConnInterface) {
+	n.driveCore(func(now core.Instant) {
+		if n.archive == nil || n.archive.connection != connection {
+			n.core.ChangeArchive(now)
+			n.startArchiveLink(connection)
+		}
+	})
+}
+
+// startArchiveLink needs coreMutex.
+func (n *Node) startArchiveLink(connection grpc.ClientConnInterface) {
+	if n.archive == nil {
+		n.workers.Go(n.runRebuild)
+	} else {
+		n.archive.cancel()
+	}
+	link := &archiveLink{
+		node: n, connection: connection, client: pb.NewLogArchiveServiceClient(connection), requests: newQueue[*pb.ArchiveRequest](),
+	}
+	link.ctx, link.cancel = context.WithCancel(n.ctx)
+	n.archive = link
+	n.workers.Go(link.sendRequests)
+}
+
+func (n *Node) getArchiveDetachmentCount() uint64 {
+	n.coreMutex.Lock()
+	defer n.coreMutex.Unlock()
+	return n.core.GetArchiveDetachmentCount()
+}
+
+// dispatchOutput needs coreMutex. A link is nil if the group has no archive, and the Core then has no output for it.
+func (l *archiveLink) dispatchOutput(output core.Output) {
+	// The Core bounds its appends, but keeps probing an archive that reads nothing.
+	if len(output.ArchiveRequests) > 0 && l.requests.getLength() < maxQueuedPeerMessages {
+		l.requests.push(output.ArchiveRequests...)
+	}
+	if output.NeedsArchiveSnapshot {
+		l.node.workers.Go(l.transferSnapshot)
+	}
+}
+
+// sendRequests opens a stream whenever there are requests and none is open.
+func (l *archiveLink) sendRequests() {
+	n := l.node
+	for requests := l.requests.waitForItems(l.ctx); requests != nil; requests = l.requests.waitForItems(l.ctx) {
+		err := l.runStream(requests)
+		n.config.Logger.Debug("the stream to the log archive has ended", "error", err)
+		l.driveCore(func(now core.Instant) {
+			l.requests.takeAll()
+			n.core.ReportArchiveFailure(now)
+		})
+	}
+}
+
+// driveCore drops the input of a link that has been replaced.
+func (l *archiveLink) driveCore(input func(now core.Instant)) {
+	l.node.driveCore(func(now core.Instant) {
+		if l.node.archive == l {
+			input(now)
+		}
+	})
+}
+
+func (l *archiveLink) runStream(requests []*pb.ArchiveRequest) error {
+	var receiver sync.WaitGroup
+	defer receiver.Wait()
+	ctx, cancel := context.WithCancelCause(l.ctx)
+	defer cancel(nil)
+	stream, err := l.client.Append(ctx, grpc.MaxRetryRPCBufferSize(0))
+	if err != nil {
+		return err
+	}
+	receiver.Go(func() { cancel(l.receiveResponses(stream)) })
+	for ; requests != nil; requests = l.requests.waitForItems(ctx) {
+		for _, request := range requests {
+			// Recv reports the cause of a failure.
+			if stream.Send(request) != nil {
+				receiver.Wait()
+				break
+			}
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (l *archiveLink) receiveResponses(stream pb.LogArchiveService_AppendClient) error {
+	for {
+		response, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		l.driveCore(func(now core.Instant) { l.node.core.ReceiveArchiveResponse(now, response) })
+		if response.IsStopping {
+			return io.EOF
+		}
+	}
+}
+
+// transferSnapshot answers core.Output.NeedsArchiveSnapshot.
+func (l *archiveLink) transferSnapshot() {
+	n, startTime := l.node, time.Now()
+	var wastedDuration time.Duration
+	err := l.sendSnapshot()
+	if err == nil {
+		n.metrics.countSnapshot("archived")
+	} else {
+		wastedDuration = time.Since(startTime)
+		n.config.Logger.Warn("cannot send a snapshot to the log archive", "error", err)
+		n.stopIfCorrupt(err)
+	}
+	n.driveCore(func(now core.Instant) { n.core.FinishArchiveSnapshot(now, wastedDuration) })
+}
+
+func (l *archiveLink) sendSnapshot() error {
+	ctx, cancel := context.WithCancel(l.ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(transferStallTimeout, cancel)
+	defer watchdog.Stop()
+	stream, err := l.client.SaveSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	err = chunks.WriteBuffered(l.node.store.ExportSnapshot, func(data []byte) error {
+		watchdog.Reset(transferStallTimeout)
+		return stream.Send(&pb.ArchiveSnapshotChunk{Data: data})
+	})
+	if err == nil || errors.Is(err, io.EOF) {
+		watchdog.Reset(maxBufferedChunks * transferStallTimeout)
+		_, err = stream.CloseAndRecv()
+	}
+	return err
+}

@@ -1,0 +1,56 @@
+package storage
+
+import (
+	"cmp"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cervane/cervane/internal/replication/storage/disk"
+)
+
+const (
+	// replacementName is a data directory inside a data directory.
+	replacementName = "replacement"
+	// replacedName receives the replaced data inside the replacement, so that a crash leaves none of it in use.
+	replacedName = "replaced"
+)
+
+// OpenReplacement returns an empty store that InstallReplacement can put in the place of the one of options.
+func OpenReplacement(options Options) (*Store, error) {
+	if err := DiscardReplacement(options); err != nil {
+		return nil, err
+	}
+	options.Directory = getReplacementPath(options)
+	return Open(options)
+}
+
+func getReplacementPath(options Options) string {
+	return cmp.Or(options.FS, vfs.Default).PathJoin(options.Directory, replacementName)
+}
+
+// DiscardReplacement removes the files of a closed result of OpenReplacement, if there are any.
+func DiscardReplacement(options Options) error {
+	return cmp.Or(options.FS, vfs.Default).RemoveAll(getReplacementPath(options))
+}
+
+// InstallReplacement replaces the data of a closed store with that of its closed replacement. A crash leaves the old data,
+// the new data or an empty store.
+func InstallReplacement(options Options) error {
+	root, lock, err := disk.LockDirectory(options.FS, options.Directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if root.HasEntry(disk.CurrentName) {
+		if err := root.Rename(disk.CurrentName, root.FS.PathJoin(replacementName, replacedName)); err != nil {
+			return err
+		}
+	}
+	if err := root.Rename(root.FS.PathJoin(replacementName, disk.CurrentName), disk.CurrentName); err != nil {
+		return err
+	}
+	if err := root.Sync(); err != nil {
+		return err
+	}
+	return DiscardReplacement(options)
+}

@@ -1,0 +1,92 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cervane/cervane/internal/replication/archivestore"
+	"github.com/cervane/cervane/internal/replication/logarchive"
+	"github.com/cervane/cervane/internal/replication/storage"
+	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// archiveSnapshotFactor is the least size of a group's archived entries between two snapshots, in snapshot_bytes.
+const archiveSnapshotFactor = 2
+
+// startArchive runs a log archive. It takes its settings from the cluster file, because it must serve while no group does.
+func startArchive(e *Environment) error {
+	e.settings.followFileOnly()
+	store, err := e.openArchiveStore()
+	if err != nil {
+		return err
+	}
+	service := logarchive.NewService(logarchive.ServiceConfig{
+		Store: store, IdentifyGroup: identifyReplicaGroup, OnCommitted: e.witness.observeCommit,
+		OnFailure: func(err error) { e.cancel(fmt.Errorf("log archive: %w", err)) },
+	})
+	pb.RegisterLogArchiveServiceServer(e.Server, service)
+	e.OnShutdown(func() error {
+		service.RevokeLeases()
+		e.Server.Stop()
+		service.WaitForCalls()
+		return store.Close()
+	})
+	e.Metrics.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "cervane_archive_size_bytes", Help: "Size of the log archive's entries and snapshots."},
+		func() float64 { return float64(store.GetSizeBytes()) }))
+	return nil
+}
+
+// openArchiveStore sets damaged files aside. The groups then refill the archive.
+func (e *Environment) openArchiveStore() (*archivestore.Store, error) {
+	options := archivestore.Options{
+		Directory: config.GetArchiveDirectory(e.file.DataDirectory), ClusterID: e.Cluster.ID, Now: time.Now,
+		SnapshotLogBytes: archiveSnapshotFactor * int64(e.GetSettings().SnapshotBytes),
+	}
+	if e.options.EnableFaults {
+		options.FS = e.options.Faults.WrapFileSystem(vfs.Default)
+	}
+	store, err := archivestore.Open(options)
+	if !errors.Is(err, storage.ErrCorrupt) {
+		return store, err
+	}
+	e.Logger.Error("the log archive is corrupt, and starts empty", "directory", options.Directory, "error", err)
+	if err := storage.Quarantine(storage.Options{FS: options.FS, Directory: options.Directory}); err != nil {
+		return nil, err
+	}
+	return archivestore.Open(options)
+}
+
+// identifyReplicaGroup gives a replica access to its own group's chain, which holds the same secrets as its disk.
+func identifyReplicaGroup(ctx context.Context) (string, error) {
+	if err := auth.RequireRole(ctx, config.RoleLedger, config.RoleCoordinator); err != nil {
+		return "", err
+	}
+	caller, err := auth.GetPeerIdentity(ctx)
+	if err != nil {
+		return "", status.Error(codes.Unauthenticated, err.Error())
+	}
+	return caller.GetGroupName(), nil
+}
+
+// connectToArchive returns the connection to the log archive that settings assign to this node, or nil. It connects at
+// once, so that a new leader needs no handshake.
+func (e *Environment) connectToArchive(settings config.Settings) grpc.ClientConnInterface {
+	id, hasArchive := settings.GetArchiveID(e.ID)
+	if !hasArchive {
+		return nil
+	}
+	connection := e.network.GetConnection(id)
+	connection.Connect()
+	return connection
+}
