@@ -1,11 +1,9 @@
 package cluster_test
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
@@ -102,26 +100,4 @@ func TestReapplySkipsARejectedRemovalThatItsClientRepeated(t *testing.T) {
 	if names, expected := listMemberNames(t, restored), []string{"bob", "dave"}; !slices.Equal(names, expected) {
 		t.Errorf("members=%q, expected %q", names, expected)
 	}
-}
-
-func TestKnownIssueRemovalAfterARegistrysRollbackSupersedesANote(t *testing.T) {
-	started := clustertest.Start(t, minimalProfile...)
-	for _, name := range []string{"alice", "bob", "payer"} {
-		changeMembers(t, started, name, "")
-	}
-	rollBack := copyGroup(t, started, config.RoleCoordinator)
-	changeMembers(t, started, "payer", "bob")
-	// This note of alice has removal_sequence=1, like her removal after the rollback.
-	changeMembers(t, started, "alice", "")
-	rollBack(false)
-	changeMembers(t, started, "payer", "alice")
-	started.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "coordinator"})
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	post := &pb.PostObligationRequest{Ledger: 1, Debtor: "payer", Creditor: "alice", Id: "late", Amount: 1}
-	var failure error
-	if _, err := started.NewOperatorClient().PostObligation(ctx, post); err == nil {
-		failure = fmt.Errorf("the post to creditor=%q was accepted, expected an error", post.Creditor)
-	}
-	knownissue.ExpectFailure(t, "was accepted", failure)
 }

@@ -171,3 +171,13 @@ const (
 )
 
 // Tokens and members.
+const (
+	// VersionTokenEpochs: a ledger orders the revocations of one ID by their epoch, and drops the superseded ones.
+	VersionTokenEpochs = 7
+	// VersionUnfinishedRemovals: the registry stores each removal, even a repeated one, as unfinished until it is confirmed.
+	VersionUnfinishedRemovals = 7
+	// VersionTimedRemovalSequences: the registry's removal sequence follows the time, so it rises across a loss of data.
+	VersionTimedRemovalSequences = 7
+	// VersionLookalikeRules: the registry refuses an addition whose look-alike keys follow older rules than its members'.
+	VersionLookalikeRules = 7
+)

@@ -14,6 +14,7 @@ import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/ledger/revocations"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -58,9 +59,8 @@ type Ledger struct {
 	queues        map[int32]*waitQueue
 	queueSequence uint64
 	// peers is indexed by ledger ID.
-	peers         [wire.MaxLedgers + 1]peer
-	revokedTokens []*pb.RevokedToken
-	revocations   revocationIndex
+	peers       [wire.MaxLedgers + 1]peer
+	revocations revocations.Table
 	// journal is nil during Apply, which reaches it through records.
 	journal   *journal.Writer
 	retention retention
@@ -133,7 +133,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 	l.journal.BeginEntry(history, entry.Index, max(l.timeMS, entry.TimeMS))
 	l.journal.SetVersion(l.version, entry.Version)
 	if l.version < machine.VersionNumberedRevocations && entry.Version >= machine.VersionNumberedRevocations {
-		l.numberRevocations()
+		l.revocations.NumberEntries()
 	}
 	l.history, l.cursor, l.version = history, entry.Index, entry.Version
 	l.lossAcceptedBeforeMS, l.chunks.preparer.version = entry.LossAcceptedBeforeMS, entry.Version
@@ -143,7 +143,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 	if followsBackup {
 		l.suspendPayments()
 	}
-	l.delayRevocationExpiries(entry.TimeMS)
+	l.revocations.AdvanceTime(l.version, l.timeMS, entry.TimeMS)
 	l.advanceTime(entry.TimeMS)
 	l.markObligationsDue()
 	l.expirePauseLease()

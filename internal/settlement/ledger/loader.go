@@ -11,6 +11,7 @@ import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/ledger/revocations"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -32,11 +33,9 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 	if status.GetLedger() != l.config.ID {
 		return nil, fmt.Errorf("ledger=%d, expected %d", status.GetLedger(), l.config.ID)
 	}
-	l.timeMS, l.cursor, l.paused, l.revokedTokens = status.TimeMs, status.Cursor, status.Paused, status.RevokedTokens
+	l.timeMS, l.cursor, l.paused = status.TimeMs, status.Cursor, status.Paused
 	l.version = uint8(header.FormatVersion)
-	if l.version >= machine.VersionNumberedRevocations {
-		l.revocations = newRevocationIndex(l.revokedTokens)
-	}
+	l.revocations = revocations.LoadTable(status.RevokedTokens, l.version)
 	l.queueSequence, l.paymentsSuspended = header.QueueSequence, status.PaymentsSuspended
 	// A cluster that is restored from a backup stays paused until an operator resumes it.
 	if header.ClusterId == l.config.ClusterID {

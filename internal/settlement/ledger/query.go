@@ -36,7 +36,7 @@ func (l *Ledger) Query(request machine.Request) machine.Continuation {
 		step, result.Error = l.startQuery(&query, result)
 	}
 	if result.Status != nil {
-		result.Status.RevokedTokens = l.selectRevocations(request.Caller, query.GetStatus())
+		result.Status.RevokedTokens = l.selectRevocations(query.GetStatus())
 	}
 	return func(history machine.HistoryReader) ([]byte, error) {
 		if step != nil {
@@ -145,8 +145,8 @@ func (l *Ledger) GetStatus() *pb.LedgerStatus {
 		ClaimedLegCount:           l.totals.legCounts[pb.LegClaimed],
 		RefundedLegCount:          l.totals.legCounts[pb.LegRefunded],
 		WatermarksMs:              make(map[uint32]int64, l.config.LedgerCount),
-		RevokedTokens:             l.revokedTokens,
-		RevocationSequence:        l.revocations.lastSequence,
+		RevokedTokens:             l.revocations.ListEntries(),
+		RevocationSequence:        l.revocations.GetLastSequence(),
 		EventCursor:               l.journal.GetEventCursor(),
 		DayRetentionFromMs:        new(l.getDayRetentionFromMS()),
 	}

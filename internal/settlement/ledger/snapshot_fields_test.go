@@ -33,7 +33,7 @@ var unstoredFields = []string{
 	"obligation.debtor",
 	// Indexes and sums that Restore rebuilds.
 	"obligation.debtDigest", "debtPartition.pairs", "Ledger.timers", "Ledger.heldSwaps", "Ledger.queues",
-	"account.hasQueue", "Ledger.revocations", "debtTable.counterpartyLists",
+	"account.hasQueue", "Table.index", "debtTable.counterpartyLists",
 	"obligationTable.dueTimers", "obligationTable.openCount", "orderEntry.hints", "submission.openLegCount",
 	"swapState.legsByState", "swapState.knownLegs",
 	"swapState.deadlineMS", "swapState.isHeld", "NameTable.checksums",

@@ -54,7 +54,7 @@ func refuseLaterWrites(header *wire.BatchHeader, result *pb.LedgerResult) *pb.Le
 
 func (l *Ledger) applyWrite(chunk *preparedChunk, index int, header *wire.BatchHeader) *pb.LedgerResult {
 	write := &chunk.writes[index]
-	if header != nil && header.RevocationSequence < l.revocations.lastRemovalSequence {
+	if header != nil && l.revocations.HasRemovalAfter(header.RevocationSequence) {
 		if rejection := l.checkUnreadRemovals(&write.Write, header.RevocationSequence); rejection != nil {
 			return rejection
 		}

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -16,6 +17,10 @@ const (
 	removalKeyPrefix = "\x00removal"
 	// From machine.VersionFinishedCalls on, finishedCallKeyPrefix and the argument of finish_call are a history key.
 	finishedCallKeyPrefix = "\x00finished"
+	// removalSequencesPerMS exceeds the removals and returns of members that the registry can apply in a millisecond.
+	removalSequencesPerMS = 1 << 16
+	// defaultLookalikeRulesVersion is that of a command without pb.RegistryCommand.lookalike_rules_version.
+	defaultLookalikeRulesVersion = 6
 )
 
 func isCallFinished(history machine.History, callKey string) bool {
@@ -69,7 +74,7 @@ func (s *state) registerMember(
 		}
 		// The name keeps its index, so the gateways would not read it otherwise.
 		if match != "" && wasRemoved && entry.Version >= machine.VersionReturnedLookalikes {
-			s.members.removalSequence++
+			s.members.removalSequence = s.getNextRemovalSequence(entry)
 		}
 	}
 	result.Matches = append(result.Matches, match)
@@ -85,22 +90,52 @@ func claimRequestKey(history machine.History, requestKey string, timeMS int64) b
 	return true
 }
 
+// getNextRemovalSequence follows the time, because the ledgers keep the sequences of a part of the log that the registry
+// may lose.
+func (s *state) getNextRemovalSequence(entry *machine.Entry) uint64 {
+	if entry.Version < machine.VersionTimedRemovalSequences {
+		return s.members.removalSequence + 1
+	}
+	return max(s.members.removalSequence+1, uint64(entry.TimeMS)*removalSequencesPerMS)
+}
+
 func (s *state) removeMember(recorder changeRecorder, command *pb.RegistryCommand, entry *machine.Entry) (match string) {
-	name, previousSequence := command.GetRemoveMember(), s.members.removalSequence
-	match = s.members.removeMember(name)
-	if s.members.removalSequence != previousSequence {
+	name, sequence := command.GetRemoveMember(), s.getNextRemovalSequence(entry)
+	// A gateway that sends no sequence sends no confirmation.
+	isOrdered, isConfirmed := entry.Version >= machine.VersionOrderedRemovals, command.KnownRemovalSequence != nil
+	match, wasMember := s.members.removeMember(name)
+	if wasMember {
+		s.members.removalSequence = sequence
 		recorder.recordMemberChange(pb.ActionKind_ACTION_KIND_REMOVE_MEMBER, name)
-		// A gateway that sends no sequence sends no confirmation.
-		if entry.Version >= machine.VersionOrderedRemovals && command.KnownRemovalSequence != nil {
+		if isOrdered && isConfirmed {
 			s.beginPendingRemoval(recorder.history, name, entry.TimeMS)
 		}
 	}
-	if match != "" && entry.Version >= machine.VersionOrderedRemovals {
+	if match != "" && isOrdered {
 		// A repeated removal has its own sequence, which the first one's compensation does not know.
-		s.members.removalSequence = previousSequence + 1
-		recorder.history.Put([]byte(removalKeyPrefix+name), binary.BigEndian.AppendUint64(nil, previousSequence+1))
+		s.members.removalSequence = sequence
+		recorder.history.Put([]byte(removalKeyPrefix+name), binary.BigEndian.AppendUint64(nil, sequence))
+		if entry.Version >= machine.VersionUnfinishedRemovals && isConfirmed {
+			putRemoval(recorder.history, unfinishedKeyPrefix+name, entry.TimeMS+pendingRemovalTimeoutMS, sequence)
+		}
 	}
 	return match
+}
+
+// checkLookalikeRules refuses an addition whose keys could miss a member that later rules recognise as its look-alike.
+// A gateway with later rules sends a command before it reads the members to update their keys, so it misses none.
+func (s *state) checkLookalikeRules(command *pb.RegistryCommand, entry *machine.Entry) *pb.Error {
+	if entry.Version < machine.VersionLookalikeRules {
+		return nil
+	}
+	rulesVersion := cmp.Or(command.LookalikeRulesVersion, defaultLookalikeRulesVersion)
+	if command.GetRegisterMembers() != nil && rulesVersion < s.lookalikeRulesVersion {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the gateway has lookalike_rules_version=%d, expected %d: only an upgraded gateway can add a member",
+			rulesVersion, s.lookalikeRulesVersion)
+	}
+	s.lookalikeRulesVersion = max(s.lookalikeRulesVersion, rulesVersion)
+	return nil
 }
 
 // isRemovalOutdated reports whether the member has been removed and added again since command was built.

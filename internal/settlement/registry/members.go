@@ -121,17 +121,16 @@ func (t *memberTable) indexMember(number int32) {
 	}
 }
 
-// removeMember returns name, or "" if it has never been a member.
-func (t *memberTable) removeMember(name string) string {
+// removeMember returns name as match, or "" if it has never been a member.
+func (t *memberTable) removeMember(name string) (match string, wasMember bool) {
 	number := t.names.FindString(name)
 	if number == compact.None {
-		return ""
+		return "", false
 	}
 	if t.removed[number] {
-		return name
+		return name, false
 	}
 	t.removed[number] = true
-	t.removalSequence++
 	// Imported look-alikes share keys, so another member may take over each of them.
 	freedKeyNumbers := t.listKeyNumbers(number)
 	for _, keyNumber := range freedKeyNumbers {
@@ -145,7 +144,7 @@ func (t *memberTable) removeMember(name string) string {
 	for other := range t.furtherKeyNumbers {
 		t.indexMember(other)
 	}
-	return name
+	return name, true
 }
 
 // captureMembers copies no name, because the lists are append-only. Its result

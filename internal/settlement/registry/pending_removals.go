@@ -13,38 +13,52 @@ import (
 const (
 	// pendingKeyPrefix and a name are the history key of the deadline and the sequence of its pending removal.
 	pendingKeyPrefix = "\x00pending"
+	// unfinishedKeyPrefix is the same for the latest removal, even a repeated one. Until its confirmation, the removal
+	// may still revoke the tokens of the name, so no gateway issues one.
+	unfinishedKeyPrefix = "\x00unfinished"
 	// reservationKeyPrefix and a look-alike key are the history key of the last removed name that had it.
 	reservationKeyPrefix = "\x00reserved"
 	// pendingRemovalTimeoutMS is twice the timeout of a call of RemoveMember.
 	pendingRemovalTimeoutMS = 120_000
 )
 
-func putPendingRemoval(history machine.History, name string, deadlineMS int64, sequence uint64) {
+// putRemoval stores under the history key that the removal with sequence lasts until deadlineMS.
+func putRemoval(history machine.History, key string, deadlineMS int64, sequence uint64) {
 	value := binary.BigEndian.AppendUint64(nil, uint64(deadlineMS))
-	history.Put([]byte(pendingKeyPrefix+name), binary.BigEndian.AppendUint64(value, sequence))
+	history.Put([]byte(key), binary.BigEndian.AppendUint64(value, sequence))
 }
 
-// getPendingRemoval returns the sequence of name's removal if that is pending at timeMS, and else 0.
-func getPendingRemoval(history machine.History, name string, timeMS int64) uint64 {
-	value := history.Get([]byte(pendingKeyPrefix + name))
+// decodeRemovalSequence returns the sequence in a value of putRemoval if that lasts beyond timeMS, and else 0.
+func decodeRemovalSequence(value []byte, timeMS int64) uint64 {
 	if value == nil || timeMS >= int64(binary.BigEndian.Uint64(value)) {
 		return 0
 	}
 	return binary.BigEndian.Uint64(value[8:])
 }
 
+// getPendingRemoval returns the sequence of name's removal if that is pending at timeMS, and else 0.
+func getPendingRemoval(history machine.History, name string, timeMS int64) uint64 {
+	return decodeRemovalSequence(history.Get([]byte(pendingKeyPrefix+name)), timeMS)
+}
+
 // beginPendingRemoval runs after the removal of name.
 func (s *state) beginPendingRemoval(history machine.History, name string, timeMS int64) {
-	putPendingRemoval(history, name, timeMS+pendingRemovalTimeoutMS, s.members.removalSequence)
+	putRemoval(history, pendingKeyPrefix+name, timeMS+pendingRemovalTimeoutMS, s.members.removalSequence)
 	for _, keyNumber := range s.members.listKeyNumbers(s.members.names.FindString(name)) {
 		history.Put([]byte(reservationKeyPrefix+s.members.lookalikeKeys.GetString(keyNumber)), []byte(name))
 	}
 }
 
-// confirmRemoval ends the pending removal of name, unless that follows knownSequence.
-func confirmRemoval(history machine.History, name string, knownSequence uint64, timeMS int64) {
-	if sequence := getPendingRemoval(history, name, timeMS); sequence != 0 && sequence <= knownSequence {
-		putPendingRemoval(history, name, 0, sequence)
+// confirmRemoval ends the pending and the unfinished removal of name, unless that follows knownSequence.
+func confirmRemoval(history machine.History, name string, knownSequence uint64, entry *machine.Entry) {
+	keys := []string{pendingKeyPrefix + name}
+	if entry.Version >= machine.VersionUnfinishedRemovals {
+		keys = append(keys, unfinishedKeyPrefix+name)
+	}
+	for _, key := range keys {
+		if sequence := decodeRemovalSequence(history.Get([]byte(key)), entry.TimeMS); sequence != 0 && sequence <= knownSequence {
+			putRemoval(history, key, 0, sequence)
+		}
 	}
 }
 

@@ -27,6 +27,8 @@ type state struct {
 	members           memberTable
 	importedClusterID string
 	tokens            tokenTable
+	// lookalikeRulesVersion is the field of pb.RegistrySnapshot.
+	lookalikeRulesVersion uint32
 }
 
 func (s *state) applyCommand(
@@ -38,6 +40,9 @@ func (s *state) applyCommand(
 	}
 	if entry.Version >= machine.VersionFinishedCalls && isCallFinished(history, command.CallKey) {
 		return &pb.RegistryResult{IsCallFinished: true}
+	}
+	if err := s.checkLookalikeRules(command, entry); err != nil {
+		return &pb.RegistryResult{Error: err}
 	}
 	result := &pb.RegistryResult{}
 	// Only a gateway of version 4 sends the fields that this reads.
@@ -61,7 +66,7 @@ func (s *state) applyCommand(
 		if entry.Version < machine.VersionOrderedRemovals {
 			return &pb.RegistryResult{Error: newInvalidArgumentError("confirm_removal needs version 5 on every member")}
 		}
-		confirmRemoval(history, kind.ConfirmRemoval, command.GetKnownRemovalSequence(), entry.TimeMS)
+		confirmRemoval(history, kind.ConfirmRemoval, command.GetKnownRemovalSequence(), entry)
 	case *pb.RegistryCommand_FinishCall:
 		if entry.Version < machine.VersionFinishedCalls {
 			return &pb.RegistryResult{Error: newInvalidArgumentError("finish_call needs version 5 on every member")}
@@ -100,6 +105,7 @@ func (s *state) prepareQuery(request machine.Request) machine.Continuation {
 	if result.Error == nil {
 		result = s.executeQuery(query)
 	}
+	timeMS := s.tokens.entryTimeMS
 	return func(history machine.HistoryReader) (_ []byte, err error) {
 		if result.Error == nil && query.GetActions() != nil {
 			err = listActions(history, query.GetActions(), result)
@@ -111,6 +117,11 @@ func (s *state) prepareQuery(request machine.Request) machine.Continuation {
 			var value []byte
 			value, err = history.Get([]byte(finishedCallKeyPrefix + query.CallKey))
 			result.IsCallFinished = value != nil
+		}
+		if err == nil && result.Error == nil && query.UnfinishedRemovalName != "" {
+			var value []byte
+			value, err = history.Get([]byte(unfinishedKeyPrefix + query.UnfinishedRemovalName))
+			result.UnfinishedRemovalSequence = decodeRemovalSequence(value, timeMS)
 		}
 		return pb.Encode(result), err
 	}
@@ -166,7 +177,7 @@ func (s *state) captureSnapshot() (encode func() []byte) {
 	const membersField = 3
 	members := s.members.captureMembers()
 	header := &pb.RegistrySnapshot{FormatVersion: snapshotFormatVersion, ImportedClusterId: s.importedClusterID}
-	header.RemovalSequence = s.members.removalSequence
+	header.RemovalSequence, header.LookalikeRulesVersion = s.members.removalSequence, s.lookalikeRulesVersion
 	header.Tokens, header.TokensPurgedAtMs = s.tokens.listRecords(), s.tokens.purgedAtMS
 	header.EntryTimeMs, header.SkippedMs = s.tokens.entryTimeMS, s.tokens.skippedMS
 	return func() []byte {
@@ -187,7 +198,7 @@ func decodeSnapshot(encoded []byte) (*state, error) {
 		return nil, fmt.Errorf("registry snapshot has format_version=%d, expected %d to %d",
 			snapshot.FormatVersion, oldestSnapshotFormatVersion, snapshotFormatVersion)
 	}
-	restored := &state{importedClusterID: snapshot.ImportedClusterId}
+	restored := &state{importedClusterID: snapshot.ImportedClusterId, lookalikeRulesVersion: snapshot.LookalikeRulesVersion}
 	restored.tokens.recordTokens(snapshot.Tokens, 0)
 	restored.tokens.purgedAtMS = snapshot.TokensPurgedAtMs
 	restored.tokens.entryTimeMS, restored.tokens.skippedMS = snapshot.EntryTimeMs, snapshot.SkippedMs

@@ -44,7 +44,8 @@ func (t *tokenTable) prepareRecords(records []*pb.TokenRecord, entry *machine.En
 	}
 }
 
-// keepFirstObservation gives record and the stored record of its token the first of their observations.
+// keepFirstObservation gives record and the stored record of its token the first of their observations, which only
+// release 0.4.0 sends.
 func (t *tokenTable) keepFirstObservation(record *pb.TokenRecord) {
 	if t.byID == nil {
 		return

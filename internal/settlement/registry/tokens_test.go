@@ -1,41 +1,82 @@
-package registry
+package registry_test
 
 import (
-	"fmt"
-	"slices"
+	"bytes"
 	"testing"
+	"time"
 
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/storage/memory"
+	"github.com/cervane/cervane/internal/settlement/registry"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-func TestTokenPagesHaveEachValidTokenOnce(t *testing.T) {
-	var table tokenTable
-	expectedIDs := map[string][]string{}
-	for index := range 1000 {
-		record := &pb.TokenRecord{
-			TokenId: fmt.Sprintf("%04d", index), Subject: fmt.Sprint("member-", index%7),
-			ExpiresAtMs: int64(1 + index%3),
+func TestTokenRecordOutlastsAClockJumpFromVersion5(t *testing.T) {
+	const day = 24 * time.Hour
+	for version, expectedCount := range map[uint8]int{4: 0, 5: 1} {
+		host, history := registry.NewHost(&echoMachine{}), memory.NewHistory()
+		entry := machine.Entry{Version: version, TimeMS: (20_000 * day).Milliseconds()}
+		recordTokens := func(step time.Duration, records ...*pb.TokenRecord) {
+			entry.Index, entry.TimeMS = entry.Index+1, entry.TimeMS+step.Milliseconds()
+			kind := &pb.RegistryCommand_RecordTokens{RecordTokens: &pb.TokenRecords{Tokens: records, SentAtMs: entry.TimeMS}}
+			entry.Requests = []machine.Request{newRequest(&pb.RegistryCommand{Kind: kind})}
+			history.Apply(host, &entry)
 		}
-		table.recordTokens([]*pb.TokenRecord{record, record}, 0)
-		if record.ExpiresAtMs > 1 {
-			expectedIDs[""] = append(expectedIDs[""], record.TokenId)
-			expectedIDs[record.Subject] = append(expectedIDs[record.Subject], record.TokenId)
-		}
-	}
-	for subject, expected := range expectedIDs {
-		var actual []string
-		query := &pb.TokensQuery{Subject: subject, ValidAtMs: 1, Limit: 9}
-		for page := table.findTokens(query); len(page) > 0; page = table.findTokens(query) {
-			for _, record := range page {
-				actual, query.AfterTokenId = append(actual, record.TokenId), record.TokenId
+		restartHost := func() {
+			var snapshot bytes.Buffer
+			if err := host.Snapshot()(&snapshot); err != nil {
+				t.Fatal(err)
+			}
+			host = registry.NewHost(&echoMachine{})
+			if err := host.Restore(&snapshot); err != nil {
+				t.Fatal(err)
 			}
 		}
-		if !slices.Equal(actual, expected) {
-			t.Errorf("subject=%q lists %v, expected %v", subject, actual, expected)
+		expectRecordCount := func(step string, expected int) {
+			query := &pb.RegistryQuery{Kind: &pb.RegistryQuery_Tokens{Tokens: &pb.TokensQuery{}}}
+			if actual := len(executeQuery(t, host, query).Tokens); actual != expected {
+				t.Errorf("version=%d: record_count=%d after %s, expected %d", version, actual, step, expected)
+			}
 		}
+		recordTokens(0, &pb.TokenRecord{TokenId: "first", ExpiresAtMs: entry.TimeMS + day.Milliseconds()})
+		for range 2 {
+			restartHost()
+			recordTokens(401 * day)
+		}
+		expectRecordCount("two jumps", expectedCount)
+		recordTokens(0, &pb.TokenRecord{TokenId: "second", ExpiresAtMs: entry.TimeMS + day.Milliseconds()})
+		restartHost()
+		for range 52 {
+			recordTokens(30 * time.Minute)
+		}
+		expectRecordCount("26 hours without a gap", 0)
 	}
-	table.recordTokens(nil, tokenPurgeIntervalMS)
-	if count := table.byID.Len() + table.bySubject.Len(); count != 0 {
-		t.Errorf("%d entries remain after every token has expired, expected 0", count)
+}
+
+func TestFirstObservationIsKeptFromVersion5(t *testing.T) {
+	host, history := registry.NewHost(&echoMachine{}), memory.NewHistory()
+	for index, step := range []struct {
+		entry        machine.Entry
+		expiresAtMS  int64
+		observation  *pb.TokenObservation
+		expectedMask uint64
+	}{
+		{machine.Entry{Version: 4}, 100, &pb.TokenObservation{LedgerMask: 1}, 1},
+		{machine.Entry{Version: 4}, 200, nil, 0},
+		{machine.Entry{Version: 4}, 200, &pb.TokenObservation{LedgerMask: 2}, 0},
+		{machine.Entry{Version: 5}, 200, &pb.TokenObservation{LedgerMask: 3}, 3},
+		{machine.Entry{Version: 5}, 300, &pb.TokenObservation{LedgerMask: 4}, 3},
+	} {
+		record := &pb.TokenRecord{TokenId: "token", ExpiresAtMs: step.expiresAtMS, Observation: step.observation}
+		tokens := &pb.TokenRecords{Tokens: []*pb.TokenRecord{record}}
+		command := &pb.RegistryCommand{Kind: &pb.RegistryCommand_RecordTokens{RecordTokens: tokens}}
+		step.entry.Index, step.entry.Requests = uint64(index+1), []machine.Request{newRequest(command)}
+		history.Apply(host, &step.entry)
+		query := &pb.RegistryQuery{Kind: &pb.RegistryQuery_Tokens{Tokens: &pb.TokensQuery{TokenId: "token"}}}
+		reply, err := host.Query(newRequest(query))(nil)
+		if record := decodeResult(t, reply).Tokens[0]; err != nil || record.Observation.GetLedgerMask() != step.expectedMask {
+			t.Errorf("index=%d has record={%v} and error=%v, expected ledger_mask=%d",
+				index, record, err, step.expectedMask)
+		}
 	}
 }

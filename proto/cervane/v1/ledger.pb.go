@@ -1627,6 +1627,9 @@ type RevokedToken struct {
 	SentAtMs int64 `protobuf:"varint,40,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
 	// Set by the ledger, from version 5: how much later than expires_at_ms the entry expires by the ledger's time.
 	ExpiryDelayMs int64 `protobuf:"varint,41,opt,name=expiry_delay_ms,json=expiryDelayMs,proto3" json:"expiry_delay_ms,omitempty"`
+	// From version 7: the token epoch that a member's revocation begins. Of two entries with one token_id, that with the
+	// higher epoch supersedes the other, and else that with the later expiry.
+	Epoch         uint64 `protobuf:"varint,72,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1713,6 +1716,13 @@ func (x *RevokedToken) GetSentAtMs() int64 {
 func (x *RevokedToken) GetExpiryDelayMs() int64 {
 	if x != nil {
 		return x.ExpiryDelayMs
+	}
+	return 0
+}
+
+func (x *RevokedToken) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -3452,8 +3462,7 @@ func (x *LegProgressQuery) GetHashlocks() []byte {
 
 type LedgerStatusQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Selects one page of revoked_tokens: those with a higher sequence. Without it only a gateway gets them, all at
-	// once, as one of release 0.3.0 expects.
+	// Selects one page of revoked_tokens: those with a higher sequence. Without it the status has none.
 	AfterRevocationSequence *uint64 `protobuf:"varint,70,opt,name=after_revocation_sequence,json=afterRevocationSequence,proto3,oneof" json:"after_revocation_sequence,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
@@ -5441,7 +5450,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fresume_payments\x18\x04 \x01(\bR\x0eresumePayments\x12\x1d\n" +
 	"\n" +
 	"for_backup\x18P \x01(\bR\tforBackupB\v\n" +
-	"\t_lease_ms\"\xb5\x02\n" +
+	"\t_lease_ms\"\xcb\x02\n" +
 	"\fRevokedToken\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x12%\n" +
@@ -5451,7 +5460,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06action\x18G \x01(\v2\x1a.cervane.v1.OperatorActionR\x06action\x12\x1c\n" +
 	"\n" +
 	"sent_at_ms\x18( \x01(\x03R\bsentAtMs\x12&\n" +
-	"\x0fexpiry_delay_ms\x18) \x01(\x03R\rexpiryDelayMs\"\xfd\x01\n" +
+	"\x0fexpiry_delay_ms\x18) \x01(\x03R\rexpiryDelayMs\x12\x14\n" +
+	"\x05epoch\x18H \x01(\x04R\x05epoch\"\xfd\x01\n" +
 	"\x0eAbandonCommand\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x12(\n" +

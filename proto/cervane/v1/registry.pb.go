@@ -154,9 +154,12 @@ type RegistryCommand struct {
 	// name has been removed and added again since.
 	KnownRemovalSequence *uint64 `protobuf:"varint,31,opt,name=known_removal_sequence,json=knownRemovalSequence,proto3,oneof" json:"known_removal_sequence,omitempty"`
 	// From version 5: after finish_call with this key, the command has no effect and is answered with is_call_finished.
-	CallKey       string `protobuf:"bytes,32,opt,name=call_key,json=callKey,proto3" json:"call_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CallKey string `protobuf:"bytes,32,opt,name=call_key,json=callKey,proto3" json:"call_key,omitempty"`
+	// From version 7: the version of the rules with which the sender computes look-alike keys, or 0 for version 6 of
+	// those rules. register_members is refused after any command with a higher one.
+	LookalikeRulesVersion uint32 `protobuf:"varint,33,opt,name=lookalike_rules_version,json=lookalikeRulesVersion,proto3" json:"lookalike_rules_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RegistryCommand) Reset() {
@@ -296,6 +299,13 @@ func (x *RegistryCommand) GetCallKey() string {
 		return x.CallKey
 	}
 	return ""
+}
+
+func (x *RegistryCommand) GetLookalikeRulesVersion() uint32 {
+	if x != nil {
+		return x.LookalikeRulesVersion
+	}
+	return 0
 }
 
 type isRegistryCommand_Kind interface {
@@ -467,8 +477,10 @@ type TokenRecord struct {
 	// Set by the registry, from version 5: RegistrySnapshot.skipped_ms when it stored the record, less the lead of its
 	// time over the gateway's. The record expires later by the present skipped_ms less this value.
 	SkippedBeforeMs int64 `protobuf:"varint,9,opt,name=skipped_before_ms,json=skippedBeforeMs,proto3" json:"skipped_before_ms,omitempty"`
-	// Set for a participant's token if a ledger answered its gateway. From version 5, the registry keeps the first.
-	Observation   *TokenObservation `protobuf:"bytes,11,opt,name=observation,proto3" json:"observation,omitempty"`
+	// Only release 0.4.0 sets and reads it. In versions 5 and 6, the registry keeps the first.
+	Observation *TokenObservation `protobuf:"bytes,11,opt,name=observation,proto3" json:"observation,omitempty"`
+	// See auth.Claims.
+	Epoch         uint64 `protobuf:"varint,12,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +583,13 @@ func (x *TokenRecord) GetObservation() *TokenObservation {
 		return x.Observation
 	}
 	return nil
+}
+
+func (x *TokenRecord) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // TokenObservation is the result of a read of the ledgers that began after a token existed.
@@ -778,9 +797,11 @@ type RegistryQuery struct {
 	//	*RegistryQuery_Actions
 	Kind isRegistryQuery_Kind `protobuf_oneof:"kind"`
 	// The answer also has is_call_finished after finish_call with this key.
-	CallKey       string `protobuf:"bytes,30,opt,name=call_key,json=callKey,proto3" json:"call_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CallKey string `protobuf:"bytes,30,opt,name=call_key,json=callKey,proto3" json:"call_key,omitempty"`
+	// The answer also has the unfinished_removal_sequence of this name.
+	UnfinishedRemovalName string `protobuf:"bytes,31,opt,name=unfinished_removal_name,json=unfinishedRemovalName,proto3" json:"unfinished_removal_name,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RegistryQuery) Reset() {
@@ -872,6 +893,13 @@ func (x *RegistryQuery) GetCallKey() string {
 	return ""
 }
 
+func (x *RegistryQuery) GetUnfinishedRemovalName() string {
+	if x != nil {
+		return x.UnfinishedRemovalName
+	}
+	return ""
+}
+
 type isRegistryQuery_Kind interface {
 	isRegistryQuery_Kind()
 }
@@ -934,6 +962,9 @@ type RegistryResult struct {
 	IsCallFinished bool `protobuf:"varint,10,opt,name=is_call_finished,json=isCallFinished,proto3" json:"is_call_finished,omitempty"`
 	// Arguments of finish_call, in ascending order.
 	CallKeys []string `protobuf:"bytes,11,rep,name=call_keys,json=callKeys,proto3" json:"call_keys,omitempty"`
+	// From version 7: the removal_sequence of the name's latest remove_member, even a repeated one, until its
+	// confirm_removal and for at most 2 minutes. Else 0.
+	UnfinishedRemovalSequence uint64 `protobuf:"varint,12,opt,name=unfinished_removal_sequence,json=unfinishedRemovalSequence,proto3" json:"unfinished_removal_sequence,omitempty"`
 	// The argument of the latest finish_import.
 	ImportedClusterId string            `protobuf:"bytes,5,opt,name=imported_cluster_id,json=importedClusterId,proto3" json:"imported_cluster_id,omitempty"`
 	Tokens            []*TokenRecord    `protobuf:"bytes,20,rep,name=tokens,proto3" json:"tokens,omitempty"`
@@ -1043,6 +1074,13 @@ func (x *RegistryResult) GetCallKeys() []string {
 	return nil
 }
 
+func (x *RegistryResult) GetUnfinishedRemovalSequence() uint64 {
+	if x != nil {
+		return x.UnfinishedRemovalSequence
+	}
+	return 0
+}
+
 func (x *RegistryResult) GetImportedClusterId() string {
 	if x != nil {
 		return x.ImportedClusterId
@@ -1084,8 +1122,10 @@ type RegistrySnapshot struct {
 	EntryTimeMs     int64  `protobuf:"varint,22,opt,name=entry_time_ms,json=entryTimeMs,proto3" json:"entry_time_ms,omitempty"`
 	SkippedMs       int64  `protobuf:"varint,23,opt,name=skipped_ms,json=skippedMs,proto3" json:"skipped_ms,omitempty"`
 	RemovalSequence uint64 `protobuf:"varint,4,opt,name=removal_sequence,json=removalSequence,proto3" json:"removal_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From version 7: the highest RegistryCommand.lookalike_rules_version.
+	LookalikeRulesVersion uint32 `protobuf:"varint,5,opt,name=lookalike_rules_version,json=lookalikeRulesVersion,proto3" json:"lookalike_rules_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RegistrySnapshot) Reset() {
@@ -1174,6 +1214,13 @@ func (x *RegistrySnapshot) GetRemovalSequence() uint64 {
 	return 0
 }
 
+func (x *RegistrySnapshot) GetLookalikeRulesVersion() uint32 {
+	if x != nil {
+		return x.LookalikeRulesVersion
+	}
+	return 0
+}
+
 var File_cervane_v1_registry_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_registry_proto_rawDesc = "" +
@@ -1192,7 +1239,7 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\x0elists_addition\x18\x06 \x01(\bR\rlistsAddition\x12#\n" +
 	"\rkeeps_removal\x18\a \x01(\bR\fkeepsRemoval\x129\n" +
 	"\x16known_removal_sequence\x18\b \x01(\x04H\x00R\x14knownRemovalSequence\x88\x01\x01B\x19\n" +
-	"\x17_known_removal_sequence\"\xb6\x05\n" +
+	"\x17_known_removal_sequence\"\xee\x05\n" +
 	"\x0fRegistryCommand\x12D\n" +
 	"\x10register_members\x18\x01 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\x0fregisterMembers\x12@\n" +
 	"\x0eimport_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\rimportMembers\x12%\n" +
@@ -1206,13 +1253,14 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\x15record_action_batches\x18\x16 \x01(\v2\x19.cervane.v1.ActionBatchesH\x00R\x13recordActionBatches\x122\n" +
 	"\x06action\x18\x1e \x01(\v2\x1a.cervane.v1.OperatorActionR\x06action\x129\n" +
 	"\x16known_removal_sequence\x18\x1f \x01(\x04H\x01R\x14knownRemovalSequence\x88\x01\x01\x12\x19\n" +
-	"\bcall_key\x18  \x01(\tR\acallKeyB\x06\n" +
+	"\bcall_key\x18  \x01(\tR\acallKey\x126\n" +
+	"\x17lookalike_rules_version\x18! \x01(\rR\x15lookalikeRulesVersionB\x06\n" +
 	"\x04kindB\x19\n" +
 	"\x17_known_removal_sequence\"B\n" +
 	"\rActionBatches\x121\n" +
 	"\abatches\x18\x01 \x03(\v2\x17.cervane.v1.ActionBatchR\abatches\";\n" +
 	"\vMemberNames\x12,\n" +
-	"\x05names\x18\x01 \x03(\v2\x16.cervane.v1.MemberNameR\x05names\"\xf9\x02\n" +
+	"\x05names\x18\x01 \x03(\v2\x16.cervane.v1.MemberNameR\x05names\"\x8f\x03\n" +
 	"\vTokenRecord\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x18\n" +
@@ -1224,7 +1272,8 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\fancestor_ids\x18\a \x03(\tR\vancestorIds\x12,\n" +
 	"\x12renewable_until_ms\x18\b \x01(\x03R\x10renewableUntilMs\x12*\n" +
 	"\x11skipped_before_ms\x18\t \x01(\x03R\x0fskippedBeforeMs\x12>\n" +
-	"\vobservation\x18\v \x01(\v2\x1c.cervane.v1.TokenObservationR\vobservationJ\x04\b\n" +
+	"\vobservation\x18\v \x01(\v2\x1c.cervane.v1.TokenObservationR\vobservation\x12\x14\n" +
+	"\x05epoch\x18\f \x01(\x04R\x05epochJ\x04\b\n" +
 	"\x10\v\"l\n" +
 	"\x10TokenObservation\x12\x1f\n" +
 	"\vledger_mask\x18\x01 \x01(\x04R\n" +
@@ -1241,15 +1290,16 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\vvalid_at_ms\x18\x04 \x01(\x03R\tvalidAtMs\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vancestor_id\x18\x06 \x01(\tR\n" +
-	"ancestorId\"\xc5\x02\n" +
+	"ancestorId\"\xfd\x02\n" +
 	"\rRegistryQuery\x12.\n" +
 	"\x12members_from_index\x18\x01 \x01(\rH\x00R\x10membersFromIndex\x12<\n" +
 	"\ffind_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\vfindMembers\x122\n" +
 	"\x14finished_calls_after\x18\x03 \x01(\tH\x00R\x12finishedCallsAfter\x121\n" +
 	"\x06tokens\x18\x14 \x01(\v2\x17.cervane.v1.TokensQueryH\x00R\x06tokens\x12<\n" +
 	"\aactions\x18\x15 \x01(\v2 .cervane.v1.OperatorActionsQueryH\x00R\aactions\x12\x19\n" +
-	"\bcall_key\x18\x1e \x01(\tR\acallKeyB\x06\n" +
-	"\x04kind\"\xb4\x04\n" +
+	"\bcall_key\x18\x1e \x01(\tR\acallKey\x126\n" +
+	"\x17unfinished_removal_name\x18\x1f \x01(\tR\x15unfinishedRemovalNameB\x06\n" +
+	"\x04kind\"\xf4\x04\n" +
 	"\x0eRegistryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x18\n" +
 	"\amatches\x18\x02 \x03(\tR\amatches\x12\x18\n" +
@@ -1261,11 +1311,12 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\x0fcontended_names\x18\t \x03(\tR\x0econtendedNames\x12(\n" +
 	"\x10is_call_finished\x18\n" +
 	" \x01(\bR\x0eisCallFinished\x12\x1b\n" +
-	"\tcall_keys\x18\v \x03(\tR\bcallKeys\x12.\n" +
+	"\tcall_keys\x18\v \x03(\tR\bcallKeys\x12>\n" +
+	"\x1bunfinished_removal_sequence\x18\f \x01(\x04R\x19unfinishedRemovalSequence\x12.\n" +
 	"\x13imported_cluster_id\x18\x05 \x01(\tR\x11importedClusterId\x12/\n" +
 	"\x06tokens\x18\x14 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\x124\n" +
 	"\aactions\x18\x15 \x03(\v2\x1a.cervane.v1.OperatorActionR\aactions\x12&\n" +
-	"\x0fnext_page_token\x18\x16 \x01(\fR\rnextPageToken\"\xe9\x02\n" +
+	"\x0fnext_page_token\x18\x16 \x01(\fR\rnextPageToken\"\xa1\x03\n" +
 	"\x10RegistrySnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x13imported_cluster_id\x18\x02 \x01(\tR\x11importedClusterId\x120\n" +
@@ -1275,7 +1326,8 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\rentry_time_ms\x18\x16 \x01(\x03R\ventryTimeMs\x12\x1d\n" +
 	"\n" +
 	"skipped_ms\x18\x17 \x01(\x03R\tskippedMs\x12)\n" +
-	"\x10removal_sequence\x18\x04 \x01(\x04R\x0fremovalSequenceB\x9f\x01\n" +
+	"\x10removal_sequence\x18\x04 \x01(\x04R\x0fremovalSequence\x126\n" +
+	"\x17lookalike_rules_version\x18\x05 \x01(\rR\x15lookalikeRulesVersionB\x9f\x01\n" +
 	"\x0ecom.cervane.v1B\rRegistryProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
 	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1b\x06proto3"

@@ -155,6 +155,13 @@ func (m *RegistryCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.LookalikeRulesVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LookalikeRulesVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.CallKey) > 0 {
 		i -= len(m.CallKey)
 		copy(dAtA[i:], m.CallKey)
@@ -463,6 +470,11 @@ func (m *TokenRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Observation != nil {
 		size, err := m.Observation.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -738,6 +750,15 @@ func (m *RegistryQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.UnfinishedRemovalName) > 0 {
+		i -= len(m.UnfinishedRemovalName)
+		copy(dAtA[i:], m.UnfinishedRemovalName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnfinishedRemovalName)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
 	if len(m.CallKey) > 0 {
 		i -= len(m.CallKey)
 		copy(dAtA[i:], m.CallKey)
@@ -904,6 +925,11 @@ func (m *RegistryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
+	if m.UnfinishedRemovalSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnfinishedRemovalSequence))
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.CallKeys) > 0 {
 		for iNdEx := len(m.CallKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.CallKeys[iNdEx])
@@ -1059,6 +1085,11 @@ func (m *RegistrySnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
+	if m.LookalikeRulesVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LookalikeRulesVersion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.RemovalSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalSequence))
 		i--
@@ -1150,6 +1181,9 @@ func (m *RegistryCommand) SizeVT() (n int) {
 	l = len(m.CallKey)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LookalikeRulesVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LookalikeRulesVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1331,6 +1365,9 @@ func (m *TokenRecord) SizeVT() (n int) {
 		l = m.Observation.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1412,6 +1449,10 @@ func (m *RegistryQuery) SizeVT() (n int) {
 		n += vtmsg.SizeVT()
 	}
 	l = len(m.CallKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.UnfinishedRemovalName)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1530,6 +1571,9 @@ func (m *RegistryResult) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.UnfinishedRemovalSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnfinishedRemovalSequence))
+	}
 	if len(m.Tokens) > 0 {
 		for _, e := range m.Tokens {
 			l = e.SizeVT()
@@ -1571,6 +1615,9 @@ func (m *RegistrySnapshot) SizeVT() (n int) {
 	}
 	if m.RemovalSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovalSequence))
+	}
+	if m.LookalikeRulesVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LookalikeRulesVersion))
 	}
 	if len(m.Tokens) > 0 {
 		for _, e := range m.Tokens {
@@ -2300,6 +2347,25 @@ func (m *RegistryCommand) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CallKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LookalikeRulesVersion", wireType)
+			}
+			m.LookalikeRulesVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LookalikeRulesVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2793,6 +2859,25 @@ func (m *TokenRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3461,6 +3546,38 @@ func (m *RegistryQuery) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CallKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnfinishedRemovalName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnfinishedRemovalName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3817,6 +3934,25 @@ func (m *RegistryResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CallKeys = append(m.CallKeys, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnfinishedRemovalSequence", wireType)
+			}
+			m.UnfinishedRemovalSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnfinishedRemovalSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tokens", wireType)
@@ -4070,6 +4206,25 @@ func (m *RegistrySnapshot) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RemovalSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LookalikeRulesVersion", wireType)
+			}
+			m.LookalikeRulesVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LookalikeRulesVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -3,6 +3,8 @@ package members_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/apitest"
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
 )
@@ -178,4 +181,34 @@ func TestRemovalThatIsDelayedBeforeItsGatewayUndoesNoLaterAddition(t *testing.T)
 	if err := <-delayedErrors; !f.IsMember(t, "alice") {
 		t.Errorf("is_member=false after the delayed attempt with error=%v, expected true", err)
 	}
+}
+
+func TestRemovalAfterARegistrysRollbackSupersedesANote(t *testing.T) {
+	t.Parallel()
+	f, ctx := apitest.StartFixture(t, append(apitest.SingleProcessGroups, "ledger_count=2")...), apitest.NewTestContext(t)
+	removeMember := func(name string) {
+		require.NoError(t, apitest.GetError(f.Operator.RemoveMember(ctx, &pb.RemoveMemberRequest{Participant: name})))
+	}
+	f.AddMembers(t, "alice", "bob", "payer")
+	shardID, copyDirectory := config.NodeID{Role: config.RoleCoordinator, Group: 1, Member: 1}, filepath.Join(t.TempDir(), "copy")
+	restartShard := f.StopProcess(shardID, false)
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(f.GetDataDirectory(shardID))))
+	restartShard()
+	f.RequireReady()
+	removeMember("bob")
+	// This note of alice has the sequence of a removal that the registry then loses.
+	f.AddMembers(t, "alice")
+
+	restartShard = f.StopProcess(shardID, false)
+	require.NoError(t, errors.Join(os.RemoveAll(f.GetDataDirectory(shardID)), os.Rename(copyDirectory, f.GetDataDirectory(shardID))))
+	restartShard()
+	shard := f.NewGroupClient(config.RoleCoordinator, 1)
+	defer shard.Close()
+	clustertest.WaitUntil(t, func() error { return apitest.GetError(shard.AcceptDataLoss(ctx)) })
+	f.RequireReady()
+	f.AddMembers(t, "payer")
+	removeMember("alice")
+	f.KillNodes("coordinator")
+	_, err := f.NewClientWithoutRetries(t).PostObligation(ctx, apitest.NewPost(1, "payer", "late", "alice", 1).GetPost())
+	apitest.ExpectError(t, err, apierror.Unavailable, `creditor="alice"`)
 }
