@@ -50,7 +50,7 @@ func (f *Finder) Explain(request *pb.FinderExplainRequest) *pb.ObligationExplana
 		result.BlockingLedger = getLedgerID(unheardLedgers.GetFirst())
 		result.Message = fmt.Sprintf("Ledger %d is unreachable, so it is unknown whether a cycle leads through it.",
 			result.BlockingLedger)
-	case f.explainIneligible(result, view, pair):
+	case f.explainIneligible(result, view, owed):
 	case result.HopCount == 0:
 		result.Cause = pb.OpenCause_OPEN_CAUSE_NO_CYCLE
 		result.Message = fmt.Sprintf("No chain of %s debts leads from %s back to %s.",
@@ -81,48 +81,48 @@ func explainPlanned(result *pb.ObligationExplanation) {
 
 // explainIneligible looks for a cycle through debts that are held or not yet due, and reports whether it has
 // described one. The view has no cycle of at most swap.MaxHops hops without them.
-func (f *Finder) explainIneligible(result *pb.ObligationExplanation, view *fullView, first pairgraph.Pair) bool {
+func (f *Finder) explainIneligible(result *pb.ObligationExplanation, view *fullView, owed debt) bool {
 	if f.ineligible.records.GetCount() == 0 {
 		return false
 	}
 	view.includesIneligible = true
-	payers := view.findShortestCycle(first)
+	payers := view.findShortestCycle(owed.Pair)
 	view.includesIneligible = false
 	if len(payers) == 0 || len(payers) > swap.MaxHops {
 		result.HopCount = cmp.Or(result.HopCount, uint32(len(payers)))
 		return false
 	}
-	for index, debtor := range payers[1:] {
-		hop := pairgraph.Pair{Debtor: debtor, Creditor: payers[(index+2)%len(payers)]}
-		if view.getLedgers(hop) != 0 {
+	var path pairgraph.Path
+	path.HopCount = uint8(copy(path.Payers[:], payers))
+	choices := f.listLedgerChoices(view, owed, &path)
+	var blockers []blocker
+	for hopIndex := 1; hopIndex < len(payers); hopIndex++ {
+		if choices[hopIndex] != 0 {
 			continue
 		}
-		for record := range f.listIneligible(debtor, pairgraph.Forward) {
-			if record.Pair == hop && view.ledgers.Contains(record.ledger) {
-				f.describeIneligible(result, record, len(payers))
-				return true
-			}
+		record := f.findIneligible(path.GetPair(hopIndex), view.ledgers)
+		if record == nil {
+			return false
 		}
+		choices[hopIndex], blockers = record.ledger.AsSet(), append(blockers, f.describeIneligible(record))
 	}
-	return false
+	if len(blockers) == 0 {
+		return false
+	}
+	route := f.chooseFundedLedgers(&path, &choices)
+	result.HopCount = uint32(len(payers))
+	setBlockers(result, slices.Concat(blockers, f.listStateBlockers(&route), f.listCashBlockers(&route)))
+	return true
 }
 
-func (f *Finder) describeIneligible(result *pb.ObligationExplanation, record *ineligibleRecord, hopCount int) {
-	debtor, creditor := f.getName(record.Debtor), f.getName(record.Creditor)
-	result.HopCount, result.BlockingLedger = uint32(hopCount), getLedgerID(record.ledger)
-	result.Cause, result.BlockingParticipant = pb.OpenCause_OPEN_CAUSE_CHAIN_NOT_DUE, debtor
-	obstacle := "is not yet due"
-	if record.isHeld() {
-		if !record.isHeldByDebtor {
-			result.BlockingParticipant = creditor
-		}
-		result.Cause, obstacle = pb.OpenCause_OPEN_CAUSE_CHAIN_ON_HOLD, "is held by "+result.BlockingParticipant
-		if record.isHeldByDebtor && record.isHeldByCreditor {
-			obstacle += " and " + creditor
+// findIneligible returns a debt of pair on one of ledgers that is held or not yet due, or nil.
+func (f *Finder) findIneligible(pair pairgraph.Pair, ledgers graph.LedgerSet) *ineligibleRecord {
+	for record := range f.listIneligible(pair.Debtor, pairgraph.Forward) {
+		if record.Pair == pair && ledgers.Contains(record.ledger) {
+			return record
 		}
 	}
-	result.Message = fmt.Sprintf("A cycle of %d hops exists, but the debt of %s to %s on ledger %d %s.",
-		hopCount, debtor, creditor, result.BlockingLedger, obstacle)
+	return nil
 }
 
 func (f *Finder) isInFlight(owed debt) bool {
@@ -140,23 +140,15 @@ func (f *Finder) isInFlight(owed debt) bool {
 // chooseExplainedRoute returns a fundable cycle through owed if there is one, and otherwise one through payers.
 func (f *Finder) chooseExplainedRoute(view *fullView, owed debt, payers []int32) Route {
 	var path pairgraph.Path
-	searcher, ledgers := f.workers[0].searcher, f.getCycleLedgers(owed.ledger)
-	query := pairgraph.Query{First: owed.Pair, FirstLedgers: owed.ledger.AsSet(), Ledgers: ledgers,
+	searcher := f.workers[0].searcher
+	query := pairgraph.Query{First: owed.Pair, FirstLedgers: owed.ledger.AsSet(), Ledgers: f.getCycleLedgers(owed.ledger),
 		ScanLimit: explainScanLimit}
 	if searcher.FindCycle(query) == graph.OutcomeFound {
 		path = searcher.Path
 	} else {
 		path.HopCount = uint8(copy(path.Payers[:], payers))
 	}
-	choices := ledgerChoices{owed.ledger.AsSet()}
-	for hopIndex := 1; hopIndex < int(path.HopCount); hopIndex++ {
-		pair := path.GetPair(hopIndex)
-		choices[hopIndex] = view.getLedgers(pair)
-		usable := choices[hopIndex] & ledgers &^ f.getBlocked(pair.Debtor) &^ f.getBlocked(pair.Creditor)
-		if usable != 0 {
-			choices[hopIndex] = usable
-		}
-	}
+	choices := f.listLedgerChoices(view, owed, &path)
 	route := f.chooseWidestLedgers(&path, &choices)
 	if min(f.getRouteLimits(&route)) == 0 {
 		return f.chooseFundedLedgers(&path, &choices)
@@ -164,81 +156,38 @@ func (f *Finder) chooseExplainedRoute(view *fullView, owed debt, payers []int32)
 	return route
 }
 
+// listLedgerChoices returns the ledgers with a debt for each hop of path, and only the usable ones if it has any.
+func (f *Finder) listLedgerChoices(view *fullView, owed debt, path *pairgraph.Path) ledgerChoices {
+	choices, ledgers := ledgerChoices{owed.ledger.AsSet()}, f.getCycleLedgers(owed.ledger)
+	for hopIndex := 1; hopIndex < int(path.HopCount); hopIndex++ {
+		pair := path.GetPair(hopIndex)
+		all := view.getLedgers(pair)
+		choices[hopIndex] = cmp.Or(all&ledgers&^f.getBlocked(pair.Debtor)&^f.getBlocked(pair.Creditor), all)
+	}
+	return choices
+}
+
 // explainRoute describes route, and what blocks it.
 func (f *Finder) explainRoute(result *pb.ObligationExplanation, route *Route) {
 	result.HopCount = uint32(route.HopCount)
 	result.Cause = pb.OpenCause_OPEN_CAUSE_SCHEDULED
 	result.Message = fmt.Sprintf("A fundable cycle of %d hops exists and waits for the finder.", result.HopCount)
-	var found *blocker
-	var blockedHop *pb.ExplainedHop
 	for hopIndex := range int(route.HopCount) {
 		hop := route.getDebt(hopIndex)
-		explained := &pb.ExplainedHop{
+		result.Cycle = append(result.Cycle, &pb.ExplainedHop{
 			Ledger: getLedgerID(hop.ledger), Payer: f.getName(hop.Debtor), Payee: f.getName(hop.Creditor),
 			Remainder:      f.getDebtAmount(hop),
 			AvailableFunds: f.getAccount(hop.getPayer()).getFunds(f.getLimits(hop.getPayer()).escrowCap),
-		}
-		result.Cycle = append(result.Cycle, explained)
-		if found == nil {
-			found, blockedHop = f.findBlocker(hop), explained
-		}
-	}
-	for hopIndex := 0; found == nil && hopIndex < int(route.HopCount); hopIndex++ {
-		found, blockedHop = f.findBackOff(route.getDebt(hopIndex).getPayee()), result.Cycle[hopIndex]
-	}
-	// While anything else blocks the cycle, a deposit settles nothing.
-	if found == nil {
-		found, blockedHop = f.explainFunds(route, result.Cycle)
-	}
-	if found != nil {
-		result.Cause, result.BlockingParticipant = found.cause, found.participant
-		result.BlockingLedger, result.Shortfall = blockedHop.Ledger, blockedHop.Shortfall
-		result.Message = fmt.Sprintf("A cycle of %d hops exists, but %s.", result.HopCount, found.description)
+		})
 	}
 	// A planned cycle has taken the whole debt of such a hop, and perhaps the funds that seem to be missing.
 	if slices.ContainsFunc(result.Cycle, func(hop *pb.ExplainedHop) bool { return hop.Remainder == 0 }) {
-		result.BlockingParticipant, result.BlockingLedger, result.Shortfall = "", 0, 0
 		explainPlanned(result)
+		return
 	}
-}
-
-type blocker struct {
-	cause       pb.OpenCause
-	participant string
-	description string
-}
-
-// findBlocker returns what keeps hop from being paid now, apart from cash, or nil.
-func (f *Finder) findBlocker(hop debt) *blocker {
-	ledgerID := getLedgerID(hop.ledger)
-	if f.ledgers[hop.ledger].isPaused {
-		return &blocker{pb.OpenCause_OPEN_CAUSE_LEDGER_PAUSED, "", fmt.Sprintf("ledger %d is paused", ledgerID)}
+	setBlockers(result, append(f.listStateBlockers(route), f.listCashBlockers(route)...))
+	// While anything else blocks the cycle, a deposit settles nothing.
+	if result.Cause == pb.OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS {
+		f.addShortfalls(result, route)
 	}
-	if !f.usableLedgers.Contains(hop.ledger) {
-		return &blocker{
-			pb.OpenCause_OPEN_CAUSE_LEDGER_UNAVAILABLE, "", fmt.Sprintf("ledger %d is unreachable", ledgerID),
-		}
-	}
-	for _, participant := range []int32{hop.Debtor, hop.Creditor} {
-		if name := f.getName(participant); f.participants.suspended[participant].Contains(hop.ledger) {
-			description := fmt.Sprintf("%s is suspended on ledger %d", name, ledgerID)
-			return &blocker{pb.OpenCause_OPEN_CAUSE_PARTICIPANT_SUSPENDED, name, description}
-		}
-	}
-	if name := f.getName(hop.Debtor); f.rejections.isWithheld(hop) {
-		description := fmt.Sprintf("%s did not lock the earlier cycles that paid its debt to %s on ledger %d",
-			name, f.getName(hop.Creditor), ledgerID)
-		return &blocker{pb.OpenCause_OPEN_CAUSE_PARTICIPANT_NOT_RESPONDING, name, description}
-	}
-	return f.findBackOff(hop.getPayer())
-}
-
-// findBackOff returns the back-off that leaves account out of cycles, or nil.
-func (f *Finder) findBackOff(account graph.Account) *blocker {
-	if !f.getBlocked(account.Participant).Contains(account.Ledger) {
-		return nil
-	}
-	name := f.getName(account.Participant)
-	description := name + " is left out because it did not lock, or retracted, its part of earlier cycles"
-	return &blocker{pb.OpenCause_OPEN_CAUSE_PARTICIPANT_NOT_RESPONDING, name, description}
 }

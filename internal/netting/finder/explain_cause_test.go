@@ -178,3 +178,26 @@ func TestExplainNamesBothHoldersOfAnotherDebt(t *testing.T) {
 		t.Errorf("message=%q, expected both holders", actual)
 	}
 }
+
+func TestExplainListsEveryBlockerAndNoShortfallBesideTheLeastCap(t *testing.T) {
+	f := newFixture(t, newConfig())
+	f.configureAccount(2, &pb.ConfigureAccountCommand{Participant: "b", EscrowCap: new(int64(1))})
+	id := f.postObligation(1, "a", "b", 500)
+	f.postObligation(2, "b", "a", 500)
+	f.expectCause(1, id, pb.OpenCause_OPEN_CAUSE_ESCROW_CAP, "b")
+	if explanation := f.explainObligation(1, id); f.depositShortfalls(explanation) != 0 || explanation.Shortfall != 0 {
+		t.Errorf("Explain = %v, expected no shortfall", explanation)
+	}
+	f.setPaused(1, true)
+	f.configureAccount(2, &pb.ConfigureAccountCommand{Participant: "a", Suspended: new(true)})
+	f.runUntilIdle()
+	var messages []string
+	for _, blocker := range f.explainObligation(1, id).Blockers {
+		messages = append(messages, blocker.Message)
+	}
+	const expected = "Ledger 1 is paused. a is suspended on ledger 2. The escrow cap of b on ledger 2 allows no cash. " +
+		"a has no free funds on ledger 1. b has no free funds on ledger 2."
+	if actual := strings.Join(messages, " "); actual != expected {
+		t.Errorf("blockers=%q, expected %q", actual, expected)
+	}
+}

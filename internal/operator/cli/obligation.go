@@ -280,6 +280,13 @@ func writeExplanation(s *session, writer io.Writer, explanation *pb.ObligationEx
 	}
 	fmt.Fprintf(writer, "\n%s\n",
 		strings.TrimSuffix(formatEnum(explanation.Cause, "OPEN_CAUSE_")+": "+explanation.Message, ": "))
+	for _, blocker := range explanation.Blockers {
+		if blocker.ObligationId == "" {
+			fmt.Fprintf(writer, "- %s\n", blocker.Message)
+		} else {
+			fmt.Fprintf(writer, "- %s Its ID is %q.\n", blocker.Message, blocker.ObligationId)
+		}
+	}
 	if len(explanation.Cycle) == 0 {
 		return
 	}

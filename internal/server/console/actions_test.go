@@ -44,7 +44,7 @@ func (b *browser) reloadPage(t *testing.T) {
 
 func TestConsoleWritesOnlyOnRequest(t *testing.T) {
 	c := startConsoleTest(t, "replica_count=1", "finder_count=0")
-	c.postDebts(t, "debt", 7, 1, "mill", "farm")
+	c.postDebts(t, "debt", 8, 1, "mill", "farm")
 	requireSuccess(t)(c.api.Deposit(t.Context(),
 		&pb.FundsRequest{Ledger: 1, Participant: "mill", Amount: 1_000_000, RequestId: "deposit"}))
 	c.runSteps(t, chromedp.Navigate(c.baseURL))
@@ -56,6 +56,7 @@ func TestConsoleWritesOnlyOnRequest(t *testing.T) {
 	}
 	runCheck("sign-out", c.checkPaymentAfterSignOut)
 	runCheck("stopped retries", c.checkStoppedPayment)
+	runCheck("double click on stop", c.checkDoubleClickOnStop)
 	runCheck("retry timeout", c.checkRetryTimeout)
 	runCheck("errors of later attempts", c.checkLaterAttemptErrors)
 	runCheck("refusal on another page", c.checkRefusalOnAnotherPage)
@@ -101,6 +102,32 @@ func (c *consoleTest) checkStoppedPayment(t *testing.T) {
 	c.waitForText(t, `Paid 40\.00`)
 	c.waitForScript(t, `firstId === secondId && callCount === 1`)
 	c.requireDebt(t, "debt-1", 4000, false)
+}
+
+// checkDoubleClickOnStop makes the second click once the retries have ended, which is the worst time for it.
+func (c *consoleTest) checkDoubleClickOnStop(t *testing.T) {
+	c.openDebt(t, "debt-7")
+	defer c.runSteps(t, chromedp.EmulateReset())
+	for _, width := range []int64{1440, 320} {
+		c.runSteps(t, chromedp.EmulateViewport(width, 1200))
+		c.interceptCalls(t, "PayObligation", dropRequest)
+		c.submitPayment(t, "100")
+		c.waitForText(t, `no result yet`)
+		box := evaluateScript[struct{ X, Y, Width, Height float64 }](t, c.browser,
+			`document.querySelector('button[name=stop]').getBoundingClientRect().toJSON()`)
+		click := chromedp.MouseClickXY(box.X+box.Width/2, box.Y+box.Height/2)
+		c.runSteps(t, click)
+		c.waitForText(t, `Paying 100\.00 \w+: result unknown`)
+		c.interceptCalls(t, "PayObligation", sendRequest)
+		c.runSteps(t, click)
+		c.saveScreenshot(t, fmt.Sprint("stopped-payment-", width))
+		if count := evaluateScript[int](t, c.browser, `callCount`); count != 0 {
+			t.Fatalf("width=%d: the second click sent %d payments, expected 0", width, count)
+		}
+		c.requireText(t, `result unknown`)
+		c.clickButton(t, "discard")
+	}
+	c.requireDebt(t, "debt-7", 0, false)
 }
 
 // checkRetryTimeout advances the tab's clock during an attempt, as a suspended computer does.

@@ -187,7 +187,7 @@ func TestRefusedFoundCycleGuessesNoDebts(t *testing.T) {
 
 func TestEscrowedLegIsNotShownAsUnreserved(t *testing.T) {
 	c := startConsoleTest(t, "replica_count=1", "finder_count=1", "lock_timeout=15s", "reservation_timeout=15s")
-	submissionID := c.startSelfLockingCycle(t, "dave", "erin", 1).SubmissionId
+	submissionID := c.startSelfLockingCycle(t, []string{"dave", "erin"}, 1).SubmissionId
 	c.runSteps(t, chromedp.Navigate(c.baseURL))
 	c.signInAsOperator(t)
 	c.openRoute(t, "/cycle?id="+submissionID)

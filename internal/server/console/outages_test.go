@@ -23,14 +23,15 @@ func TestConsoleDuringOutages(t *testing.T) {
 		t.Run("gateway hangs", test.checkDataAge)
 }
 
-// startSelfLockingCycle returns a pending cycle of two payers without a mandate, once first has locked its leg,
+// startSelfLockingCycle returns a pending cycle of payers without a mandate, once the first has locked its leg,
 // which is on ledger 2.
-func (c *consoleTest) startSelfLockingCycle(t *testing.T, first, second string, secondLedger uint32) *pb.Cycle {
-	for _, participant := range []string{first, second} {
+func (c *consoleTest) startSelfLockingCycle(t *testing.T, payers []string, otherLedgers ...uint32) *pb.Cycle {
+	for _, participant := range payers {
 		requireSuccess(t)(c.api.ConfigureParticipant(t.Context(),
 			&pb.ConfigureParticipantRequest{RequestId: "agent", Participant: participant, SelfLocking: new(true)}))
 	}
-	postRing(t, c.api, first, true, []string{first, second}, 2, secondLedger)
+	first := payers[0]
+	postRing(t, c.api, first, true, payers, append([]uint32{2}, otherLedgers...)...)
 	clustertest.WaitUntil(t, func() error {
 		open, err := c.api.ListOpenLegs(t.Context(), &pb.ListOpenLegsRequest{Ledger: 2, Participant: first})
 		for _, leg := range open.GetLegs() {
@@ -47,21 +48,30 @@ func (c *consoleTest) startSelfLockingCycle(t *testing.T, first, second string, 
 }
 
 func (c *consoleTest) checkUnconfirmedEscrow(t *testing.T) {
-	refused := c.startSelfLockingCycle(t, "dave", "erin", 1)
-	inDoubt := c.startSelfLockingCycle(t, "frank", "grace", 2)
+	refused := c.startSelfLockingCycle(t, []string{"dave", "erin"}, 1)
+	inDoubt := c.startSelfLockingCycle(t, []string{"frank", "grace"}, 2)
+	twoLegs := c.startSelfLockingCycle(t, []string{"heidi", "ivan", "judy", "karl"}, 1, 2, 3)
 	_, restartLedger := c.cluster.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "ledger/2"})
 	// The finder rounds the amount of a cycle that takes all of a payer's funds.
-	amount := fmt.Sprintf(`%d,%03d\.%02d`, refused.Amount/100_000, refused.Amount/100%1000, refused.Amount%100)
+	formatAmount := func(amount int64) string {
+		return fmt.Sprintf(`%d,%03d\.%02d`, amount/100_000, amount/100%1000, amount%100)
+	}
+	amount := formatAmount(refused.Amount)
 
 	c.openRoute(t, "/cycle?id="+refused.SubmissionId)
 	c.waitForText(t, `REFUSED`, amount+` \w+ may be in escrow on ledger 2`)
 	c.requireNoText(t, `No money has moved`)
 	c.saveScreenshot(t, "unconfirmed-cycle")
+	c.openRoute(t, "/cycle?id="+twoLegs.SubmissionId)
+	c.waitForText(t, formatAmount(2*twoLegs.Amount)+` \w+ may be in escrow on ledger 2`)
 	c.openRoute(t, "/")
-	c.waitForText(t, `may be in escrow on an unreachable ledger: 1\.`)
+	c.waitForText(t, `await an unreachable ledger: 2\.`)
 	c.openRoute(t, "/attention")
-	c.waitForText(t, inDoubt.SubmissionId+`\s+IN_DOUBT\s+awaits ledger 2`,
-		refused.SubmissionId+`\s+REFUSED\s+may be in escrow on ledger 2\s+`+amount)
+	c.waitForText(t, inDoubt.SubmissionId+`\s+IN_DOUBT\s+awaits ledger 2\s+none`,
+		refused.SubmissionId+`\s+REFUSED\s+awaits ledger 2\s+`+amount,
+		twoLegs.SubmissionId+`\s+REFUSED\s+awaits ledger 2\s+`+formatAmount(2*twoLegs.Amount),
+		// The ledger, its cash, the cycles and legs with cash, and the cycles without.
+		`\n2\s+`+formatAmount(refused.Amount+2*twoLegs.Amount)+` \w+\s+2\s+3\s+1\n`)
 	c.saveScreenshot(t, "attention-unconfirmed")
 	c.openRoute(t, "/cycles")
 	c.selectOption(t, "status", "in-doubt")
@@ -71,7 +81,7 @@ func (c *consoleTest) checkUnconfirmedEscrow(t *testing.T) {
 	c.openRoute(t, "/cycle?id="+refused.SubmissionId)
 	c.waitForText(t, `No money has moved`, `cash\s+REFUNDED`)
 	c.openRoute(t, "/attention")
-	c.waitForText(t, `may be in escrow\s+None\.`)
+	c.waitForText(t, `Cash that may be held on unreachable ledgers\s+None\.`)
 }
 
 func (c *consoleTest) checkDerivedCycle(t *testing.T) {

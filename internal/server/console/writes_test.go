@@ -70,7 +70,7 @@ func (c *consoleTest) checkLostHoldReply(t *testing.T) {
 	restore := c.loseWriteReplies(t)
 	c.clickButton(t, "hold")
 	c.waitForText(t, `Placing your hold: no result yet`, `held by the debtor`)
-	c.waitForScript(t, `document.querySelectorAll('main button[aria-disabled=true]').length === 4`)
+	c.waitForScript(t, `document.querySelectorAll('main button[aria-disabled=true]').length === 6`)
 	restore()
 	c.waitForText(t, `The debt is on hold`)
 	c.clickButton(t, "release")

@@ -40,8 +40,9 @@ const (
 	OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS         OpenCause = 5
 	OpenCause_OPEN_CAUSE_PARTICIPANT_NOT_RESPONDING OpenCause = 6
 	OpenCause_OPEN_CAUSE_PARTICIPANT_SUSPENDED      OpenCause = 7
-	OpenCause_OPEN_CAUSE_ESCROW_CAP                 OpenCause = 8
-	OpenCause_OPEN_CAUSE_LEDGER_PAUSED              OpenCause = 9
+	// The cap allows no cash, is in use, or divides the payment among more than 8 cycles.
+	OpenCause_OPEN_CAUSE_ESCROW_CAP    OpenCause = 8
+	OpenCause_OPEN_CAUSE_LEDGER_PAUSED OpenCause = 9
 	// With a hop_count of 0, the finder knows no cycle and may lack debts of the blocking ledger.
 	OpenCause_OPEN_CAUSE_LEDGER_UNAVAILABLE OpenCause = 10
 	// The obligation itself is not eligible. A gateway gives these without asking a finder.
@@ -466,8 +467,8 @@ func (x *FinderExplainRequest) GetRemainder() int64 {
 	return 0
 }
 
-// ObligationExplanation names third parties in message, blocking_participant and cycle. Only cause, remainder,
-// hop_count and blocking_ledger are safe to show to the obligation's own debtor or creditor.
+// ObligationExplanation names third parties in message, blocking_participant, blockers and cycle. Only cause,
+// remainder, hop_count and blocking_ledger are safe to show to the obligation's own debtor or creditor.
 type ObligationExplanation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cause OpenCause              `protobuf:"varint,1,opt,name=cause,proto3,enum=cervane.v1.OpenCause" json:"cause,omitempty"`
@@ -483,7 +484,9 @@ type ObligationExplanation struct {
 	Remainder int64  `protobuf:"varint,7,opt,name=remainder,proto3" json:"remainder,omitempty"`
 	Creditor  string `protobuf:"bytes,8,opt,name=creditor,proto3" json:"creditor,omitempty"`
 	// With INSUFFICIENT_FUNDS: what blocking_participant lacks on blocking_ledger. It is 0 for a hidden participant.
-	Shortfall     int64 `protobuf:"varint,9,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
+	Shortfall int64 `protobuf:"varint,9,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
+	// Everything that blocks or slows that cycle. The first one gives the cause.
+	Blockers      []*CycleBlocker `protobuf:"bytes,10,rep,name=blockers,proto3" json:"blockers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,6 +584,118 @@ func (x *ObligationExplanation) GetShortfall() int64 {
 	return 0
 }
 
+func (x *ObligationExplanation) GetBlockers() []*CycleBlocker {
+	if x != nil {
+		return x.Blockers
+	}
+	return nil
+}
+
+// A participant's token sees no third party in a blocker, and no debt or escrow cap of one.
+type CycleBlocker struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cause OpenCause              `protobuf:"varint,1,opt,name=cause,proto3,enum=cervane.v1.OpenCause" json:"cause,omitempty"`
+	// One or two sentences that state the blocker, with its ledger.
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// Empty for the state of a ledger.
+	Participant string `protobuf:"bytes,3,opt,name=participant,proto3" json:"participant,omitempty"`
+	Ledger      uint32 `protobuf:"varint,4,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// With ESCROW_CAP: the participant's cap. One minor unit allows no cash, and a larger cap limits each cycle.
+	EscrowCap int64 `protobuf:"varint,5,opt,name=escrow_cap,json=escrowCap,proto3" json:"escrow_cap,omitempty"`
+	// With CHAIN_ON_HOLD and CHAIN_NOT_DUE: the debt. Its ID is empty while its ledger does not answer.
+	Debtor        string `protobuf:"bytes,6,opt,name=debtor,proto3" json:"debtor,omitempty"`
+	Creditor      string `protobuf:"bytes,7,opt,name=creditor,proto3" json:"creditor,omitempty"`
+	ObligationId  string `protobuf:"bytes,8,opt,name=obligation_id,json=obligationId,proto3" json:"obligation_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CycleBlocker) Reset() {
+	*x = CycleBlocker{}
+	mi := &file_cervane_v1_finder_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CycleBlocker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CycleBlocker) ProtoMessage() {}
+
+func (x *CycleBlocker) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_finder_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CycleBlocker.ProtoReflect.Descriptor instead.
+func (*CycleBlocker) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_finder_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CycleBlocker) GetCause() OpenCause {
+	if x != nil {
+		return x.Cause
+	}
+	return OpenCause_OPEN_CAUSE_UNSPECIFIED
+}
+
+func (x *CycleBlocker) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *CycleBlocker) GetParticipant() string {
+	if x != nil {
+		return x.Participant
+	}
+	return ""
+}
+
+func (x *CycleBlocker) GetLedger() uint32 {
+	if x != nil {
+		return x.Ledger
+	}
+	return 0
+}
+
+func (x *CycleBlocker) GetEscrowCap() int64 {
+	if x != nil {
+		return x.EscrowCap
+	}
+	return 0
+}
+
+func (x *CycleBlocker) GetDebtor() string {
+	if x != nil {
+		return x.Debtor
+	}
+	return ""
+}
+
+func (x *CycleBlocker) GetCreditor() string {
+	if x != nil {
+		return x.Creditor
+	}
+	return ""
+}
+
+func (x *CycleBlocker) GetObligationId() string {
+	if x != nil {
+		return x.ObligationId
+	}
+	return ""
+}
+
 type ExplainedHop struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -602,7 +717,7 @@ type ExplainedHop struct {
 
 func (x *ExplainedHop) Reset() {
 	*x = ExplainedHop{}
-	mi := &file_cervane_v1_finder_proto_msgTypes[5]
+	mi := &file_cervane_v1_finder_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +729,7 @@ func (x *ExplainedHop) String() string {
 func (*ExplainedHop) ProtoMessage() {}
 
 func (x *ExplainedHop) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_finder_proto_msgTypes[5]
+	mi := &file_cervane_v1_finder_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +742,7 @@ func (x *ExplainedHop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainedHop.ProtoReflect.Descriptor instead.
 func (*ExplainedHop) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_finder_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_finder_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExplainedHop) GetLedger() uint32 {
@@ -689,7 +804,7 @@ type GetFundingAdviceRequest struct {
 
 func (x *GetFundingAdviceRequest) Reset() {
 	*x = GetFundingAdviceRequest{}
-	mi := &file_cervane_v1_finder_proto_msgTypes[6]
+	mi := &file_cervane_v1_finder_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +816,7 @@ func (x *GetFundingAdviceRequest) String() string {
 func (*GetFundingAdviceRequest) ProtoMessage() {}
 
 func (x *GetFundingAdviceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_finder_proto_msgTypes[6]
+	mi := &file_cervane_v1_finder_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +829,7 @@ func (x *GetFundingAdviceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFundingAdviceRequest.ProtoReflect.Descriptor instead.
 func (*GetFundingAdviceRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_finder_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_finder_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetFundingAdviceRequest) GetParticipant() string {
@@ -741,7 +856,7 @@ type FundingAdvice struct {
 
 func (x *FundingAdvice) Reset() {
 	*x = FundingAdvice{}
-	mi := &file_cervane_v1_finder_proto_msgTypes[7]
+	mi := &file_cervane_v1_finder_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +868,7 @@ func (x *FundingAdvice) String() string {
 func (*FundingAdvice) ProtoMessage() {}
 
 func (x *FundingAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_finder_proto_msgTypes[7]
+	mi := &file_cervane_v1_finder_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +881,7 @@ func (x *FundingAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FundingAdvice.ProtoReflect.Descriptor instead.
 func (*FundingAdvice) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_finder_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_finder_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FundingAdvice) GetOptions() []*FundingOption {
@@ -813,7 +928,7 @@ type FundingOption struct {
 
 func (x *FundingOption) Reset() {
 	*x = FundingOption{}
-	mi := &file_cervane_v1_finder_proto_msgTypes[8]
+	mi := &file_cervane_v1_finder_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +940,7 @@ func (x *FundingOption) String() string {
 func (*FundingOption) ProtoMessage() {}
 
 func (x *FundingOption) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_finder_proto_msgTypes[8]
+	mi := &file_cervane_v1_finder_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +953,7 @@ func (x *FundingOption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FundingOption.ProtoReflect.Descriptor instead.
 func (*FundingOption) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_finder_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_finder_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FundingOption) GetLedger() uint32 {
@@ -903,7 +1018,7 @@ const file_cervane_v1_finder_proto_rawDesc = "" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcreditor\x18\x04 \x01(\tR\bcreditor\x12\x1c\n" +
-	"\tremainder\x18\x05 \x01(\x03R\tremainder\"\xdf\x02\n" +
+	"\tremainder\x18\x05 \x01(\x03R\tremainder\"\x95\x03\n" +
 	"\x15ObligationExplanation\x12+\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x15.cervane.v1.OpenCauseR\x05cause\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x121\n" +
@@ -913,7 +1028,19 @@ const file_cervane_v1_finder_proto_rawDesc = "" +
 	"\x05cycle\x18\x06 \x03(\v2\x18.cervane.v1.ExplainedHopR\x05cycle\x12\x1c\n" +
 	"\tremainder\x18\a \x01(\x03R\tremainder\x12\x1a\n" +
 	"\bcreditor\x18\b \x01(\tR\bcreditor\x12\x1c\n" +
-	"\tshortfall\x18\t \x01(\x03R\tshortfall\"\xdd\x01\n" +
+	"\tshortfall\x18\t \x01(\x03R\tshortfall\x124\n" +
+	"\bblockers\x18\n" +
+	" \x03(\v2\x18.cervane.v1.CycleBlockerR\bblockers\"\x87\x02\n" +
+	"\fCycleBlocker\x12+\n" +
+	"\x05cause\x18\x01 \x01(\x0e2\x15.cervane.v1.OpenCauseR\x05cause\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12 \n" +
+	"\vparticipant\x18\x03 \x01(\tR\vparticipant\x12\x16\n" +
+	"\x06ledger\x18\x04 \x01(\rR\x06ledger\x12\x1d\n" +
+	"\n" +
+	"escrow_cap\x18\x05 \x01(\x03R\tescrowCap\x12\x16\n" +
+	"\x06debtor\x18\x06 \x01(\tR\x06debtor\x12\x1a\n" +
+	"\bcreditor\x18\a \x01(\tR\bcreditor\x12#\n" +
+	"\robligation_id\x18\b \x01(\tR\fobligationId\"\xdd\x01\n" +
 	"\fExplainedHop\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x14\n" +
 	"\x05payer\x18\x02 \x01(\tR\x05payer\x12\x14\n" +
@@ -972,7 +1099,7 @@ func file_cervane_v1_finder_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_finder_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cervane_v1_finder_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_cervane_v1_finder_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cervane_v1_finder_proto_goTypes = []any{
 	(OpenCause)(0),                  // 0: cervane.v1.OpenCause
 	(*GetFinderStatusRequest)(nil),  // 1: cervane.v1.GetFinderStatusRequest
@@ -980,27 +1107,30 @@ var file_cervane_v1_finder_proto_goTypes = []any{
 	(*FinderLedgerStatus)(nil),      // 3: cervane.v1.FinderLedgerStatus
 	(*FinderExplainRequest)(nil),    // 4: cervane.v1.FinderExplainRequest
 	(*ObligationExplanation)(nil),   // 5: cervane.v1.ObligationExplanation
-	(*ExplainedHop)(nil),            // 6: cervane.v1.ExplainedHop
-	(*GetFundingAdviceRequest)(nil), // 7: cervane.v1.GetFundingAdviceRequest
-	(*FundingAdvice)(nil),           // 8: cervane.v1.FundingAdvice
-	(*FundingOption)(nil),           // 9: cervane.v1.FundingOption
+	(*CycleBlocker)(nil),            // 6: cervane.v1.CycleBlocker
+	(*ExplainedHop)(nil),            // 7: cervane.v1.ExplainedHop
+	(*GetFundingAdviceRequest)(nil), // 8: cervane.v1.GetFundingAdviceRequest
+	(*FundingAdvice)(nil),           // 9: cervane.v1.FundingAdvice
+	(*FundingOption)(nil),           // 10: cervane.v1.FundingOption
 }
 var file_cervane_v1_finder_proto_depIdxs = []int32{
-	3, // 0: cervane.v1.FinderStatus.ledgers:type_name -> cervane.v1.FinderLedgerStatus
-	0, // 1: cervane.v1.ObligationExplanation.cause:type_name -> cervane.v1.OpenCause
-	6, // 2: cervane.v1.ObligationExplanation.cycle:type_name -> cervane.v1.ExplainedHop
-	9, // 3: cervane.v1.FundingAdvice.options:type_name -> cervane.v1.FundingOption
-	1, // 4: cervane.v1.FinderService.GetStatus:input_type -> cervane.v1.GetFinderStatusRequest
-	4, // 5: cervane.v1.FinderService.ExplainObligation:input_type -> cervane.v1.FinderExplainRequest
-	7, // 6: cervane.v1.FinderService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
-	2, // 7: cervane.v1.FinderService.GetStatus:output_type -> cervane.v1.FinderStatus
-	5, // 8: cervane.v1.FinderService.ExplainObligation:output_type -> cervane.v1.ObligationExplanation
-	8, // 9: cervane.v1.FinderService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3,  // 0: cervane.v1.FinderStatus.ledgers:type_name -> cervane.v1.FinderLedgerStatus
+	0,  // 1: cervane.v1.ObligationExplanation.cause:type_name -> cervane.v1.OpenCause
+	7,  // 2: cervane.v1.ObligationExplanation.cycle:type_name -> cervane.v1.ExplainedHop
+	6,  // 3: cervane.v1.ObligationExplanation.blockers:type_name -> cervane.v1.CycleBlocker
+	0,  // 4: cervane.v1.CycleBlocker.cause:type_name -> cervane.v1.OpenCause
+	10, // 5: cervane.v1.FundingAdvice.options:type_name -> cervane.v1.FundingOption
+	1,  // 6: cervane.v1.FinderService.GetStatus:input_type -> cervane.v1.GetFinderStatusRequest
+	4,  // 7: cervane.v1.FinderService.ExplainObligation:input_type -> cervane.v1.FinderExplainRequest
+	8,  // 8: cervane.v1.FinderService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
+	2,  // 9: cervane.v1.FinderService.GetStatus:output_type -> cervane.v1.FinderStatus
+	5,  // 10: cervane.v1.FinderService.ExplainObligation:output_type -> cervane.v1.ObligationExplanation
+	9,  // 11: cervane.v1.FinderService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
+	9,  // [9:12] is the sub-list for method output_type
+	6,  // [6:9] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_finder_proto_init() }
@@ -1014,7 +1144,7 @@ func file_cervane_v1_finder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_finder_proto_rawDesc), len(file_cervane_v1_finder_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -73,7 +73,8 @@
  */
 
 /** @typedef {{ledger: number, payer: string, payee: string, remainder: string, availableFunds: string}} ExplainedHop */
-/** @typedef {{cause: string, message: string, cycle: ExplainedHop[]}} Explanation */
+/** @typedef {{message: string, ledger: number, debtor: string, obligationId: string}} Blocker */
+/** @typedef {{cause: string, message: string, blockers: Blocker[], cycle: ExplainedHop[]}} Explanation */
 /** @typedef {{options: {ledger: number, deposit: string, cleared: string, estimatedCleared: string}[], truncated: boolean, ageMs: number}} FundingAdvice */
 
 /** @typedef {{ledger: number, payer: string, payee: string, setOff: boolean, allocations: {obligationId: string, amount: string}[]}} Leg */

@@ -33,6 +33,7 @@ func (s *Service) ExplainObligation(
 	}
 	response.Explanation = redactExplanation(access.GetCaller(ctx), explanation)
 	s.describeShortfall(response.Explanation)
+	s.completeBlockers(ctx, response.Explanation.Blockers)
 	if access.GetCaller(ctx).SeesEverything() {
 		s.completeRemainders(ctx, explanation.Cycle)
 	} else if response.Explanation.Shortfall > 0 {

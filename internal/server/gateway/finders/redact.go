@@ -1,6 +1,7 @@
 package finders
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/cervane/cervane/internal/server/access"
@@ -13,19 +14,38 @@ var openCauseMessages = map[pb.OpenCause]string{
 	pb.OpenCause_OPEN_CAUSE_SCHEDULED:          "A cycle is under way. It pays the oldest debts of a pair first.",
 	pb.OpenCause_OPEN_CAUSE_NO_CYCLE:           "No chain of debts in its currency leads back to the debtor.",
 	pb.OpenCause_OPEN_CAUSE_TOO_MANY_HOPS:      "The shortest cycle has too many hops.",
-	pb.OpenCause_OPEN_CAUSE_CHAIN_NOT_DUE:      "Another debt of its cycle is not yet due.",
 	pb.OpenCause_OPEN_CAUSE_LEDGER_PAUSED:      "A ledger of its cycle is paused.",
 	pb.OpenCause_OPEN_CAUSE_LEDGER_UNAVAILABLE: "A ledger of its cycle is unreachable.",
 }
 
 // blockerPredicates complete a sentence whose subject is the blocking participant.
 var blockerPredicates = map[pb.OpenCause]string{
-	pb.OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS: "lacks funds.",
+	pb.OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS: "lacks funds",
 	pb.OpenCause_OPEN_CAUSE_PARTICIPANT_NOT_RESPONDING: "is left out for not locking, " +
-		"or for retracting, earlier cycles.",
-	pb.OpenCause_OPEN_CAUSE_CHAIN_ON_HOLD:         "has put another debt of its cycle on hold.",
-	pb.OpenCause_OPEN_CAUSE_PARTICIPANT_SUSPENDED: "is suspended.",
-	pb.OpenCause_OPEN_CAUSE_ESCROW_CAP:            "has reached its escrow cap.",
+		"or for retracting, earlier cycles",
+	pb.OpenCause_OPEN_CAUSE_CHAIN_ON_HOLD:         "has put another debt of its cycle on hold",
+	pb.OpenCause_OPEN_CAUSE_CHAIN_NOT_DUE:         "owes another debt of its cycle that is not yet due",
+	pb.OpenCause_OPEN_CAUSE_PARTICIPANT_SUSPENDED: "is suspended",
+	pb.OpenCause_OPEN_CAUSE_ESCROW_CAP:            "is limited by its escrow cap",
+}
+
+// redactBlockers keeps the caller's own account and debts, and the states of ledgers.
+func redactBlockers(subject string, blockers []*pb.CycleBlocker) (redacted []*pb.CycleBlocker) {
+	for _, blocker := range blockers {
+		if blocker.Participant == "" || blocker.Debtor == subject || blocker.Creditor == subject {
+			redacted = append(redacted, blocker)
+			continue
+		}
+		visible, party := &pb.CycleBlocker{Cause: blocker.Cause, Ledger: blocker.Ledger}, "Another party"
+		if blocker.Participant == subject {
+			visible.Participant, visible.EscrowCap, party = subject, blocker.EscrowCap, "Your account"
+		}
+		visible.Message = fmt.Sprintf("%s %s on ledger %d.", party, blockerPredicates[blocker.Cause], blocker.Ledger)
+		if !slices.ContainsFunc(redacted, func(other *pb.CycleBlocker) bool { return other.Message == visible.Message }) {
+			redacted = append(redacted, visible)
+		}
+	}
+	return redacted
 }
 
 // redactExplanation keeps what names no third party.
@@ -40,6 +60,7 @@ func redactExplanation(c *access.Caller, explanation *pb.ObligationExplanation) 
 		HopCount:       explanation.HopCount,
 		Remainder:      explanation.Remainder,
 		Creditor:       explanation.Creditor,
+		Blockers:       redactBlockers(c.Claims.Subject, explanation.Blockers),
 	}
 	if explanation.Cause == pb.OpenCause_OPEN_CAUSE_LEDGER_UNAVAILABLE && explanation.HopCount == 0 {
 		// The finder knows no cycle, so its message names only the ledger.
@@ -50,7 +71,7 @@ func redactExplanation(c *access.Caller, explanation *pb.ObligationExplanation) 
 		redacted.BlockingParticipant, blocker = c.Claims.Subject, "Your account"
 	}
 	if predicate, found := blockerPredicates[explanation.Cause]; found {
-		redacted.Message = blocker + " " + predicate
+		redacted.Message = blocker + " " + predicate + "."
 	}
 	isOwnShortfall := func(hop *pb.ExplainedHop) bool { return hop.Payer == c.Claims.Subject && hop.Shortfall > 0 }
 	index := slices.IndexFunc(explanation.Cycle, isOwnShortfall)

@@ -4,6 +4,8 @@ import {callApi, ignoreMissing} from '../api.js';
 import {createBadge, createCard, createElement, createFieldList, createHeading, createMutedText, createNotice, createTable} from '../dom.js';
 import {formatAmount, formatDuration, formatList, formatTime, getEnumName} from '../format.js';
 import {describeRefusalReason} from '../reasons.js';
+import {isParticipant} from '../session.js';
+import {countCashLegs, formatLegTotal} from '../widgets/held-cash.js';
 import {drawPayments, drawTimeline, isDerived, listLegViews} from '../widgets/legs.js';
 import {
   createObligationLink, createObligationTable, createParticipantLink, createStateBadge, formatCycleAmount, getTone,
@@ -62,14 +64,16 @@ function describeSuspension(views) {
 function describeEscrows(cycle, views, releasedText) {
   const lockedLedgers = views.flatMap(({leg, status}) =>
     (leg && !leg.setOff && status?.state === 'LEG_STATE_LOCKED' ? [leg.ledger] : []));
-  const amountText = formatCycleAmount(cycle);
   return [
-    lockedLedgers.length > 0 &&
-      `${amountText} is still in escrow on ${formatList('ledger', [...new Set(lockedLedgers)])}, until its refund.`,
-    cycle.unconfirmedLedgers.length > 0 &&
-      `${amountText} may be in escrow on ${formatList('ledger', cycle.unconfirmedLedgers)}, ` +
-      'which cannot be reached. Any escrow there is refunded when it returns.',
-  ].filter(Boolean).join(' ') || releasedText;
+    ...[...new Set(lockedLedgers)].map((ledger) =>
+      `${formatLegTotal(cycle, ledger, lockedLedgers.filter((other) => other === ledger).length)} ` +
+      `is still in escrow on ledger ${ledger}, until its refund.`),
+    ...cycle.unconfirmedLedgers.map((ledger) => (countCashLegs(cycle, ledger) > 0
+      ? `${formatLegTotal(cycle, ledger, countCashLegs(cycle, ledger))} may be in escrow on ledger ${ledger}, ` +
+        'which cannot be reached. Any escrow there is refunded when it returns.'
+      : `Ledger ${ledger} cannot be reached. It may hold debts for this cycle until it returns, but no cash` +
+        `${isParticipant() ? ' of your legs' : ''}.`)),
+  ].join(' ') || releasedText;
 }
 
 /** @param {Cycle} cycle @param {LegView[]} views */

@@ -16,7 +16,7 @@ const CYCLE_VIEWS = [
   ['newest-first', 'outcomes, newest first'],
   ['in-flight', 'in flight'],
   ['finished', 'outcomes, oldest first'],
-  ['unconfirmed', 'refused, may be in escrow'],
+  ['unconfirmed', 'refused, awaits a ledger'],
 ];
 
 /**

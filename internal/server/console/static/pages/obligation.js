@@ -2,12 +2,13 @@
 
 import {callApi, readListPage} from '../api.js';
 import {
-  createBadge, createCard, createFieldList, createHeading, createIdText, createNotice, createTable,
+  createBadge, createCard, createElement, createFieldList, createHeading, createIdText, createNotice, createTable,
 } from '../dom.js';
 import {formatAmount, formatEnum, formatMoney, formatTime} from '../format.js';
 import {ActionPanel} from '../widgets/actions.js';
 import {
-  createCycleLink, createNotDueBadge, createParticipantLink, createStateBadge, getIncrease, getRemainder, listHolders,
+  createCycleLink, createNotDueBadge, createObligationLink, createParticipantLink, createStateBadge, getIncrease,
+  getRemainder, listHolders,
 } from '../widgets/tables.js';
 
 /** @import {Obligation, ObligationKey, Page} from '../types.js' */
@@ -60,6 +61,9 @@ async function renderExplanation(key) {
   const {explanation} = await callApi('ExplainObligation', key);
   return [explanation && createCard('Why it is still open', null,
     createNotice('info', explanation.message || formatEnum(explanation.cause)),
+    explanation.blockers.length > 0 && createElement('ul', {'aria-label': 'Blockers'},
+      ...explanation.blockers.map(({message, ledger, debtor, obligationId}) => createElement('li', {}, message,
+        ...obligationId ? [' ', createObligationLink(ledger, debtor, obligationId)] : []))),
     explanation.cycle.length > 0 && createTable([
       {title: 'Ledger', getCell: ({ledger}) => ledger},
       {title: 'Payer', getCell: ({payer}) => createParticipantLink(payer)},

@@ -64,7 +64,7 @@ function listProblems({ledgers, shards, finders}) {
     inDoubtCount > 0 && createNotice('bad', `Cycles in doubt: ${formatTotal(shards, (status) => status.inDoubtCount)}. `,
       createLink('attention', {}, 'List them')),
     unconfirmedCount > 0 && createNotice('bad',
-      'Refused cycles that may be in escrow on an unreachable ledger: ',
+      'Refused cycles that await an unreachable ledger: ',
       `${formatTotal(shards, (status) => status.unconfirmedCount)}. `,
       createLink('attention', {}, 'List them')),
     silentNodes.length > 0 && createNotice('warning', `No answer from ${silentNodes.join(', ')}.`),

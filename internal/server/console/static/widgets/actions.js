@@ -149,12 +149,18 @@ export class ActionPanel {
     this.#showNotice('warning', 'The request is discarded. An earlier attempt may still apply, so check this debt.');
   }
 
+  #stopRetries() {
+    this.#retryController?.abort();
+    this.#renderControls();
+  }
+
+  /** Every button is always shown, so that a second click never reaches another one. */
   #createUnfinishedWriteControls() {
-    const write = loadUnfinishedWrite(this.#key);
-    return write && createElement('div', {class: 'row'}, ...this.#retryController
-      ? [createButton('stop', 'Stop retrying', () => this.#retryController?.abort())]
-      : [isRepeatable(write) && createButton('repeat', 'Send it again', () => this.#repeatWrite()),
-        createButton('discard', 'Discard it', () => this.#discardWrite())]);
+    const [write, retries] = [loadUnfinishedWrite(this.#key), this.#retryController];
+    return write && createElement('div', {class: 'row'},
+      createButton('stop', 'Stop retrying', () => this.#stopRetries(), retries?.signal.aborted ?? true),
+      createButton('repeat', 'Send it again', () => this.#repeatWrite(), Boolean(retries) || !isRepeatable(write)),
+      createButton('discard', 'Discard it', () => this.#discardWrite(), Boolean(retries)));
   }
 
   /** @param {HTMLFormElement} form */
@@ -216,8 +222,9 @@ export class ActionPanel {
         createButton('release', 'Release my hold', () => this.#startWrite('HoldObligation', {release: true}),
           isBusy || !isHeld),
         isDebtor && this.#createValueDateForm()),
-      createElement('div', {role: 'status'}, notice && createNotice(notice.tone, notice.text)),
-      this.#createUnfinishedWriteControls());
+      // The notice changes its height, so no control follows it.
+      this.#createUnfinishedWriteControls(),
+      createElement('div', {role: 'status'}, notice && createNotice(notice.tone, notice.text)));
     patchChildren(this.element, createElement('div', {}, card));
     ActionPanel.renderWriteNotices();
   }

@@ -4,6 +4,7 @@ import {createBadge, createIdText, createLink, createNotice, createTable} from '
 import {formatAmount, formatDuration, formatList, formatMoney, formatTime, getEnumName} from '../format.js';
 import {describeRefusalReason} from '../reasons.js';
 import {isParticipant, session} from '../session.js';
+import {describeHeldCash, listAwaitedLedgers} from './held-cash.js';
 
 /** @import {Cycle, ListResponse, Obligation, Responses, Tone} from '../types.js' */
 
@@ -92,19 +93,19 @@ export function getIncrease({amount, cancelled, postedAmount}) {
 }
 
 /** @param {Cycle} cycle */
-function describeCycleReason({awaitedLedgers, unconfirmedLedgers, reason}) {
-  if (unconfirmedLedgers.length > 0) {
-    return `may be in escrow on ${formatList('ledger', unconfirmedLedgers)}`;
-  }
-  return awaitedLedgers.length > 0 ? `awaits ${formatList('ledger', awaitedLedgers)}` : describeRefusalReason(reason);
+function describeCycleReason(cycle) {
+  const ledgers = listAwaitedLedgers(cycle);
+  return ledgers.length > 0 ? `awaits ${formatList('ledger', ledgers)}` : describeRefusalReason(cycle.reason);
 }
 
 /** @param {Responses['ListCycles']} response */
 export function createCycleTable(response) {
+  const hasAwaitedLedgers = response.cycles.some((cycle) => listAwaitedLedgers(cycle).length > 0);
   return createTable([
     {title: 'Submission', getCell: (cycle) => createCycleLink(cycle.submissionId)},
     {title: 'Status', getCell: (cycle) => createStateBadge(cycle.status)},
     {title: 'Reason', getCell: describeCycleReason},
+    ...hasAwaitedLedgers ? [{title: 'Cash that may be held there', isNumeric: true, getCell: describeHeldCash}] : [],
     {title: 'Amount', isNumeric: true, getCell: formatCycleAmount},
     {title: 'Hops', isNumeric: true, getCell: (cycle) => cycle.hopCount},
     {title: 'Submitted', isNumeric: true, getCell: (cycle) => formatTime(cycle.submittedAtMs)},
