@@ -24,6 +24,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // previousBinaryVariable names a build of the previous release. scripts/build-previous-release.sh makes one.
@@ -46,10 +47,11 @@ type upgradeFixture struct {
 
 func TestRollingUpgradeFromThePreviousRelease(t *testing.T) {
 	previousBinary := os.Getenv(previousBinaryVariable)
-	if previousBinary == "" || testing.Short() {
-		t.Skipf("runs only with $%s and without -short", previousBinaryVariable)
+	if previousBinary == "" {
+		t.Skipf("runs only with $%s", previousBinaryVariable)
 	}
 	t.Parallel()
+	longtest.AcquireClusterSlot(t)
 	ctx, currentBinary := t.Context(), requireValue(os.Executable())(t)
 	f := startUpgradeFixture(t, previousBinary)
 	f.requireService("previous-")

@@ -30,9 +30,6 @@ type Fixture struct {
 
 func StartFixture(t *testing.T, overrides ...string) *Fixture {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("the test starts processes")
-	}
 	cluster := clustertest.Start(t, overrides...)
 	return &Fixture{Cluster: cluster, Operator: cluster.NewOperatorClient()}
 }

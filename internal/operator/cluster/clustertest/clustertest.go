@@ -21,6 +21,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/node"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // WaitTimeout is generous, because the tests may share two cores.
@@ -65,6 +66,7 @@ func Start(t testing.TB, overrides ...string) *Cluster {
 // test fails if a node panics or has a data race.
 func StartInDirectory(t testing.TB, directory string, overrides ...string) *Cluster {
 	t.Helper()
+	longtest.AcquireClusterSlot(t)
 	local, err := cluster.Start(t.Context(), cluster.Options{
 		Directory:          directory,
 		Overrides:          slices.Concat(SmallProfile, overrides),
