@@ -168,7 +168,9 @@ func (d *Decoder) decodeRecord() error {
 		}
 	case journal.KindTransfer:
 		var transfer journal.Transfer
-		reader.DecodeTransfer(&transfer)
+		if reader.DecodeTransfer(&transfer); transfer.SetOff {
+			return nil
+		}
 		decoded.kind, decoded.amount, decoded.actor = kindTransfer, -transfer.Amount, d.getActorRole()
 		input.events = append(input.events, decoded)
 		decoded.Pair, decoded.amount = decoded.Reverse(), transfer.Amount

@@ -91,17 +91,25 @@ func getTransferWrite(event *pb.TransferEvent) write {
 	}
 }
 
-func (l *ledgerAudit) observeTransfer(event *pb.TransferEvent) {
-	applied := getTransferWrite(event)
+// observeTransfer takes isByClose=true for a payment of a close, whose request IDs are apart from the payer's.
+func (l *ledgerAudit) observeTransfer(event *pb.TransferEvent, isByClose bool) {
+	applied, cash := getTransferWrite(event), event.Amount
+	if isByClose {
+		applied.actor = closeOperator
+	}
+	if event.SetOff {
+		cash = 0
+		l.addCloseSetOff(event, isByClose)
+	}
 	if event.Amount <= 0 {
 		l.addViolation(checkBalances, "the %s is not positive", applied)
 	}
 	l.applyAccountChange(accountChange{
-		participant: event.Payer, key: hashText(event.Payer), balance: -event.Amount,
+		participant: event.Payer, key: hashText(event.Payer), balance: -cash,
 		reportedBalance: event.PayerBalance,
 	})
 	l.applyAccountChange(accountChange{
-		participant: event.Payee, key: hashText(event.Payee), balance: event.Amount,
+		participant: event.Payee, key: hashText(event.Payee), balance: cash,
 		reportedBalance: event.PayeeBalance,
 	})
 	if event.ObligationId != "" {

@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -18,6 +19,8 @@ const (
 	fieldTransfer   protowire.Number = 3
 	fieldLeg        protowire.Number = 4
 	fieldAccount    protowire.Number = 5
+	// fieldActor precedes them.
+	fieldActor protowire.Number = 7
 )
 
 // decodedEvent is a reusable LedgerEvent. Its strings point into the encoded batch, so a check copies what it keeps.
@@ -31,6 +34,8 @@ type decodedEvent struct {
 	obligation      pb.Obligation
 	transfer        pb.TransferEvent
 	account         pb.Account
+	// actor is decoded only with a transfer.
+	actor pb.Actor
 }
 
 // legEvent is a reusable LegEvent with the fingerprints that its checks need.
@@ -57,10 +62,12 @@ type chunkKeys struct {
 }
 
 func (e *decodedEvent) decodeEvent(encoded []byte, keys *chunkKeys) error {
-	var body []byte
+	var body, actor []byte
 	e.field = 0
 	err := pb.VisitFields(encoded, func(field protowire.Number, value []byte) error {
-		e.field, body = field, value
+		if e.field, body = field, value; field == fieldActor {
+			actor = value
+		}
 		return nil
 	})
 	if err != nil {
@@ -81,8 +88,8 @@ func (e *decodedEvent) decodeEvent(encoded []byte, keys *chunkKeys) error {
 		keys.obligations = append(keys.obligations, getObligationKey(e.obligation.Debtor, e.obligation.Id))
 		keys.writes = append(keys.writes, getObligationWrite(&e.obligationEvent).getFingerprint())
 	case fieldTransfer:
-		e.transfer = pb.TransferEvent{}
-		err = e.transfer.UnmarshalVTUnsafe(body)
+		e.transfer, e.actor = pb.TransferEvent{}, pb.Actor{}
+		err = errors.Join(e.transfer.UnmarshalVTUnsafe(body), e.actor.UnmarshalVTUnsafe(actor))
 		keys.accounts = append(keys.accounts, hashText(e.transfer.Payer), hashText(e.transfer.Payee))
 		keys.writes = append(keys.writes, getTransferWrite(&e.transfer).getFingerprint())
 	case fieldAccount:

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"math/big"
 	"sync"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -40,6 +41,9 @@ type ledgerAudit struct {
 	// paymentKey describes the transfer whose PAID event is next, if hasOpenPayment.
 	paymentKey     fingerprint
 	hasOpenPayment bool
+	// closeSetOffSums has what each participant has received less what it has paid in the set-offs of a close in the
+	// current batch. A sum of 0 is left out.
+	closeSetOffSums map[string]*big.Int
 
 	writes      writeMatcher
 	history     historyDigest
@@ -54,6 +58,7 @@ type ledgerAudit struct {
 func newLedgerAudit(ledger uint32, config *Config, findings *findings, cycles *cycleAudit) *ledgerAudit {
 	l := &ledgerAudit{
 		ledger: ledger, config: config, findings: findings, cycles: cycles, setOffBalances: map[legKey]int{},
+		closeSetOffSums: map[string]*big.Int{},
 	}
 	l.writes.expectsAcknowledgements = !config.Detached
 	if config.HasWindows {
@@ -94,6 +99,7 @@ func (l *ledgerAudit) observeBatch(batch *pb.LedgerEventBatch, events [][]byte) 
 	l.joinQueuedLegs()
 	l.checkSetOffPairs()
 	l.requireNoOpenPayment()
+	l.checkCloseSetOffs()
 	if batch.EscrowTotal != l.escrowTotal && !followsSkippedHistory {
 		l.addViolation(checkBalances, "escrow_total=%d, expected %d", batch.EscrowTotal, l.escrowTotal)
 	}
@@ -123,7 +129,7 @@ func (l *ledgerAudit) observeEvents(events []decodedEvent) {
 		case fieldObligation:
 			l.observeObligation(&event.obligationEvent)
 		case fieldTransfer:
-			l.observeTransfer(&event.transfer)
+			l.observeTransfer(&event.transfer, event.actor.Subject == closeOperator)
 		case fieldLeg:
 			// A transition commits with its batch, whatever time its event states.
 			l.observeLeg(&event.leg, l.timeMS)

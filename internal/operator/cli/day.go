@@ -17,7 +17,7 @@ import (
 // weekdayNames is indexed by CloseSchedule.weekdays less one.
 var weekdayNames = []string{"mon", "tue", "wed", "thu", "fri", "sat", "sun"}
 
-const payDueUsage = "first pay the due debts from their debtors' free funds, oldest first"
+const payDueUsage = "first pay the due debts, oldest first, by set-off and from their debtors' free funds"
 
 var dayTable = messageTable[*pb.BusinessDay]{
 	columns: []tableColumn{{"DATE", 0}, {"PHASE", 0}, {"CUT-OFF", 0}, {"CLOSED BY", 0}, {"PAY DUE", 0}},
@@ -62,11 +62,12 @@ For a date that is already closed with the same --pay-due, the command only prin
 func printClosedDay(s *session, day *pb.BusinessDay) error {
 	return printResult(s.command, day, func(writer io.Writer) {
 		fmt.Fprintf(writer, "Closed %s.\n\n", day.Date)
-		writeCells(writer, "LEDGER", "CURRENCY", "CUT-OFF", "ENTRIES", "PAYMENTS", "PAID", "UNPAID DEBTS", "UNPAID")
+		writeCells(writer, "LEDGER", "CURRENCY", "CUT-OFF", "ENTRIES", "PAYMENTS", "PAID", "BY SET-OFF",
+			"UNPAID DEBTS", "UNPAID")
 		for _, closed := range day.Ledgers {
 			ledger, totals := closed.Ledger, closed.Totals
 			writeCells(writer, ledger, s.getCurrency(ledger), formatTime(closed.CutOffAtMs), totals.EntryCount,
-				totals.PaidCount, s.formatAmount(ledger, totals.PaidAmount),
+				totals.PaidCount, s.formatAmount(ledger, totals.PaidAmount), s.formatAmount(ledger, totals.SetOffAmount),
 				totals.UnpaidCount, s.formatAmount(ledger, totals.UnpaidAmount))
 		}
 	})

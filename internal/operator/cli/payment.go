@@ -53,6 +53,8 @@ func describePayment(payment *pb.ObligationPayment) string {
 	switch {
 	case payment.CycleId != "":
 		return payment.CycleId
+	case payment.SetOff:
+		return "set-off " + payment.RequestId + " by operator " + payment.Operator
 	case payment.Operator != "":
 		return "direct payment " + payment.RequestId + " by operator " + payment.Operator
 	}

@@ -160,6 +160,10 @@ const (
 // Log archive and backups.
 
 // Obligations and the close of day.
+const (
+	// VersionClosePaymentRounds: a ledger computes the payments and set-offs of a close itself, in rounds.
+	VersionClosePaymentRounds = 7
+)
 
 // Submissions and outcomes.
 const (

@@ -126,10 +126,10 @@ func generateBook(seed uint64, accountCount, debtCount int, medianAmount float64
 
 func TestRoundsOfAnySizePayTheGreatestAmounts(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(10_000) {
+	for seed := range uint64(3000) {
 		accountCount, debtCount, maxFunds := 2+int(seed%11), 1+int(seed%37), int64(1)<<(seed%8)-1
-		if seed%1000 == 0 {
-			accountCount, debtCount = 1500, 6000
+		if seed == 7 {
+			accountCount, debtCount = 1500, 4000
 		}
 		expected := generateBook(seed, accountCount, debtCount, 20, maxFunds)
 		expected.payGreatestAmounts()

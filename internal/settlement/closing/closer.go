@@ -155,8 +155,7 @@ func (c *Closer) forEachLedger(day *pb.LedgerDay, limit int, run func(ledger uin
 // advanceLedgers moves every ledger of day to phase. Ledger 1 must have decided the day's parameters.
 func (c *Closer) advanceLedgers(ctx context.Context, day *pb.LedgerDay, phase pb.DayPhase) *pb.Error {
 	return c.forEachLedger(day, int(day.LedgerCount), func(ledger uint32) *pb.Error {
-		_, err := advanceDay(ctx, c.environment, ledger, buildAdvance(day, phase))
-		return err
+		return c.advanceToPhase(ctx, ledger, day, phase)
 	})
 }
 
@@ -177,7 +176,7 @@ func (c *Closer) cutOffLaterLedgers(ctx context.Context, p progress) *pb.Error {
 			if states[index].FindDay(day.Date).GetPhase() >= pb.DayCutOff {
 				continue
 			}
-			if _, err := advanceDay(ctx, c.environment, uint32(index+1), buildAdvance(day, pb.DayCutOff)); err != nil {
+			if err := c.advanceToPhase(ctx, uint32(index+1), day, pb.DayCutOff); err != nil {
 				return err
 			}
 		}
@@ -193,12 +192,15 @@ func (c *Closer) cutOffDay(ctx context.Context, calendar *Calendar, day *pb.Ledg
 	}
 	isCutOff := func(state *pb.DayState) bool { return state.FindDay(day.Date).GetPhase() >= pb.DayCutOff }
 	hasPayments := day.PayDue && !slices.ContainsFunc(calendar.States, isCutOff)
+	if err := calendar.checkPaymentsSupported(day.Date); hasPayments && err != nil {
+		return err
+	}
 	if day, err = c.beginOnLedgers(ctx, day, hasPayments); err != nil {
 		return err
 	}
 	if hasPayments {
 		pay := func(ledger uint32) *pb.Error { return c.payDueDebts(ctx, ledger, day.Date) }
-		if err := c.forEachLedger(day, 2*maxConcurrentLedgers, pay); err != nil {
+		if err := c.forEachLedger(day, int(day.LedgerCount), pay); err != nil {
 			return err
 		}
 	}
@@ -239,7 +241,7 @@ func (c *Closer) cutOffReachableLedgers(ctx context.Context, calendar *Calendar)
 	}
 	err := forEachGroup(c.environment, len(calendar.States), len(calendar.States), func(ledger uint32) (err *pb.Error) {
 		if own := calendar.States[ledger-1].FindDay(latest.Date); own.GetPhase() == pb.DayBegun && !own.IsReapplied {
-			_, err = advanceDay(ctx, c.environment, ledger, buildAdvance(latest, pb.DayCutOff))
+			err = c.advanceToPhase(ctx, ledger, latest, pb.DayCutOff)
 		}
 		return err
 	})

@@ -2,7 +2,7 @@
 //
 // A close has no owner and no state but that of the groups, so any gateway continues it after any failure:
 //
-//  1. Ledger 1 logs the date, and then every ledger does. The due debts are paid, if that was asked for.
+//  1. Ledger 1 logs the date, and then every ledger does. Each pays its due debts, if that was asked for.
 //  2. Each ledger logs its cut-off, and then the shards date new cycles with the next day. If a ledger fails
 //     meanwhile, they do so without it, and it refuses those cycles until it has its cut-off.
 //  3. Once no shard has an undecided cycle of the day, or after a timeout, each ledger is fenced: it refuses new legs
@@ -17,6 +17,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"math"
 	"slices"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -63,6 +64,8 @@ type Calendar struct {
 	completeFromMS int64
 	fromDate       uint32
 	pausedCount    int
+	// minVersion is the lowest version of the ledgers' rules.
+	minVersion uint32
 }
 
 // ReadCalendar needs every ledger, including those that a day covers and environment does not list yet.
@@ -95,10 +98,11 @@ func readPartialCalendar(ctx context.Context, environment Environment, fromDate 
 		results[ledger-1], err = queryDay(ctx, environment, ledger, query)
 		return err
 	})
-	calendar := &Calendar{timeMS: results[0].GetTimeMs(), fromDate: fromDate}
+	calendar := &Calendar{timeMS: results[0].GetTimeMs(), fromDate: fromDate, minVersion: math.MaxUint32}
 	for _, result := range results {
 		calendar.States = append(calendar.States, result.GetDay().GetState())
 		calendar.completeFromMS = max(calendar.completeFromMS, result.GetCompleteFromMs())
+		calendar.minVersion = min(calendar.minVersion, result.GetDay().GetVersion())
 		if result.GetDay().GetIsPaused() {
 			calendar.pausedCount++
 		}
@@ -205,6 +209,9 @@ func BeginClose(ctx context.Context, environment Environment, request *pb.Ledger
 	day := calendar.mergeDay(request.Date)
 	if day.LedgerCount == 0 {
 		if err := calendar.checkNewDate(request.Date); err != nil {
+			return false, err
+		}
+		if err := calendar.checkPaymentsSupported(request.Date); request.PayDue && err != nil {
 			return false, err
 		}
 		command := pb.NewAdvanceCommand(&pb.LedgerDay{

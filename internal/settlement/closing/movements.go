@@ -67,9 +67,9 @@ type dayCollector struct {
 	debtChanges map[obligationKey]debtChange
 	debtsCursor uint64
 	// references has the obligations with any, closed ones and then open ones.
-	references map[obligationKey]debtReferences
-	paidCount  uint64
-	paidAmount money.Total
+	references               map[obligationKey]debtReferences
+	paidCount                uint64
+	paidAmount, setOffAmount money.Total
 	// postedCount is day.PostedCount with the posts that followed the cut-off in its log entry.
 	postedCount uint64
 	// Every record of a later day has a cursor above nextAfterCursor, and a time of at least nextFromMS.
@@ -176,11 +176,18 @@ func (c *dayCollector) collectTransfer(cursor uint64) {
 		payer: transfer.Payer, payee: transfer.Payee, amount: transfer.Amount,
 		payerKind: uint8(kind), payeeKind: uint8(kind),
 	}
+	if transfer.SetOff {
+		paid.payerKind = uint8(pb.EntryKind_ENTRY_KIND_SET_OFF_PAID)
+		paid.payeeKind = uint8(pb.EntryKind_ENTRY_KIND_SET_OFF_RECEIVED)
+	}
 	switch {
 	case cursor > c.day.CutOffCursor:
 		c.addLaterMovement(paid, transfer.ObligationID)
 	case cursor > c.previous.GetCutOffCursor():
 		addMovement(c, paid, transfer.ObligationID, transfer.RequestID)
+		if transfer.SetOff {
+			c.setOffAmount.Add(transfer.Amount)
+		}
 		if actor := c.reader.Actor; transfer.ObligationID == "" && actor.IsOperator() {
 			c.setOperator(actor.Subject)
 		}

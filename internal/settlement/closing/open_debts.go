@@ -18,7 +18,6 @@ type openDebt struct {
 	debtor, creditor          uint32
 	idLength, referenceLength uint16
 	isHeld, hasPayments       bool
-	hasPendingPart            bool
 }
 
 func (d *openDebt) setText(id string, references debtReferences) {
@@ -53,11 +52,7 @@ func (t *debtTable) addName(name string) uint32 {
 }
 
 // readOpenDebts reads, in pages, the debts that a ledger has at the first page and that are still open at their own.
-// getAmount selects each debt and its amount. timeMS is the ledger's time at the debt's page.
-func readOpenDebts(
-	ctx context.Context, environment Environment, ledger uint32,
-	getAmount func(debt *pb.Obligation, timeMS int64) (amount int64, isKept bool),
-) (*debtTable, *pb.Error) {
+func readOpenDebts(ctx context.Context, environment Environment, ledger uint32) (*debtTable, *pb.Error) {
 	statusQuery := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}}
 	status, err := environment.QueryLedger(ctx, ledger, statusQuery)
 	if err != nil {
@@ -77,16 +72,13 @@ func readOpenDebts(
 			return nil, err
 		}
 		for _, source := range page.Obligations {
-			if amount, isKept := getAmount(source, page.TimeMs); isKept {
-				debt := openDebt{
-					sequence: source.Sequence, amount: amount, dueAtMS: source.DueAtMs,
-					debtor: table.addName(source.Debtor), creditor: table.addName(source.Creditor),
-					isHeld: source.HeldByDebtor || source.HeldByCreditor, hasPayments: source.Settled > 0,
-					hasPendingPart: source.Pending > 0,
-				}
-				debt.setText(source.Id, debtReferences{source.Reference, source.CounterpartyId})
-				table.debts = append(table.debts, debt)
+			debt := openDebt{
+				sequence: source.Sequence, amount: source.Amount - source.Settled, dueAtMS: source.DueAtMs,
+				debtor: table.addName(source.Debtor), creditor: table.addName(source.Creditor),
+				isHeld: source.HeldByDebtor || source.HeldByCreditor, hasPayments: source.Settled > 0,
 			}
+			debt.setText(source.Id, debtReferences{source.Reference, source.CounterpartyId})
+			table.debts = append(table.debts, debt)
 		}
 		if query.PageToken = page.NextPageToken; len(query.PageToken) == 0 {
 			return table, nil

@@ -2,7 +2,9 @@ package closing_test
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -23,6 +25,25 @@ func payWithoutLimit(debts []modelDebt, balances []int) {
 					hasPaid = true
 				}
 			}
+			hasPaid = setOffOldestDebts(debts, firm) || hasPaid
+		}
+	}
+}
+
+// setOffOldestDebts reports whether the oldest debts lead from firm back to it. If so, it sets off the smallest.
+func setOffOldestDebts(debts []modelDebt, firm int) bool {
+	var path []int
+	for debtor, amount := firm, math.MaxInt; ; {
+		index := slices.IndexFunc(debts, func(debt modelDebt) bool { return debt.debtor == debtor && debt.amount > 0 })
+		if index < 0 || slices.Contains(path, index) {
+			return false
+		}
+		path, debtor, amount = append(path, index), debts[index].creditor, min(amount, debts[index].amount)
+		if debtor == firm {
+			for _, index := range path {
+				debts[index].amount -= amount
+			}
+			return true
 		}
 	}
 }
@@ -166,7 +187,7 @@ func TestCloseMatchesUnlimitedPassesOnParallelSuppliers(t *testing.T) {
 	}
 }
 
-func TestCutOffMatchesUnlimitedPassesOnDebtsAfterTheLastPlan(t *testing.T) {
+func TestCutOffMatchesUnlimitedPassesOnDebtsAfterTheLastRound(t *testing.T) {
 	for seed := range uint64(20) {
 		f, debts := newFixture(t), generateRandomDebts(rand.New(rand.NewPCG(seed, 0)), 8, 40, 50)
 		var expected []string

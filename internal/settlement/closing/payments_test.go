@@ -4,7 +4,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+
+	"google.golang.org/protobuf/encoding/prototext"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/settlement/archive"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/closing"
@@ -27,7 +33,7 @@ func (e interceptingEnvironment) ExecuteOnLedger(
 	return e.fixture.ExecuteOnLedger(ctx, number, command)
 }
 
-// applyBeforeFirstPayment makes texts the writes on ledger 1 between the close's plan and its first payment.
+// applyBeforeFirstPayment makes texts the writes on ledger 1 that precede the close's first round of payments.
 func (f *fixture) applyBeforeFirstPayment(texts ...string) {
 	intercept := func(number uint32, command *pb.DayCommand) *pb.Error {
 		if number == 1 && command.GetPayDue() != nil {
@@ -97,20 +103,6 @@ func TestCloseOfPastDateLeavesOutLaterValueDates(t *testing.T) {
 	f.requireStatements("0 +100 -1 99", "0 +100 100")
 }
 
-func TestClosePaysDebtorThatHasUsedItsRequestIDs(t *testing.T) {
-	f := newFixture(t)
-	const idCount = 20
-	firstCursor := f.index + 2*idCount
-	for cursor := firstCursor; cursor < firstCursor+idCount; cursor++ {
-		for _, suffix := range []string{"", "-1"} {
-			f.applyText(1, fmt.Sprintf(`configure_account {request_id: "close-1-%d-1-0%s" participant: "alice"}`,
-				cursor, suffix))
-		}
-	}
-	f.closeDayWithPayments(monday)
-	f.requireOpenDebts(1)
-}
-
 func TestCloseSkipsLedgerWithOperatorLease(t *testing.T) {
 	f := newFixture(t)
 	f.applyText(2, `set_paused {request_id: "incident" paused: true lease_ms: 3600000}`)
@@ -154,4 +146,346 @@ func TestCloseSkipsRestoredLedger(t *testing.T) {
 		&machine.Entry{Index: f.index, Version: machine.NewestVersion, TimeMS: f.timeMS, FollowsRestore: true})
 	f.closeDayWithPayments(monday)
 	f.requireStatements("0 +100 -100rent 0", "0 0 unpaid=100")
+}
+
+func formatDeposit(requestID string, firm, amount int) string {
+	return fmt.Sprintf(`transfer {request_id: %q payer: "$issuer" payee: "firm-%d" amount: %d}`, requestID, firm, amount)
+}
+
+func (f *fixture) depositFunds(firm, amount int) {
+	f.applyText(1, formatDeposit(fmt.Sprint("deposit-", f.index), firm, amount))
+}
+
+// postDebt returns the ID of a new debt on ledger 1.
+func (f *fixture) postDebt(debtor, creditor, amount int) string {
+	id := fmt.Sprint("debt-", f.index)
+	f.applyText(1,
+		fmt.Sprintf(`post {debtor: "firm-%d" id: %q creditor: "firm-%d" amount: %d}`, debtor, id, creditor, amount))
+	return id
+}
+
+// checkNoDebtIsFunded fails if the debtor of an open debt on ledger 1 has funds.
+func (f *fixture) checkNoDebtIsFunded() error {
+	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenState{OpenState: &pb.OpenStateQuery{}}}
+	state, _ := f.QueryLedger(f.t.Context(), 1, query)
+	balances := map[string]int64{}
+	for _, account := range state.Accounts {
+		balances[account.Participant] = account.Balance
+	}
+	for _, debt := range state.Obligations {
+		if balance := balances[debt.Debtor]; balance > 0 {
+			return fmt.Errorf("id=%s is unpaid although debtor=%s has balance=%d", debt.Id, debt.Debtor, balance)
+		}
+	}
+	return nil
+}
+
+func TestClosePaysLongChainInReversePostingOrder(t *testing.T) {
+	const debtCount = 200
+	for _, fundedCount := range []int{1, debtCount} {
+		t.Run(fmt.Sprint("fundedCount=", fundedCount), func(t *testing.T) {
+			f := newFixture(t)
+			for firm := debtCount; firm > 0; firm-- {
+				f.postDebt(firm-1, firm, 1000)
+			}
+			for firm := range fundedCount {
+				f.depositFunds(firm, 1000/fundedCount)
+			}
+			f.closeDayWithPayments(monday)
+			require.NoError(t, f.checkNoDebtIsFunded())
+		})
+	}
+}
+
+func TestClosePaysManyDebtsWithCirculatingFunds(t *testing.T) {
+	f := newFixture(t)
+	for firm := range 3 {
+		for range 100 {
+			f.postDebt(firm, (firm+1)%3, 100)
+		}
+		f.postDebt(firm, (firm+1)%3, 10_000)
+	}
+	f.depositFunds(0, 70)
+	f.closeDayWithPayments(monday)
+	require.NoError(t, f.checkNoDebtIsFunded())
+	f.requireOpenDebts(1)
+}
+
+func TestCloseEndsUnderContinuousTraffic(t *testing.T) {
+	f := newFixture(t)
+	f.postDebt(0, 1, 1_000_000_000)
+	intercept := func(uint32, *pb.DayCommand) *pb.Error {
+		f.depositFunds(0, 1)
+		return nil
+	}
+	f.closer = closing.NewCloser(interceptingEnvironment{f, intercept}, "gateway-1")
+	f.closeDayWithPayments(monday)
+	if date := f.closer.GetClosedDate(); date != monday {
+		t.Errorf("closed date = %d, expected %d", date, monday)
+	}
+}
+
+// runBeforeCutOff calls step before the first command for the cut-off of ledger 1.
+func (f *fixture) runBeforeCutOff(step func()) {
+	intercept := func(number uint32, command *pb.DayCommand) *pb.Error {
+		if number == 1 && command.GetAdvance().GetPhase() == pb.DayCutOff && step != nil {
+			step()
+			step = nil
+		}
+		return nil
+	}
+	f.closer = closing.NewCloser(interceptingEnvironment{f, intercept}, "gateway-1")
+}
+
+func TestCloseSpendsDepositJustBeforeCutOff(t *testing.T) {
+	f := newFixture(t)
+	f.postDebt(0, 1, 100)
+	f.runBeforeCutOff(func() { f.depositFunds(0, 100) })
+	f.closeDayWithPayments(monday)
+	require.NoError(t, f.checkNoDebtIsFunded())
+}
+
+func TestCutOffPaysDuringABackupsPause(t *testing.T) {
+	f := newFixture(t)
+	f.applyText(1, holdOldestDebt)
+	f.runBeforeCutOff(func() {
+		f.applyText(1, releaseOldestDebt, `set_paused {request_id: "x" paused: true lease_ms: 60000 for_backup: true}`)
+	})
+	f.closeDayWithPayments(monday)
+	f.requireStatements("0 +100 -100rent 0", "0 +100 100")
+}
+
+func TestCutOffWaitsUntilEveryDebtIsMarkedDue(t *testing.T) {
+	f := newFixture(t)
+	f.postSmallDebts(20_001, monday+1)
+	f.depositFunds(0, 1)
+	f.applyText(1, `day {advance {date: 20823 pay_due: true pays_at_cut_off: true ledger_count: 2}}`)
+	f.timeMS += swap.DayMS
+	cutOff := pb.NewAdvanceCommand(&pb.LedgerDay{Date: monday + 1, Phase: pb.DayCutOff, PayDue: true, LedgerCount: 2})
+	f.applyCommand(2, cutOff)
+	f.applyCommand(1, cutOff)
+	if phase := f.readCalendar().States[0].GetLastDay().Phase; phase != pb.DayBegun {
+		t.Errorf("phase=%s, expected %s", phase, pb.DayBegun)
+	}
+	f.advanceCloses()
+	require.NoError(t, f.checkNoDebtIsFunded())
+	if date := f.closer.GetClosedDate(); date != monday+1 {
+		t.Errorf("closed date=%d, expected %d", date, monday+1)
+	}
+}
+
+func TestPaymentAtTheCutOffIsInItsStatement(t *testing.T) {
+	f := newFixture(t)
+	f.applyText(1, holdOldestDebt)
+	f.runBeforeCutOff(func() {
+		f.applyText(1, releaseOldestDebt)
+		f.restartLedger(1)
+	})
+	f.closeDayWithPayments(monday)
+	f.requireStatements("0 +100 -100rent 0", "0 +100 100")
+}
+
+func TestCutOffPaysNoExcludedDebt(t *testing.T) {
+	for _, exclusion := range []string{
+		`hold_obligation {request_id: "x" debtor: "alice" id: "debt" party: "bob" held: true}`,
+		`amend {request_id: "x" debtor: "alice" id: "debt" value_date: 20822}`,
+		`configure_account {request_id: "x" participant: "alice" suspended: true}`,
+		`configure_account {request_id: "x" participant: "alice" self_locking: true}`,
+		`configure_account {request_id: "x" participant: "bob" suspended: true}`,
+		`set_paused {request_id: "x" paused: true}`,
+		`set_paused {request_id: "x" paused: true lease_ms: 60000}`,
+		`day {advance {date: 20821 phase: DAY_PHASE_CUT_OFF pay_due: true ledger_count: 2 is_reapplied: true}}`,
+	} {
+		t.Run(exclusion, func(t *testing.T) {
+			f := newFixture(t)
+			f.applyText(1, holdOldestDebt)
+			f.runBeforeCutOff(func() { f.applyText(1, releaseOldestDebt, exclusion) })
+			f.closeDayWithPayments(monday - 1)
+			f.requireOpenDebts(1, "debt=100")
+		})
+	}
+}
+
+// Ledger 2 may have accepted cycles of the next day, whose funds must pay nothing in this one.
+func TestLedgerThatBeginsAfterAnotherCutOffPaysNothing(t *testing.T) {
+	f := newFixture(t)
+	f.applyText(1, `day {advance {date: 20822 phase: DAY_PHASE_CUT_OFF pay_due: true ledger_count: 2}}`)
+	f.advanceCloses()
+	f.requireOpenDebts(2, "debt=100")
+}
+
+func TestVersion5PaysOnlyListedDebts(t *testing.T) {
+	f := newFixtureWithVersion(t, 5)
+	f.applyText(1, postNewerDebt, `amend {request_id: "postpone" debtor: "alice" id: "debt" value_date: 20900}`,
+		`day {advance {date: 20822 pay_due: true pays_at_cut_off: true ledger_count: 2}}`,
+		`amend {request_id: "advance" debtor: "alice" id: "debt" value_date: 20822}`,
+		`day {pay_due {date: 20822 debts {debtor: "alice" obligation_id: "newer"}}}`,
+		`transfer {request_id: "late" payer: "$issuer" payee: "alice" amount: 100}`,
+		`day {advance {date: 20822 phase: DAY_PHASE_CUT_OFF}}`)
+	f.requireOpenDebts(1, "debt=100")
+}
+
+func TestCutOffPaysEveryFundedDebt(t *testing.T) {
+	t.Run("several rounds", func(t *testing.T) {
+		f := newFixture(t)
+		f.postSmallDebts(45_000, 0)
+		f.runBeforeCutOff(func() { f.depositFunds(0, 45_000) })
+		f.closeDayWithPayments(monday)
+		require.NoError(t, f.checkNoDebtIsFunded())
+	})
+	t.Run("deposit later in the cut-off's entry", func(t *testing.T) {
+		f, request := newFixture(t), &pb.LedgerRequest{}
+		f.postDebt(0, 1, 100)
+		text := `commands {day {advance {date: 20822 phase: DAY_PHASE_CUT_OFF}}} commands {%s}`
+		require.NoError(t, prototext.Unmarshal(fmt.Appendf(nil, text, formatDeposit("late", 0, 100)), request))
+		f.runBeforeCutOff(func() { f.applyPayload(1, machine.RoleGateway, pb.Encode(request)) })
+		f.closeDayWithPayments(monday)
+		require.NoError(t, f.checkNoDebtIsFunded())
+	})
+}
+
+const (
+	holdOldestDebt    = `hold_obligation {request_id: "hold" debtor: "alice" id: "debt" party: "alice" held: true}`
+	releaseOldestDebt = `hold_obligation {request_id: "release" debtor: "alice" id: "debt" party: "alice"}`
+	postNewerDebt     = `post {debtor: "alice" id: "newer" creditor: "carol" amount: 100}`
+)
+
+func TestClosePaysOlderDebtThatIsReleasedAfterItBegins(t *testing.T) {
+	for name, commands := range map[string][2]string{
+		"hold": {holdOldestDebt, releaseOldestDebt},
+		"suspended creditor": {
+			`configure_account {request_id: "suspend" participant: "bob" suspended: true}`,
+			`configure_account {request_id: "resume" participant: "bob" suspended: false}`,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.applyText(1, postNewerDebt, commands[0])
+			f.applyBeforeFirstPayment(commands[1])
+			f.closeDayWithPayments(monday)
+			f.requireOpenDebts(1, "newer=100")
+		})
+		t.Run(name+" without a release", func(t *testing.T) {
+			f := newFixture(t)
+			f.applyText(1, postNewerDebt, commands[0])
+			f.closeDayWithPayments(monday)
+			f.requireOpenDebts(1, "debt=100")
+		})
+	}
+}
+
+// postSmallDebts posts debtCount debts of 1 from firm-0 to firm-1 in one entry of ledger 1.
+func (f *fixture) postSmallDebts(debtCount int, valueDate uint32) {
+	request := &pb.LedgerRequest{}
+	for index := range debtCount {
+		request.Commands = append(request.Commands, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: &pb.PostCommand{
+			Debtor: "firm-0", Id: fmt.Sprint("small-", index), Creditor: "firm-1", Amount: 1, ValueDate: valueDate,
+		}}})
+	}
+	f.applyPayload(1, machine.RoleGateway, pb.Encode(request))
+}
+
+func TestClosePaysOlderDebtWhoseValueDateIsAdvancedAfterItBegins(t *testing.T) {
+	f := newFixture(t)
+	f.applyText(1, postNewerDebt, `amend {request_id: "postpone" debtor: "alice" id: "debt" value_date: 20900}`)
+	f.applyBeforeFirstPayment(`amend {request_id: "advance" debtor: "alice" id: "debt" value_date: 20822}`)
+	f.closeDayWithPayments(monday)
+	f.requireOpenDebts(1, "newer=100")
+}
+
+func TestClosePaysMoreReleasedDebtsThanOneRoundHolds(t *testing.T) {
+	const debtCount = 22_001
+	f := newFixture(t)
+	f.postSmallDebts(debtCount, 0)
+	newerID := f.postDebt(0, 2, debtCount)
+	f.depositFunds(0, debtCount+1)
+	f.applyText(1, `configure_account {request_id: "suspend" participant: "firm-1" suspended: true}`)
+	f.applyBeforeFirstPayment(`configure_account {request_id: "resume" participant: "firm-1" suspended: false}`)
+	f.closeDayWithPayments(monday)
+	f.requireOpenDebts(1, fmt.Sprint(newerID, "=", debtCount-1))
+}
+
+func TestPaymentWaitsUntilEveryOlderDebtIsMarkedDue(t *testing.T) {
+	f := newFixture(t)
+	f.postSmallDebts(20_001, monday+1)
+	f.depositFunds(0, 20_001)
+	f.applyText(1, postNewerDebt, `amend {request_id: "postpone" debtor: "alice" id: "debt" value_date: 20824}`,
+		`day {advance {date: 20824 pay_due: true ledger_count: 2}}`)
+	f.timeMS += 2 * swap.DayMS
+	f.applyText(1, `day {pay_due {date: 20824}}`)
+	f.advanceCloses()
+	f.requireOpenDebts(1, "newer=100")
+}
+
+func TestClosePaysOlderDebtWhoseReservationEndsBeforeTheCutOff(t *testing.T) {
+	for _, pendingAmount := range []int64{40, 100} {
+		t.Run(fmt.Sprint("pendingAmount=", pendingAmount), func(t *testing.T) {
+			f := newFixture(t)
+			f.applyText(1, postNewerDebt, `transfer {request_id: "extra" payer: "$issuer" payee: "alice" amount: 1}`)
+			reserve := buildReserve(1, "cycle", monday, pendingAmount)
+			reserve.Lock = false
+			f.applySwapCommand(1, reserve)
+			f.runBeforeCutOff(func() { f.timeMS = reserve.Terms.LeaseUntilMS + 1 })
+			f.closeDayWithPayments(monday)
+			f.requireOpenDebts(1, "newer=99")
+		})
+	}
+}
+
+func TestCloseSetsOffCycleWithAnyFunds(t *testing.T) {
+	const firmCount, amount = 9, 10_000
+	for _, funds := range []int{0, 1, amount} {
+		f := newFixture(t)
+		for firm := range firmCount {
+			f.postDebt(firm, (firm+1)%firmCount, amount)
+		}
+		if funds > 0 {
+			f.depositFunds(0, funds)
+		}
+		f.closeDayWithPayments(monday)
+		f.requireOpenDebts(1)
+		f.requireStatements("0 +100 -100rent 0", "0 +100 100")
+		totals := f.readCalendar().ListDays()[0].Ledgers[0].Totals
+		if totals.PaidCount != firmCount+1 || totals.SetOffAmount != firmCount*amount {
+			t.Errorf("funds=%d: totals={%v}, expected alice's payment and %d set-offs", funds, totals, firmCount)
+		}
+	}
+}
+
+func TestStatementHasSetOffOfTheClose(t *testing.T) {
+	f := newFixture(t)
+	f.applyText(1, `post {debtor: "bob" id: "back" creditor: "alice" amount: 30}`)
+	f.closeDayWithPayments(monday)
+	var actual []string
+	for part, err := range archive.Source(f.readArchive).IterateStatements(t.Context(), []string{"2027-01-04"}, "alice") {
+		require.NoError(t, err)
+		for _, entry := range part.Entries {
+			actual = append(actual, fmt.Sprintf("%s %d %d %s", entry.Kind, entry.BalanceChange, entry.Balance, entry.Operator))
+		}
+	}
+	expected := []string{
+		"ENTRY_KIND_DEPOSIT 100 100 ", "ENTRY_KIND_SET_OFF_PAID -30 70 $close", "ENTRY_KIND_SET_OFF_RECEIVED 30 100 $close",
+		"ENTRY_KIND_PAYMENT -70 30 $close", "ENTRY_KIND_PAYMENT 100 100 $close",
+	}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("entries=%q, expected %q", actual, expected)
+	}
+}
+
+func TestCloseWithPaymentsWaitsForTheEndOfAnUpgrade(t *testing.T) {
+	f := newFixtureWithVersion(t, machine.PreviousVersion)
+	_, err := closing.BeginClose(t.Context(), f, &pb.LedgerDay{Date: monday, PayDue: true})
+	if !strings.Contains(err.GetMessage(), "finish-upgrade") || len(f.readCalendar().ListDays()) > 0 {
+		t.Fatalf("BeginClose returned %v, expected a refusal that names finish-upgrade", err)
+	}
+	// A gateway of the previous release begins the close, and stops.
+	f.applyText(1, `day {advance {date: 20822 pay_due: true pays_at_cut_off: true ledger_count: 2}}`)
+	if _, err := f.closer.AdvanceCloses(t.Context()); !strings.Contains(err.GetMessage(), "finish-upgrade") {
+		t.Fatalf("AdvanceCloses returned %v, expected an error that names finish-upgrade", err)
+	}
+	f.version = machine.NewestVersion
+	f.applyText(1, `day {advance {}}`)
+	f.applyText(2, `day {advance {}}`)
+	f.advanceCloses()
+	f.requireStatements("0 +100 -100rent 0", "0 +100 100")
 }

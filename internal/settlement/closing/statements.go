@@ -25,9 +25,7 @@ const leaseRenewalLeadMS = 10_000
 // The debts and the accounts are read in pages while the ledger runs, so the journal brings each to the same cursor.
 func (c *Closer) writeStatements(ctx context.Context, ledger uint32, day, previous *pb.LedgerDay) *pb.Error {
 	reader := &leasingEnvironment{Environment: c.environment, holder: c.name, day: day}
-	table, err := readOpenDebts(ctx, reader, ledger, func(debt *pb.Obligation, _ int64) (int64, bool) {
-		return debt.Amount - debt.Settled, true
-	})
+	table, err := readOpenDebts(ctx, reader, ledger)
 	if err != nil {
 		return err
 	}
@@ -144,7 +142,7 @@ func (c *dayCollector) buildTotals(unpaid []openDebt) *pb.DayTotals {
 	}
 	return &pb.DayTotals{
 		EntryCount: 2 * uint64(len(c.movements)), PaidCount: c.paidCount,
-		PaidAmount:  c.paidAmount.GetCapped(math.MaxInt64),
+		PaidAmount: c.paidAmount.GetCapped(math.MaxInt64), SetOffAmount: c.setOffAmount.GetCapped(math.MaxInt64),
 		UnpaidCount: uint64(len(unpaid)), UnpaidAmount: unpaidAmount.GetCapped(math.MaxInt64),
 	}
 }

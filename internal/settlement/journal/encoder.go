@@ -135,7 +135,11 @@ func (e *Encoder) AddTransfer(transfer *Transfer) {
 	buffer, start := e.startRecord(KindTransfer)
 	buffer = appendString(appendUint(appendUint(buffer, transfer.Payer), transfer.Payee), transfer.RequestID)
 	buffer = appendUint(appendUint(appendUint(buffer, transfer.Amount), transfer.PayerBalance), transfer.PayeeBalance)
-	e.buffer = finishSized(appendString(buffer, transfer.ObligationID), start)
+	buffer = appendString(buffer, transfer.ObligationID)
+	if transfer.SetOff {
+		buffer = append(buffer, 1)
+	}
+	e.buffer = finishSized(buffer, start)
 }
 
 // AddObligation adds a record of KindObligation.

@@ -33,7 +33,7 @@ func (v *View) ListPayments(
 				nextCursor = max(nextCursor, o.PreviousPaymentCursor)
 			}
 			if paid > 0 {
-				payments = append(payments, v.renderer.buildPayment(&reader, o, paid, transfer.RequestID))
+				payments = append(payments, v.renderer.buildPayment(&reader, o, paid, &transfer))
 			}
 		}
 		for reader.Reset(batch); reader.ReadRecord(); {
@@ -51,10 +51,11 @@ func (v *View) ListPayments(
 	return payments, cursor, nil
 }
 
-func (r *Renderer) buildPayment(reader *Reader, o *Obligation, paid int64, requestID string) *pb.ObligationPayment {
+func (r *Renderer) buildPayment(reader *Reader, o *Obligation, paid int64, transfer *Transfer) *pb.ObligationPayment {
 	payment := &pb.ObligationPayment{TimeMs: reader.TimeMS, Amount: paid, Unsettled: o.Amount - o.Settled}
 	if reader.Kind != KindLeg {
-		payment.RequestId, payment.Operator = strings.Clone(requestID), strings.Clone(r.change.Operator)
+		payment.RequestId, payment.Operator = strings.Clone(transfer.RequestID), strings.Clone(r.change.Operator)
+		payment.SetOff = transfer.SetOff
 		return payment
 	}
 	hashlock := sha256.Sum256(r.leg.Secret[:])

@@ -146,6 +146,7 @@ func (r *Reader) DecodeTransfer(transfer *Transfer) {
 		PayeeBalance: d.ReadInt(),
 		ObligationID: d.ReadString(),
 	}
+	transfer.SetOff = d.HasMore() && d.ReadUint8() != 0
 }
 
 // DecodeObligation overwrites change with a record of KindObligation.

@@ -137,6 +137,8 @@ type Transfer struct {
 	Payer, Payee                       uint32
 	RequestID, ObligationID            string
 	Amount, PayerBalance, PayeeBalance int64
+	// SetOff is stored as a last byte, and only if it is true.
+	SetOff bool
 }
 
 // Account is the state of an account. pb.Account and pb.LockRecord document the fields.

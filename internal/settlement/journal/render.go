@@ -161,7 +161,8 @@ func (r *Renderer) appendTransferEvent(buffer []byte, reader *Reader) []byte {
 	buffer = appendIntField(buffer, 4, transfer.Amount)                    // amount
 	buffer = appendIntField(buffer, 5, transfer.PayerBalance)              // payer_balance
 	buffer = appendIntField(buffer, 6, transfer.PayeeBalance)              // payee_balance
-	return appendStringField(buffer, 7, transfer.ObligationID)             // obligation_id
+	buffer = appendStringField(buffer, 7, transfer.ObligationID)           // obligation_id
+	return appendBoolField(buffer, 9, transfer.SetOff)                     // set_off
 }
 
 func (r *Renderer) appendAccount(buffer []byte, reader *Reader) []byte {

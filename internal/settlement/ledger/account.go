@@ -42,6 +42,9 @@ func (l *Ledger) changeFunds(number int32, change fundsChange) *account {
 	if target.hasQueue {
 		l.scheduleRecheck(number)
 	}
+	if l.payments != nil {
+		l.payments.pending.AddAccount(number)
+	}
 	return target
 }
 
@@ -51,6 +54,8 @@ type transfer struct {
 	requestID, obligationID string
 	payer, payee            int32
 	amount                  int64
+	// isSetOff is true if no funds move.
+	isSetOff bool
 }
 
 func (l *Ledger) moveFunds(source transfer) {
@@ -123,7 +128,9 @@ func (l *Ledger) configureAccount(command *pb.ConfigureAccountCommand, isInherit
 		return rejection
 	}
 	target := l.getAccount(number)
+	wasSuspended := target.suspended
 	target.changeControls(command)
+	l.noteChangedControls(number, target.suspended != wasSuspended)
 	target.isUnresponsive = false
 	isResumed := command.Suspended != nil && !*command.Suspended
 	if isResumed {

@@ -25,7 +25,10 @@ func (l *Ledger) applyDayCommand(command *pb.LedgerCommand) *pb.LedgerResult {
 	case *pb.DayCommand_Advance:
 		return l.advanceDay(kind.Advance, command.GetDay().StoresAction)
 	case *pb.DayCommand_PayDue:
-		return l.payDueObligations(kind.PayDue)
+		if l.version < machine.VersionClosePaymentRounds {
+			return l.payListedDebts(kind.PayDue)
+		}
+		return l.requestPaymentRound(kind.PayDue.GetDate())
 	case *pb.DayCommand_StoreBlocks:
 		return l.storeBlocks(kind.StoreBlocks)
 	case *pb.DayCommand_Seal:
@@ -92,12 +95,30 @@ func (l *Ledger) advanceDay(command *pb.LedgerDay, storesAction bool) *pb.Ledger
 	if previousPhase < pb.DayCutOff && day.PayDue && l.version >= machine.VersionCloseDebtQueue {
 		day.PaysAtCutOff = day.PaysAtCutOff || command.PaysAtCutOff
 		// A repeated cut-off follows the repetition of its payments.
-		if day.PaysAtCutOff && command.Phase >= pb.DayCutOff && !command.IsReapplied {
+		switch {
+		case !day.PaysAtCutOff || command.Phase < pb.DayCutOff || command.IsReapplied:
+		case l.version >= machine.VersionClosePaymentRounds:
+			l.round = roundRequest{date: day.Date, cutOff: command}
+			command = proto.CloneOf(command)
+			command.Phase = pb.DayBegun
+		default:
 			if rejection := l.payBeforeCutOff(day.Date); rejection != nil {
 				return rejection
 			}
 		}
 	}
+	l.moveDayToPhase(day, command)
+	if command.LeaseHolder != "" && day.Phase == pb.DayFenced &&
+		(day.LeaseHolder == command.LeaseHolder || day.LeaseUntilMs <= l.timeMS) {
+		day.LeaseHolder, day.LeaseUntilMs = command.LeaseHolder, l.timeMS+dayLeaseMS
+	}
+	result := &pb.DayResult{Day: day, RefusesLaterLegs: l.version >= machine.VersionLaterLegRefusal}
+	return &pb.LedgerResult{Duplicate: day.Phase == previousPhase, Day: result}
+}
+
+// moveDayToPhase takes a result of replaceDay. It never lowers the phase.
+func (l *Ledger) moveDayToPhase(day, command *pb.LedgerDay) {
+	previousPhase := day.Phase
 	if previousPhase < pb.DayFenced {
 		day.LedgerCount = max(day.LedgerCount, command.LedgerCount)
 		day.CompleteFromMs = max(day.CompleteFromMs, command.CompleteFromMs)
@@ -118,12 +139,6 @@ func (l *Ledger) advanceDay(command *pb.LedgerDay, storesAction bool) *pb.Ledger
 	if day.Phase >= pb.DayFenced {
 		l.fenceDay(day.Date)
 	}
-	if command.LeaseHolder != "" && day.Phase == pb.DayFenced &&
-		(day.LeaseHolder == command.LeaseHolder || day.LeaseUntilMs <= l.timeMS) {
-		day.LeaseHolder, day.LeaseUntilMs = command.LeaseHolder, l.timeMS+dayLeaseMS
-	}
-	result := &pb.DayResult{Day: day, RefusesLaterLegs: l.version >= machine.VersionLaterLegRefusal}
-	return &pb.LedgerResult{Duplicate: day.Phase == previousPhase, Day: result}
 }
 
 func (l *Ledger) addDay(command *pb.LedgerDay, storesAction bool) *pb.LedgerResult {

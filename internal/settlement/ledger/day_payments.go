@@ -2,239 +2,220 @@ package ledger
 
 import (
 	"fmt"
-	"math"
-	"strings"
+	"strconv"
 
 	"github.com/cervane/cervane/internal/base/compact"
-	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/clearing"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+// A close pays the due debts in rounds. A gateway's command requests one, and it runs at the end of that entry, so a
+// cut-off that follows it leaves out no write of the entry. See journal/decisions/close-payments.md.
 const (
-	// maxUnlistedPayments bounds the payments of such debts in one command.
-	maxUnlistedPayments = 10_000
-	// maxCutOffPasses bounds how often a cut-off spends one debtor's funds, which may circulate.
-	maxCutOffPasses = 16
-	// cutOffReadFactor multiplies maxDueReads for a cut-off, which pays only once for each date.
-	cutOffReadFactor = 5
+	// readsPerRoundDebt pairs or obligations are indexed in the time of one payment.
+	readsPerRoundDebt = 16
+	// After each roundsPerIncrease rounds, the limit of a round grows by its initial value. So no rate of new debts
+	// and deposits postpones a cut-off for ever.
+	roundsPerIncrease = 64
+	// A round may also pay as many debts as were posted since the previous one, up to maxRoundPostCount.
+	maxRoundPostCount = 100_000
 )
 
-// maxDueReads bounds the pairs and obligations that one command reads to find such debts, which take about 10 ms.
-// Every command of a plan may read the same ones again. Only tests change it.
-var maxDueReads = 20_000
+// initialRoundDebtCount debts take a round about 100 ms. Only tests change it.
+var initialRoundDebtCount = 20_000
 
-// payDueObligations pays each debt as far as its debtor's free funds reach.
-func (l *Ledger) payDueObligations(command *pb.PayDueCommand) *pb.LedgerResult {
-	// From version 4 on, a restored ledger is skipped like any other that only an operator resumes.
-	if l.paymentsSuspended && l.version < machine.VersionOrderedClosePayments || l.isPausedOnlyByBackup() {
-		return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"ledger=%d is paused by a backup or a restore", l.config.ID)
+// closePayments is the state of the payments of the day that is BEGUN. pb.ClosePayments documents the fields.
+type closePayments struct {
+	// pending lacks the changedDebtors of the partitions' indexes.
+	pending                 clearing.AccountSet
+	date, roundCount        uint32
+	indexedAccountCount     int32
+	lastSequence            uint64
+	hasIndex, hasPaidAllDue bool
+}
+
+// roundRequest is what the commands of the current entry have asked for.
+type roundRequest struct {
+	// date is 0 without a request.
+	date uint32
+	// cutOff is the command that moves the day on if the round leaves nothing to pay, or nil.
+	cutOff *pb.LedgerDay
+}
+
+// isPausedByOperator is true while a close pays nothing on the ledger. A backup's pause only delays the payments.
+func (l *Ledger) isPausedByOperator() bool { return l.paused && !l.isPausedOnlyByBackup() }
+
+// requestPaymentRound executes a pb.PayDueCommand.
+func (l *Ledger) requestPaymentRound(date uint32) *pb.LedgerResult {
+	if l.isPausedOnlyByBackup() {
+		return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "ledger=%d is paused by a backup", l.config.ID)
 	}
 	result := &pb.DayResult{}
-	if day := l.days.FindDay(command.Date); day.GetPhase() != pb.DayBegun || !day.PayDue || l.paused {
-		return &pb.LedgerResult{Day: result}
-	}
-	if l.version >= machine.VersionCloseDebtQueue && l.hasUnmarkedDueObligations() {
-		return l.newUnmarkedDueRejection()
-	}
-	if l.version >= machine.VersionOrderedClosePayments {
-		defer l.setActor(l.actor)
-		l.setActor(wire.NewActor(pb.ActorRole_ACTOR_ROLE_OPERATOR, swap.CloseOperator, ""))
-	}
-	isSkipped, payer := map[string]bool{}, newDuePayer(l, command.Date, maxDueReads)
-	for index, debt := range command.Debts {
-		if isSkipped[debt.Debtor] {
-			continue
+	if day := l.days.FindDay(date); day.GetPhase() == pb.DayBegun && day.PayDue && !l.paused {
+		if l.round.date != date {
+			l.round = roundRequest{date: date}
 		}
-		if l.version >= machine.VersionOrderedClosePayments && index < len(command.PrecedingIds) &&
-			l.findDueObligation(debt.Debtor, command.PrecedingIds[index], command.Date) != nil {
-			isSkipped[debt.Debtor], result.SkippedDebtors = true, append(result.SkippedDebtors, debt.Debtor)
-			continue
-		}
-		target := l.findDueObligation(debt.Debtor, debt.ObligationId, command.Date)
-		if target == nil {
-			continue
-		}
-		if l.version >= machine.VersionCloseDebtQueue && !payer.payOlderDebts(target.debtor, target.sequence) {
-			isSkipped[debt.Debtor], result.SkippedDebtors = true, append(result.SkippedDebtors, debt.Debtor)
-			continue
-		}
-		payer.payDebt(debt.ObligationId, target)
+		result.HasPaymentsLeft = l.payments == nil || l.payments.date != date || !l.payments.hasPaidAllDue
 	}
-	result.PaidCount = uint32(len(payer.payees))
 	return &pb.LedgerResult{Day: result}
 }
 
-// payBeforeCutOff pays the debts that were posted, released or funded after the last plan of the close of date.
-// It returns a rejection if the cut-off must be retried. A backup captures again after a cut-off, so it delays none.
-func (l *Ledger) payBeforeCutOff(date uint32) *pb.LedgerResult {
-	if l.paused && !l.isPausedOnlyByBackup() {
-		return nil
+// finishPaymentRequests runs at the end of each entry, without workers and after removeClosedObligations.
+func (l *Ledger) finishPaymentRequests() {
+	request := l.round
+	l.round = roundRequest{}
+	l.dropEndedPayments()
+	if request.date == 0 || l.days.FindDay(request.date).Phase != pb.DayBegun {
+		return
 	}
-	if l.hasUnmarkedDueObligations() {
-		return l.newUnmarkedDueRejection()
+	if isFinished := l.isPausedByOperator() || l.runPaymentRound(request.date); isFinished && request.cutOff != nil {
+		l.moveDayToPhase(l.replaceDay(request.date), request.cutOff)
+		l.dropEndedPayments()
 	}
-	defer l.setActor(l.actor)
+}
+
+func (l *Ledger) dropEndedPayments() {
+	if l.payments != nil && l.days.FindDay(l.payments.date).GetPhase() != pb.DayBegun {
+		l.payments = nil
+		l.debts.setDueIndex(false)
+	}
+}
+
+// runPaymentRound reports whether it has left nothing that the close of date can pay.
+func (l *Ledger) runPaymentRound(date uint32) (isFinished bool) {
+	if l.payments == nil {
+		l.payments = &closePayments{date: date, lastSequence: l.debts.lastSequence}
+		l.debts.setDueIndex(true)
+	}
+	state, book := l.payments, newCloseBook(l, date)
+	maxDebtCount := initialRoundDebtCount*(1+int(state.roundCount/roundsPerIncrease)) +
+		min(int(l.debts.lastSequence-state.lastSequence), maxRoundPostCount)
+	state.roundCount, state.lastSequence = state.roundCount+1, l.debts.lastSequence
+	// A debt that lacks its mark, or its entry in the index, may be its debtor's oldest.
+	if l.hasUnmarkedDueObligations() || !l.indexDueDebts(book, maxDebtCount*readsPerRoundDebt) {
+		return false
+	}
+	l.debts.takeChangedDebtors(&state.pending)
+	payments := clearing.ComputeRound(book, &state.pending, maxDebtCount)
+	// The round has accounted for the changes that its payments make.
+	pending := state.pending.CloneTrimmed()
+	l.applyClosePayments(payments)
+	l.debts.takeChangedDebtors(&state.pending)
+	state.pending, isFinished = pending, pending.IsEmpty()
+	state.hasPaidAllDue = state.hasPaidAllDue || isFinished
+	l.finishStep()
+	l.removeClosedObligations()
+	return isFinished
+}
+
+// indexDueDebts indexes debtors until it has read maxReadCount records, and reports whether all have been indexed.
+func (l *Ledger) indexDueDebts(book *closeBook, maxReadCount int) bool {
+	state := l.payments
+	for readCount := 0; !state.hasIndex && readCount < maxReadCount; readCount++ {
+		debtor := state.indexedAccountCount
+		if debtCount := l.getDebts(debtor).buildDueQueue(debtor, book.filter); debtCount > 0 {
+			state.pending.AddAccount(debtor)
+			readCount += debtCount
+		}
+		state.indexedAccountCount++
+		state.hasIndex = int(state.indexedAccountCount) == l.accounts.getCount()
+	}
+	return state.hasIndex
+}
+
+// noteChangedControls follows a change of an account's controls, which decide whether a close pays its debts and claims.
+func (l *Ledger) noteChangedControls(number int32, isSuspensionChanged bool) {
+	if l.payments == nil {
+		return
+	}
+	l.payments.pending.AddAccount(number)
+	for partition := int32(0); isSuspensionChanged && partition < partitionCount; partition++ {
+		l.getDebts(partition).invalidateCreditor(number)
+	}
+}
+
+// applyClosePayments records each payment as a direct one of swap.CloseOperator. Their IDs are not stored, because no
+// client repeats them.
+func (l *Ledger) applyClosePayments(payments []clearing.Payment) {
+	if len(payments) == 0 {
+		return
+	}
 	l.setActor(wire.NewActor(pb.ActorRole_ACTOR_ROLE_OPERATOR, swap.CloseOperator, ""))
-	payer, passCounts := newDuePayer(l, date, cutOffReadFactor*maxDueReads), map[int32]int{}
-	spendFunds := func(debtor int32) {
-		if paidCount := len(payer.payees); passCounts[debtor] < maxCutOffPasses && paidCount < maxUnlistedPayments {
-			if payer.payOlderDebts(debtor, math.MaxUint64); len(payer.payees) > paidCount {
-				passCounts[debtor]++
-			}
-		}
+	defer l.setActor(wire.Actor{})
+	requestIDPrefix := fmt.Sprintf("close-%d-%d-", l.config.ID, l.cursor)
+	for index, payment := range payments {
+		l.applyPayment(obligationRef{l.getDebts(payment.Debt.Debtor), payment.Debt.Index}, directPayment{
+			requestID: requestIDPrefix + strconv.Itoa(index), operator: swap.CloseOperator,
+			amount: payment.Amount, isSetOff: payment.IsSetOff,
+		})
 	}
-	for debtor := range int32(l.accounts.getCount()) {
-		spendFunds(debtor)
-	}
-	for index := 0; index < len(payer.payees); index++ {
-		spendFunds(payer.payees[index])
-	}
-	return nil
 }
 
-func (l *Ledger) newUnmarkedDueRejection() *pb.LedgerResult {
-	return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-		"ledger=%d has yet to mark some obligations as due", l.config.ID)
-}
-
-// hasUnmarkedDueObligations reports whether maxDuePerEntry has left flagNotDue on an obligation that is due.
-func (l *Ledger) hasUnmarkedDueObligations() bool {
-	for number := range int32(partitionCount) {
-		if l.getDebts(number).obligations.findDueTimer(l.timeMS) != nil {
-			return true
-		}
-	}
-	return false
-}
-
-// duePayer makes the payments of one command of the close of date.
-type duePayer struct {
+// closeBook is the clearing.Book of the close of date. It has what a cycle could have taken: nothing that is held,
+// reserved or not yet due, and nothing for a suspended party or a debtor without a mandate.
+type closeBook struct {
 	ledger *Ledger
-	date   uint32
-	// queues has, for each debtor, the oldest remaining nettable obligation of each pair, ordered by sequence.
-	queues map[int32]*timerHeap
-	// payees has the creditor of each payment.
-	payees        []int32
-	unlistedCount int
-	// readCount omits empty pairs, because replicas remove them at different times.
-	readCount, maxReadCount int
+	filter debtFilter
 }
 
-func newDuePayer(l *Ledger, date uint32, maxReadCount int) *duePayer {
-	return &duePayer{ledger: l, date: date, queues: map[int32]*timerHeap{}, maxReadCount: maxReadCount}
+func newCloseBook(l *Ledger, date uint32) *closeBook {
+	return &closeBook{ledger: l, filter: func(candidate obligationRef) bool {
+		source := candidate.getRecord()
+		return !l.accounts.records.Get(source.creditor).suspended &&
+			source.getAttributes(candidate.getText()).ValueDate <= date
+	}}
 }
 
-func (p *duePayer) getFreeFunds(number int32) int64 {
-	source := p.ledger.accounts.records.Get(number)
+func (b *closeBook) GetFreeFunds(number int32) int64 {
+	source := b.ledger.accounts.records.Get(number)
 	return source.balance - source.reserved
 }
 
-// payDebt reports whether it has paid any part of target, a result of findDueObligation for id.
-func (p *duePayer) payDebt(id string, target *obligation) bool {
-	l, amount := p.ledger, min(target.getFreeAmount(), p.getFreeFunds(target.debtor))
-	if amount <= 0 {
-		return false
+func (b *closeBook) FindNextDebt(debtor int32, afterSequence uint64) (clearing.Debt, bool) {
+	if payer := b.ledger.accounts.records.Get(debtor); payer.suspended || payer.selfLocking {
+		return clearing.Debt{}, false
 	}
-	// An ordinary payment has an ID and a stored request, so a restore can repeat it.
-	debtor := l.accounts.getName(target.debtor)
-	payment := &pb.PayObligationCommand{
-		RequestId: l.choosePaymentID(debtor, target), Debtor: debtor, Id: id, Amount: amount, Operator: swap.CloseOperator,
+	debts := b.ledger.getDebts(debtor)
+	index := debts.findNextDue(debtor, afterSequence, b.filter)
+	if index == compact.None {
+		return clearing.Debt{}, false
 	}
-	kind := &pb.LedgerCommand_PayObligation{PayObligation: payment}
-	if l.applyCommand(machine.RoleGateway, &pb.LedgerCommand{Kind: kind}).Error != nil {
-		return false
-	}
-	p.payees = append(p.payees, target.creditor)
-	return true
+	source := debts.obligations.records.Get(index)
+	return clearing.Debt{
+		Debtor: debtor, Creditor: source.creditor, Sequence: source.sequence, Amount: source.getFreeAmount(), Index: index,
+	}, true
 }
 
-// payOlderDebts pays the due debts of debtor with a sequence below endSequence, oldest first. It returns false if it
-// leaves one of them unpaid although debtor has free funds. At maxReadCount it finds none, so the plan's order applies.
-func (p *duePayer) payOlderDebts(debtor int32, endSequence uint64) bool {
-	for l := p.ledger; p.getFreeFunds(debtor) > 0 && p.readCount < p.maxReadCount; {
-		queue := p.getQueue(debtor)
-		if p.readCount >= p.maxReadCount || queue.Len() == 0 || (*queue)[0].sequence >= endSequence {
-			break
-		}
-		oldest := obligationRef{l.getDebts(debtor), (*queue)[0].index}
-		if !l.isPayableInClose(oldest, p.date) {
-			queue.popTimer()
-			p.readCount++
-			pairIndex := oldest.debts.pairs.findIndex(debtor, oldest.getRecord().creditor)
-			oldest.debts.pushNextNettable(queue, oldest.debts.pairs.records.Get(pairIndex), oldest.index)
-			continue
-		}
-		id := strings.Clone(oldest.getRecord().getID(oldest.getText()))
-		if p.unlistedCount == maxUnlistedPayments || !p.payDebt(id, oldest.modifyRecord()) {
-			return false
-		}
-		p.unlistedCount++
-	}
-	return true
-}
-
-// getQueue reads each pair of debtor at its first call. No obligation becomes nettable or is freed during a command.
-// The result is incomplete, and must not be used, once readCount has reached maxReadCount.
-func (p *duePayer) getQueue(debtor int32) *timerHeap {
-	if queue := p.queues[debtor]; queue != nil {
-		return queue
-	}
-	queue, debts := &timerHeap{}, p.ledger.getDebts(debtor)
-	for index := debts.getDebtor(debtor).pairs.getFirst(); index != compact.None && p.readCount < p.maxReadCount; {
-		owner := debts.pairs.records.Get(index)
-		if !owner.isEmpty() {
-			p.readCount++
-		}
-		if p.ledger.canPayInClose(debtor, owner.accounts[sideCreditor]) {
-			debts.pushNextNettable(queue, owner, compact.None)
-		}
-		index = owner.links[sideDebtor].next
-	}
-	p.queues[debtor] = queue
-	return queue
-}
-
-// pushNextNettable adds to queue the result of findNext for the nettable tree of owner and index, if there is one.
-func (d *debtPartition) pushNextNettable(queue *timerHeap, owner *pair, index int32) {
-	if next := d.obligations.findNext(owner.nettableRoot, index); next != compact.None {
-		queue.pushTimer(timer{sequence: d.obligations.records.Get(next).sequence, index: next})
-	}
-}
-
-// findDueObligation returns nil unless the close of date may pay a part of the obligation. It pays what a cycle could
-// have taken: nothing that is held or not yet due, and nothing for a suspended party or a debtor without a mandate.
-func (l *Ledger) findDueObligation(debtorName, id string, date uint32) *obligation {
-	found, target := l.findChangeable(debtorName, id)
-	if target == nil || !l.isPayableInClose(found, date) {
+// encodeClosePayments returns nil unless a close is paying.
+func (l *Ledger) encodeClosePayments() *pb.ClosePayments {
+	state := l.payments
+	if state == nil {
 		return nil
 	}
-	return target
-}
-
-func (l *Ledger) isPayableInClose(debt obligationRef, date uint32) bool {
-	source := debt.getRecord()
-	return source.getNettableAmount() != 0 && l.canPayInClose(source.debtor, source.creditor) &&
-		(l.version < machine.VersionOrderedClosePayments ||
-			swap.IsDueInClose(source.getAttributes(debt.getText()).DueAtMS, date, l.timeMS))
-}
-
-func (l *Ledger) canPayInClose(debtor, creditor int32) bool {
-	payer := l.accounts.records.Get(debtor)
-	return !payer.suspended && !payer.selfLocking && !l.accounts.records.Get(creditor).suspended
-}
-
-// choosePaymentID returns a request ID in the scope of debtor. From version 4 on, it is one that debtor has not used.
-func (l *Ledger) choosePaymentID(debtor string, target *obligation) string {
-	firstID := fmt.Sprintf("close-%d-%d-%d-%d", l.config.ID, l.cursor, target.sequence, target.settled)
-	id := firstID
-	for suffix := 1; l.version >= machine.VersionOrderedClosePayments; suffix++ {
-		if _, isUsed := l.history.GetID(machine.NewIDKey(idRequest, debtor, id)); !isUsed {
-			break
-		}
-		id = fmt.Sprintf("%s-%d", firstID, suffix)
+	pending := state.pending.CloneTrimmed()
+	l.debts.addChangedDebtors(&pending)
+	return &pb.ClosePayments{
+		Date: state.date, RoundCount: state.roundCount, IndexedAccountCount: state.indexedAccountCount,
+		LastSequence: state.lastSequence, HasIndex: state.hasIndex, HasPaidAllDue: state.hasPaidAllDue,
+		PendingAccounts: pending.CloneTrimmed(),
 	}
-	return id
+}
+
+// loadClosePayments follows the loading of every account and obligation. message may be nil.
+func (l *Ledger) loadClosePayments(message *pb.ClosePayments) {
+	if message == nil {
+		return
+	}
+	l.payments = &closePayments{
+		date: message.Date, roundCount: message.RoundCount, indexedAccountCount: message.IndexedAccountCount,
+		lastSequence: message.LastSequence, hasIndex: message.HasIndex, hasPaidAllDue: message.HasPaidAllDue,
+		pending: message.PendingAccounts,
+	}
+	l.debts.setDueIndex(true)
+	book := newCloseBook(l, message.Date)
+	for debtor := range message.IndexedAccountCount {
+		l.getDebts(debtor).buildDueQueue(debtor, book.filter)
+	}
 }

@@ -24,6 +24,8 @@ type debtPartition struct {
 	debtors         compact.Table[debtorRecord]
 	creditors       compact.Table[pairListHead]
 	dischargedCount uint64
+	// due is nil unless due debts are being paid.
+	due *dueIndex
 
 	// output and prefetcher belong to the goroutine that uses the partition.
 	output     *debtOutput
@@ -152,6 +154,9 @@ func (d *debtPartition) storeObligation(
 	nettableBefore := owner.getNettableAmount()
 	owner.pending += uint64(added.pending)
 	t.attachToPair(owner, index)
+	if d.due != nil {
+		d.updateDueIndex(index)
+	}
 	return owner.getNettableAmount() - nettableBefore
 }
 
@@ -165,6 +170,9 @@ func (d *debtPartition) updateObligation(index, pairIndex int32, nettableBefore 
 		remainder := target.getFreeAmount()
 		target.amount -= remainder
 		target.cancelled += remainder
+	}
+	if d.due != nil {
+		d.updateDueIndex(index)
 	}
 	if target.settled < target.amount {
 		t.updatePair(owner, index, nettableBefore)

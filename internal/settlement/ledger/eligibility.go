@@ -100,3 +100,13 @@ func (l *Ledger) markObligationsDue() {
 		l.submitFullBlock()
 	}
 }
+
+// hasUnmarkedDueObligations reports whether maxDuePerEntry has left flagNotDue on an obligation that is due.
+func (l *Ledger) hasUnmarkedDueObligations() bool {
+	for number := range int32(partitionCount) {
+		if l.getDebts(number).obligations.findDueTimer(l.timeMS) != nil {
+			return true
+		}
+	}
+	return false
+}

@@ -75,7 +75,7 @@ func (l *Ledger) emitTransfer(source transfer) {
 	payer, payee := source.payer, source.payee
 	record := &journal.Transfer{
 		Payer: uint32(payer), Payee: uint32(payee), Amount: source.amount,
-		RequestID: source.requestID, ObligationID: source.obligationID,
+		RequestID: source.requestID, ObligationID: source.obligationID, SetOff: source.isSetOff,
 		PayerBalance: l.accounts.records.Get(payer).balance, PayeeBalance: l.accounts.records.Get(payee).balance,
 	}
 	l.records.addCall(func(writer *journal.Writer) { writer.AddTransfer(record) })

@@ -17,3 +17,6 @@ func (l *Ledger) CountDueReads(date uint32) int {
 	}
 	return payer.readCount
 }
+
+// InitialRoundDebtCount is the limit of the first rounds of a close.
+var InitialRoundDebtCount = &initialRoundDebtCount

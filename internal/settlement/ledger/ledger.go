@@ -68,7 +68,9 @@ type Ledger struct {
 	days *pb.DayState
 	// laterChanges has, for each day between its cut-off and its fence, what later days have added to an account.
 	laterChanges map[dayAccount]int64
-	inheritance  inheritance
+	// payments is nil unless the day that is BEGUN has had a round of payments.
+	payments    *closePayments
+	inheritance inheritance
 	// lossAcceptedBeforeMS is that of the latest entry, or swap.UnknownLossTimeMS before the first. It affects only answers.
 	lossAcceptedBeforeMS int64
 
@@ -76,6 +78,7 @@ type Ledger struct {
 	history machine.History
 	// actor is that of the current batch of writes.
 	actor wire.Actor
+	round roundRequest
 	// notify is true while leg transitions are not the answer to a coordinator's command.
 	notify  bool
 	notices []byte
@@ -165,6 +168,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 		l.stopWorkers()
 	}
 	l.removeClosedObligations()
+	l.finishPaymentRequests()
 	if len(l.notices) > 0 {
 		history.Append(machine.StreamNotices, l.notices)
 		l.notices = nil

@@ -21,6 +21,7 @@ import (
 // order, the open obligations in sequence order, and then the submissions and the journal.
 type Loader struct {
 	target, loaded *Ledger
+	closePayments  *pb.ClosePayments
 	lastSequence   uint64
 	// unstored has unstoredCount obligations, by partition, that the ledger still lacks.
 	unstored      [partitionCount][]loadedObligation
@@ -64,7 +65,7 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 		}
 		l.peers[source.Ledger] = peer{watermarkMS: source.WatermarkMs, lossMS: source.LossMs, reveals: reveals}
 	}
-	return &Loader{target: target, loaded: l}, nil
+	return &Loader{target: target, loaded: l, closePayments: header.ClosePayments}, nil
 }
 
 // LoadAccount adds the next account.
@@ -158,6 +159,7 @@ func (d *Loader) FinishLoading() error {
 			func(left, right queuedLeg) int { return cmp.Compare(getSequence(left), getSequence(right)) },
 		)
 	}
+	l.loadClosePayments(d.closePayments)
 	l.debts.resetEntryCounts()
 	*d.target = *l
 	return nil

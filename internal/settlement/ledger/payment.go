@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -34,16 +35,34 @@ func (l *Ledger) payObligation(command *pb.PayObligationCommand) *pb.LedgerResul
 	if rejection := l.checkFreeFunds(target.debtor, command.Debtor, amount); rejection != nil {
 		return rejection
 	}
-	l.moveFunds(transfer{
-		requestID: command.RequestId, obligationID: command.Id, payer: target.debtor,
-		payee: target.creditor, amount: amount,
-	})
-	nettableChange := l.changeObligation(found, func() { target.settled += amount })
-	l.emitObligation(found, obligationChange{
-		action: pb.ObligationAction_OBLIGATION_ACTION_PAID, nettableChange: nettableChange,
-		operator: command.Operator, paid: amount,
-	})
+	l.applyPayment(found, directPayment{requestID: command.RequestId, operator: command.Operator, amount: amount})
 	result := l.reportObligation(found)
 	result.Account = l.describeAccount(target.debtor)
 	return result
+}
+
+// directPayment is a payment of an obligation outside any cycle.
+type directPayment struct {
+	requestID, operator string
+	amount              int64
+	isSetOff            bool
+}
+
+// applyPayment requires that the obligation, and unless isSetOff the debtor's free funds, cover the amount.
+func (l *Ledger) applyPayment(paid obligationRef, payment directPayment) {
+	target := paid.modifyRecord()
+	source := transfer{
+		requestID: payment.requestID, obligationID: strings.Clone(target.getID(paid.getText())),
+		payer: target.debtor, payee: target.creditor, amount: payment.amount, isSetOff: payment.isSetOff,
+	}
+	if payment.isSetOff {
+		l.emitTransfer(source)
+	} else {
+		l.moveFunds(source)
+	}
+	nettableChange := l.changeObligation(paid, func() { target.settled += payment.amount })
+	l.emitObligation(paid, obligationChange{
+		action: pb.ObligationAction_OBLIGATION_ACTION_PAID, nettableChange: nettableChange,
+		operator: payment.operator, paid: payment.amount,
+	})
 }

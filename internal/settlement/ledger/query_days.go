@@ -27,7 +27,7 @@ func (l *Ledger) readDays(query *pb.DayQuery, result *pb.LedgerQueryResult) hist
 		UnrecordedActions: l.days.GetUnrecordedActions(), LastActionBatchId: l.days.GetLastActionBatchId(),
 	}
 	result.Day.IsPaused, result.Day.CanStoreActions = l.paused, l.version >= machine.VersionDayActions
-	result.Day.IsPausedWithoutLease = l.paused && l.resumeAtMS == 0
+	result.Day.IsPausedWithoutLease, result.Day.Version = l.paused && l.resumeAtMS == 0, uint32(l.version)
 	maxLeadMS := l.retention.maxLeadMS
 	return func(history machine.HistoryReader) error {
 		// readJournal finds its first batch in the time index.

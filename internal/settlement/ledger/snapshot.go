@@ -100,6 +100,7 @@ func (l *Ledger) buildSnapshotHeader() *pb.LedgerSnapshotHeader {
 		RetainedFirstTimeoutsMs: l.retention.firstTimeoutsMS,
 		MaxLeadMs:               l.retention.maxLeadMS,
 		Days:                    l.days,
+		ClosePayments:           l.encodeClosePayments(),
 
 		AnnouncedLedgerCount:   l.inheritance.announcedLedgerCount,
 		HasBegunInheritance:    l.inheritance.hasBegun,

@@ -16,7 +16,7 @@ var unstoredFields = []string{
 	// Scratch space of one entry.
 	"Ledger.history", "Ledger.version", "Ledger.notify", "Ledger.notices", "Ledger.changedQueues",
 	"Ledger.touchedSubmissions", "Ledger.chunks", "Ledger.reveals", "Ledger.records", "Ledger.workerState",
-	"Ledger.prefetching", "Ledger.prefetcher", "Ledger.actor",
+	"Ledger.prefetching", "Ledger.prefetcher", "Ledger.actor", "Ledger.round",
 	"Ledger.key", "Ledger.value", "obligationTable.closed", "submission.isChanged", "submission.isTouched",
 	"swapState.isClaimedAtOnce", "Writer.encoder", "Writer.history", "Writer.cursor", "Writer.hasPublicEvent",
 	"Writer.hasSearchIndexes", "Writer.operatorCursor", "Writer.forecast",
@@ -33,7 +33,9 @@ var unstoredFields = []string{
 	"obligation.debtor",
 	// Indexes and sums that Restore rebuilds.
 	"obligation.debtDigest", "debtPartition.pairs", "Ledger.timers", "Ledger.heldSwaps", "Ledger.queues",
-	"account.hasQueue", "Table.index", "debtTable.counterpartyLists",
+	"account.hasQueue", "Table.index", "debtTable.counterpartyLists", "dueIndex.queues",
+	// It is stored as part of closePayments.pending.
+	"dueIndex.changedDebtors",
 	"obligationTable.dueTimers", "obligationTable.openCount", "orderEntry.hints", "submission.openLegCount",
 	"swapState.legsByState", "swapState.knownLegs",
 	"swapState.deadlineMS", "swapState.isHeld", "NameTable.checksums",
@@ -68,6 +70,9 @@ func TestSnapshotHoldsEveryField(t *testing.T) {
 	} {
 		f.requireAccepted(command)
 	}
+	f.requireAccepted(&pb.ConfigureAccountCommand{RequestId: "unpaid", Participant: "alice", SelfLocking: new(true)})
+	f.applyEntry(buildRequest([]any{buildAdvance(1, pb.DayBegun), buildPayDue(1)}))
+	f.depositFunds("carol", 1)
 	if status := f.ledger.GetStatus(); status.LockedLegCount != 1 || status.QueuedLegCount != 1 {
 		t.Fatalf("status={%v}, expected one locked and one queued leg", status)
 	}

@@ -157,6 +157,12 @@ func buildTransferEntry(participant string, transfer *pb.TransferEvent) *pb.Stat
 	} else {
 		entry.Counterparty, entry.BalanceChange, entry.Balance = transfer.Payer, transfer.Amount, transfer.PayeeBalance
 	}
+	if transfer.SetOff {
+		entry.Kind, entry.BalanceChange = pb.EntryKind_ENTRY_KIND_SET_OFF_RECEIVED, 0
+		if transfer.Payer == participant {
+			entry.Kind = pb.EntryKind_ENTRY_KIND_SET_OFF_PAID
+		}
+	}
 	return entry
 }
 

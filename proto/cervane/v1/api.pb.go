@@ -2496,7 +2496,7 @@ type CloseDayRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// YYYY-MM-DD: after the latest close, and at most tomorrow in UTC.
 	Date string `protobuf:"bytes,1,opt,name=date,proto3" json:"date,omitempty"`
-	// Before the cut-off, pay the due debts from their debtors' free funds, oldest first.
+	// Before the cut-off, pay the due debts, oldest first, by set-off and from their debtors' free funds.
 	PayDue        bool `protobuf:"varint,2,opt,name=pay_due,json=payDue,proto3" json:"pay_due,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -342,9 +342,11 @@ func (x *BusinessDayLedger) GetNextAfterCursor() uint64 {
 type DayTotals struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	EntryCount uint64                 `protobuf:"varint,1,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
-	// The payments that the close has made.
+	// The payments that the close has made, in cash or by set-off.
 	PaidCount  uint64 `protobuf:"varint,2,opt,name=paid_count,json=paidCount,proto3" json:"paid_count,omitempty"`
 	PaidAmount int64  `protobuf:"varint,3,opt,name=paid_amount,json=paidAmount,proto3" json:"paid_amount,omitempty"`
+	// The part of paid_amount that was set off, and so needed no funds.
+	SetOffAmount int64 `protobuf:"varint,6,opt,name=set_off_amount,json=setOffAmount,proto3" json:"set_off_amount,omitempty"`
 	// The debts that were due at the cut-off and stay unpaid.
 	UnpaidCount   uint64 `protobuf:"varint,4,opt,name=unpaid_count,json=unpaidCount,proto3" json:"unpaid_count,omitempty"`
 	UnpaidAmount  int64  `protobuf:"varint,5,opt,name=unpaid_amount,json=unpaidAmount,proto3" json:"unpaid_amount,omitempty"`
@@ -399,6 +401,13 @@ func (x *DayTotals) GetPaidCount() uint64 {
 func (x *DayTotals) GetPaidAmount() int64 {
 	if x != nil {
 		return x.PaidAmount
+	}
+	return 0
+}
+
+func (x *DayTotals) GetSetOffAmount() int64 {
+	if x != nil {
+		return x.SetOffAmount
 	}
 	return 0
 }
@@ -1253,7 +1262,8 @@ type LedgerDay struct {
 	HasEndedReapplication bool `protobuf:"varint,81,opt,name=has_ended_reapplication,json=hasEndedReapplication,proto3" json:"has_ended_reapplication,omitempty"`
 	// From version 5 on: ledger_count at the cut-off. The ledgers above it were added during the close.
 	CutOffLedgerCount uint32 `protobuf:"varint,82,opt,name=cut_off_ledger_count,json=cutOffLedgerCount,proto3" json:"cut_off_ledger_count,omitempty"`
-	// From version 6 on: a closer has started the day's payments, so the cut-off first pays what its plans have missed.
+	// From version 6 on: a closer has started the day's payments, so the cut-off first pays what is left. From version 7
+	// on, each command for the cut-off requests a round, and the day stays BEGUN until one leaves nothing to pay.
 	PaysAtCutOff  bool `protobuf:"varint,83,opt,name=pays_at_cut_off,json=paysAtCutOff,proto3" json:"pays_at_cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1692,7 +1702,105 @@ func (*DayCommand_ConfirmActions) isDayCommand_Kind() {}
 
 func (*DayCommand_EndReapplication) isDayCommand_Kind() {}
 
-// PayDueCommand pays as much as possible of each debt, in order, unless the day is past BEGUN.
+// ClosePayments is the progress of a ledger's payments for the day that is BEGUN.
+type ClosePayments struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Date       uint32                 `protobuf:"varint,1,opt,name=date,proto3" json:"date,omitempty"`
+	RoundCount uint32                 `protobuf:"varint,2,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
+	// The debts of the first indexed_account_count accounts are indexed. has_index is set once that covered all.
+	IndexedAccountCount int32 `protobuf:"varint,3,opt,name=indexed_account_count,json=indexedAccountCount,proto3" json:"indexed_account_count,omitempty"`
+	HasIndex            bool  `protobuf:"varint,4,opt,name=has_index,json=hasIndex,proto3" json:"has_index,omitempty"`
+	// The sequence of the last obligation at the previous round.
+	LastSequence uint64 `protobuf:"varint,5,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	// True once a round has left nothing to pay.
+	HasPaidAllDue bool `protobuf:"varint,6,opt,name=has_paid_all_due,json=hasPaidAllDue,proto3" json:"has_paid_all_due,omitempty"`
+	// A bit for the number of each account that the next round must consider.
+	PendingAccounts []uint64 `protobuf:"fixed64,7,rep,packed,name=pending_accounts,json=pendingAccounts,proto3" json:"pending_accounts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ClosePayments) Reset() {
+	*x = ClosePayments{}
+	mi := &file_cervane_v1_days_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosePayments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosePayments) ProtoMessage() {}
+
+func (x *ClosePayments) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_days_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosePayments.ProtoReflect.Descriptor instead.
+func (*ClosePayments) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ClosePayments) GetDate() uint32 {
+	if x != nil {
+		return x.Date
+	}
+	return 0
+}
+
+func (x *ClosePayments) GetRoundCount() uint32 {
+	if x != nil {
+		return x.RoundCount
+	}
+	return 0
+}
+
+func (x *ClosePayments) GetIndexedAccountCount() int32 {
+	if x != nil {
+		return x.IndexedAccountCount
+	}
+	return 0
+}
+
+func (x *ClosePayments) GetHasIndex() bool {
+	if x != nil {
+		return x.HasIndex
+	}
+	return false
+}
+
+func (x *ClosePayments) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *ClosePayments) GetHasPaidAllDue() bool {
+	if x != nil {
+		return x.HasPaidAllDue
+	}
+	return false
+}
+
+func (x *ClosePayments) GetPendingAccounts() []uint64 {
+	if x != nil {
+		return x.PendingAccounts
+	}
+	return nil
+}
+
+// PayDueCommand requests one round of payments at the end of its entry, unless the day is past BEGUN. Up to version 6,
+// it instead pays as much as possible of each of debts, in order.
 type PayDueCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Date  uint32                 `protobuf:"varint,1,opt,name=date,proto3" json:"date,omitempty"`
@@ -1707,7 +1815,7 @@ type PayDueCommand struct {
 
 func (x *PayDueCommand) Reset() {
 	*x = PayDueCommand{}
-	mi := &file_cervane_v1_days_proto_msgTypes[15]
+	mi := &file_cervane_v1_days_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1827,7 @@ func (x *PayDueCommand) String() string {
 func (*PayDueCommand) ProtoMessage() {}
 
 func (x *PayDueCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[15]
+	mi := &file_cervane_v1_days_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1840,7 @@ func (x *PayDueCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayDueCommand.ProtoReflect.Descriptor instead.
 func (*PayDueCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PayDueCommand) GetDate() uint32 {
@@ -1767,7 +1875,7 @@ type StoreBlocksCommand struct {
 
 func (x *StoreBlocksCommand) Reset() {
 	*x = StoreBlocksCommand{}
-	mi := &file_cervane_v1_days_proto_msgTypes[16]
+	mi := &file_cervane_v1_days_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1887,7 @@ func (x *StoreBlocksCommand) String() string {
 func (*StoreBlocksCommand) ProtoMessage() {}
 
 func (x *StoreBlocksCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[16]
+	mi := &file_cervane_v1_days_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1900,7 @@ func (x *StoreBlocksCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreBlocksCommand.ProtoReflect.Descriptor instead.
 func (*StoreBlocksCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoreBlocksCommand) GetDate() uint32 {
@@ -1820,7 +1928,7 @@ type SetCloseScheduleRequest struct {
 
 func (x *SetCloseScheduleRequest) Reset() {
 	*x = SetCloseScheduleRequest{}
-	mi := &file_cervane_v1_days_proto_msgTypes[17]
+	mi := &file_cervane_v1_days_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1940,7 @@ func (x *SetCloseScheduleRequest) String() string {
 func (*SetCloseScheduleRequest) ProtoMessage() {}
 
 func (x *SetCloseScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[17]
+	mi := &file_cervane_v1_days_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1953,7 @@ func (x *SetCloseScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCloseScheduleRequest.ProtoReflect.Descriptor instead.
 func (*SetCloseScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetCloseScheduleRequest) GetRequestId() string {
@@ -1877,7 +1985,7 @@ type DayQuery struct {
 
 func (x *DayQuery) Reset() {
 	*x = DayQuery{}
-	mi := &file_cervane_v1_days_proto_msgTypes[18]
+	mi := &file_cervane_v1_days_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1997,7 @@ func (x *DayQuery) String() string {
 func (*DayQuery) ProtoMessage() {}
 
 func (x *DayQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[18]
+	mi := &file_cervane_v1_days_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +2010,7 @@ func (x *DayQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayQuery.ProtoReflect.Descriptor instead.
 func (*DayQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DayQuery) GetKind() isDayQuery_Kind {
@@ -1991,7 +2099,7 @@ type JournalRange struct {
 
 func (x *JournalRange) Reset() {
 	*x = JournalRange{}
-	mi := &file_cervane_v1_days_proto_msgTypes[19]
+	mi := &file_cervane_v1_days_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2111,7 @@ func (x *JournalRange) String() string {
 func (*JournalRange) ProtoMessage() {}
 
 func (x *JournalRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[19]
+	mi := &file_cervane_v1_days_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2124,7 @@ func (x *JournalRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalRange.ProtoReflect.Descriptor instead.
 func (*JournalRange) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *JournalRange) GetAfterCursor() uint64 {
@@ -2045,11 +2153,11 @@ type DayResult struct {
 	Batches      [][]byte  `protobuf:"bytes,5,rep,name=batches,proto3" json:"batches,omitempty"`
 	Cursors      []uint64  `protobuf:"varint,6,rep,packed,name=cursors,proto3" json:"cursors,omitempty"`
 	Content      []byte    `protobuf:"bytes,7,opt,name=content,proto3" json:"content,omitempty"`
-	// For pay_due.
+	// For pay_due up to version 6.
 	PaidCount uint32 `protobuf:"varint,8,opt,name=paid_count,json=paidCount,proto3" json:"paid_count,omitempty"`
 	// With state.
 	IsPaused bool `protobuf:"varint,9,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
-	// For pay_due: the debtors that were skipped because of preceding_ids.
+	// For pay_due up to version 6: the debtors that were skipped because of preceding_ids.
 	SkippedDebtors []string `protobuf:"bytes,80,rep,name=skipped_debtors,json=skippedDebtors,proto3" json:"skipped_debtors,omitempty"`
 	// For advance: from version 4 on, the ledger refuses the legs of later dates while a day is BEGUN.
 	RefusesLaterLegs bool `protobuf:"varint,81,opt,name=refuses_later_legs,json=refusesLaterLegs,proto3" json:"refuses_later_legs,omitempty"`
@@ -2057,13 +2165,17 @@ type DayResult struct {
 	CanStoreActions bool `protobuf:"varint,82,opt,name=can_store_actions,json=canStoreActions,proto3" json:"can_store_actions,omitempty"`
 	// With state: true if the ledger stays paused until an operator resumes it.
 	IsPausedWithoutLease bool `protobuf:"varint,83,opt,name=is_paused_without_lease,json=isPausedWithoutLease,proto3" json:"is_paused_without_lease,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// For pay_due: no earlier round has paid all that it could.
+	HasPaymentsLeft bool `protobuf:"varint,10,opt,name=has_payments_left,json=hasPaymentsLeft,proto3" json:"has_payments_left,omitempty"`
+	// With state: the version of the ledger's rules. It is 0 from release 0.4.0.
+	Version       uint32 `protobuf:"varint,11,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DayResult) Reset() {
 	*x = DayResult{}
-	mi := &file_cervane_v1_days_proto_msgTypes[20]
+	mi := &file_cervane_v1_days_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2187,7 @@ func (x *DayResult) String() string {
 func (*DayResult) ProtoMessage() {}
 
 func (x *DayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[20]
+	mi := &file_cervane_v1_days_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2200,7 @@ func (x *DayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayResult.ProtoReflect.Descriptor instead.
 func (*DayResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DayResult) GetDay() *LedgerDay {
@@ -2182,6 +2294,20 @@ func (x *DayResult) GetIsPausedWithoutLease() bool {
 	return false
 }
 
+func (x *DayResult) GetHasPaymentsLeft() bool {
+	if x != nil {
+		return x.HasPaymentsLeft
+	}
+	return false
+}
+
+func (x *DayResult) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // ShardDayStatus answers CoordinatorQuery.undecided_until_date.
 type ShardDayStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2195,7 +2321,7 @@ type ShardDayStatus struct {
 
 func (x *ShardDayStatus) Reset() {
 	*x = ShardDayStatus{}
-	mi := &file_cervane_v1_days_proto_msgTypes[21]
+	mi := &file_cervane_v1_days_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2333,7 @@ func (x *ShardDayStatus) String() string {
 func (*ShardDayStatus) ProtoMessage() {}
 
 func (x *ShardDayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[21]
+	mi := &file_cervane_v1_days_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2346,7 @@ func (x *ShardDayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDayStatus.ProtoReflect.Descriptor instead.
 func (*ShardDayStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardDayStatus) GetBusinessDate() uint32 {
@@ -2268,14 +2394,15 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x17previous_cut_off_cursor\x18\a \x01(\x04R\x14previousCutOffCursor\x12\x1f\n" +
 	"\vlast_cursor\x18\b \x01(\x04R\n" +
 	"lastCursor\x12*\n" +
-	"\x11next_after_cursor\x18\t \x01(\x04R\x0fnextAfterCursor\"\xb4\x01\n" +
+	"\x11next_after_cursor\x18\t \x01(\x04R\x0fnextAfterCursor\"\xda\x01\n" +
 	"\tDayTotals\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x04R\n" +
 	"entryCount\x12\x1d\n" +
 	"\n" +
 	"paid_count\x18\x02 \x01(\x04R\tpaidCount\x12\x1f\n" +
 	"\vpaid_amount\x18\x03 \x01(\x03R\n" +
-	"paidAmount\x12!\n" +
+	"paidAmount\x12$\n" +
+	"\x0eset_off_amount\x18\x06 \x01(\x03R\fsetOffAmount\x12!\n" +
 	"\funpaid_count\x18\x04 \x01(\x04R\vunpaidCount\x12#\n" +
 	"\runpaid_amount\x18\x05 \x01(\x03R\funpaidAmount\"u\n" +
 	"\rCloseSchedule\x12\x12\n" +
@@ -2392,7 +2519,16 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x0fconfirm_actions\x18P \x01(\x04H\x00R\x0econfirmActions\x12-\n" +
 	"\x11end_reapplication\x18R \x01(\bH\x00R\x10endReapplication\x12#\n" +
 	"\rstores_action\x18Q \x01(\bR\fstoresActionB\x06\n" +
-	"\x04kind\"v\n" +
+	"\x04kind\"\x8e\x02\n" +
+	"\rClosePayments\x12\x12\n" +
+	"\x04date\x18\x01 \x01(\rR\x04date\x12\x1f\n" +
+	"\vround_count\x18\x02 \x01(\rR\n" +
+	"roundCount\x122\n" +
+	"\x15indexed_account_count\x18\x03 \x01(\x05R\x13indexedAccountCount\x12\x1b\n" +
+	"\thas_index\x18\x04 \x01(\bR\bhasIndex\x12#\n" +
+	"\rlast_sequence\x18\x05 \x01(\x04R\flastSequence\x12'\n" +
+	"\x10has_paid_all_due\x18\x06 \x01(\bR\rhasPaidAllDue\x12)\n" +
+	"\x10pending_accounts\x18\a \x03(\x06R\x0fpendingAccounts\"v\n" +
 	"\rPayDueCommand\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12,\n" +
 	"\x05debts\x18\x02 \x03(\v2\x16.cervane.v1.UnpaidDebtR\x05debts\x12#\n" +
@@ -2413,7 +2549,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\fJournalRange\x12!\n" +
 	"\fafter_cursor\x18\x01 \x01(\x04R\vafterCursor\x12\x1f\n" +
 	"\vlast_cursor\x18\x02 \x01(\x04R\n" +
-	"lastCursor\"\xed\x03\n" +
+	"lastCursor\"\xb3\x04\n" +
 	"\tDayResult\x12'\n" +
 	"\x03day\x18\x01 \x01(\v2\x15.cervane.v1.LedgerDayR\x03day\x12#\n" +
 	"\rrecord_cursor\x18\x02 \x01(\x04R\frecordCursor\x12*\n" +
@@ -2428,7 +2564,10 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x0fskipped_debtors\x18P \x03(\tR\x0eskippedDebtors\x12,\n" +
 	"\x12refuses_later_legs\x18Q \x01(\bR\x10refusesLaterLegs\x12*\n" +
 	"\x11can_store_actions\x18R \x01(\bR\x0fcanStoreActions\x125\n" +
-	"\x17is_paused_without_lease\x18S \x01(\bR\x14isPausedWithoutLease\"\x8a\x01\n" +
+	"\x17is_paused_without_lease\x18S \x01(\bR\x14isPausedWithoutLease\x12*\n" +
+	"\x11has_payments_left\x18\n" +
+	" \x01(\bR\x0fhasPaymentsLeft\x12\x18\n" +
+	"\aversion\x18\v \x01(\rR\aversion\"\x8a\x01\n" +
 	"\x0eShardDayStatus\x12#\n" +
 	"\rbusiness_date\x18\x01 \x01(\rR\fbusinessDate\x120\n" +
 	"\x14has_undecided_cycles\x18\x02 \x01(\bR\x12hasUndecidedCycles\x12!\n" +
@@ -2460,7 +2599,7 @@ func file_cervane_v1_days_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_days_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_days_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_cervane_v1_days_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_cervane_v1_days_proto_goTypes = []any{
 	(DayPhase)(0),                   // 0: cervane.v1.DayPhase
 	(StatementFormat)(0),            // 1: cervane.v1.StatementFormat
@@ -2479,24 +2618,25 @@ var file_cervane_v1_days_proto_goTypes = []any{
 	(*LedgerDay)(nil),               // 14: cervane.v1.LedgerDay
 	(*DaySeal)(nil),                 // 15: cervane.v1.DaySeal
 	(*DayCommand)(nil),              // 16: cervane.v1.DayCommand
-	(*PayDueCommand)(nil),           // 17: cervane.v1.PayDueCommand
-	(*StoreBlocksCommand)(nil),      // 18: cervane.v1.StoreBlocksCommand
-	(*SetCloseScheduleRequest)(nil), // 19: cervane.v1.SetCloseScheduleRequest
-	(*DayQuery)(nil),                // 20: cervane.v1.DayQuery
-	(*JournalRange)(nil),            // 21: cervane.v1.JournalRange
-	(*DayResult)(nil),               // 22: cervane.v1.DayResult
-	(*ShardDayStatus)(nil),          // 23: cervane.v1.ShardDayStatus
-	(*Actor)(nil),                   // 24: cervane.v1.Actor
-	(*StatementEntry)(nil),          // 25: cervane.v1.StatementEntry
-	(*ActionBatch)(nil),             // 26: cervane.v1.ActionBatch
+	(*ClosePayments)(nil),           // 17: cervane.v1.ClosePayments
+	(*PayDueCommand)(nil),           // 18: cervane.v1.PayDueCommand
+	(*StoreBlocksCommand)(nil),      // 19: cervane.v1.StoreBlocksCommand
+	(*SetCloseScheduleRequest)(nil), // 20: cervane.v1.SetCloseScheduleRequest
+	(*DayQuery)(nil),                // 21: cervane.v1.DayQuery
+	(*JournalRange)(nil),            // 22: cervane.v1.JournalRange
+	(*DayResult)(nil),               // 23: cervane.v1.DayResult
+	(*ShardDayStatus)(nil),          // 24: cervane.v1.ShardDayStatus
+	(*Actor)(nil),                   // 25: cervane.v1.Actor
+	(*StatementEntry)(nil),          // 26: cervane.v1.StatementEntry
+	(*ActionBatch)(nil),             // 27: cervane.v1.ActionBatch
 }
 var file_cervane_v1_days_proto_depIdxs = []int32{
 	0,  // 0: cervane.v1.BusinessDay.phase:type_name -> cervane.v1.DayPhase
 	3,  // 1: cervane.v1.BusinessDay.ledgers:type_name -> cervane.v1.BusinessDayLedger
-	24, // 2: cervane.v1.BusinessDay.actor:type_name -> cervane.v1.Actor
+	25, // 2: cervane.v1.BusinessDay.actor:type_name -> cervane.v1.Actor
 	0,  // 3: cervane.v1.BusinessDayLedger.phase:type_name -> cervane.v1.DayPhase
 	4,  // 4: cervane.v1.BusinessDayLedger.totals:type_name -> cervane.v1.DayTotals
-	25, // 5: cervane.v1.AccountStatement.entries:type_name -> cervane.v1.StatementEntry
+	26, // 5: cervane.v1.AccountStatement.entries:type_name -> cervane.v1.StatementEntry
 	7,  // 6: cervane.v1.AccountStatement.unpaid:type_name -> cervane.v1.UnpaidDebt
 	4,  // 7: cervane.v1.ArchiveIndex.totals:type_name -> cervane.v1.DayTotals
 	9,  // 8: cervane.v1.ArchiveIndex.blocks:type_name -> cervane.v1.ArchiveBlockEntry
@@ -2504,21 +2644,21 @@ var file_cervane_v1_days_proto_depIdxs = []int32{
 	6,  // 10: cervane.v1.ArchiveBlock.accounts:type_name -> cervane.v1.AccountStatement
 	14, // 11: cervane.v1.DayState.days:type_name -> cervane.v1.LedgerDay
 	5,  // 12: cervane.v1.DayState.schedule:type_name -> cervane.v1.CloseSchedule
-	26, // 13: cervane.v1.DayState.unrecorded_actions:type_name -> cervane.v1.ActionBatch
+	27, // 13: cervane.v1.DayState.unrecorded_actions:type_name -> cervane.v1.ActionBatch
 	0,  // 14: cervane.v1.LedgerDay.phase:type_name -> cervane.v1.DayPhase
 	15, // 15: cervane.v1.LedgerDay.seal:type_name -> cervane.v1.DaySeal
-	24, // 16: cervane.v1.LedgerDay.actor:type_name -> cervane.v1.Actor
+	25, // 16: cervane.v1.LedgerDay.actor:type_name -> cervane.v1.Actor
 	11, // 17: cervane.v1.DaySeal.index:type_name -> cervane.v1.ArchiveLocation
 	4,  // 18: cervane.v1.DaySeal.totals:type_name -> cervane.v1.DayTotals
 	11, // 19: cervane.v1.DaySeal.index_parts:type_name -> cervane.v1.ArchiveLocation
 	14, // 20: cervane.v1.DayCommand.advance:type_name -> cervane.v1.LedgerDay
-	17, // 21: cervane.v1.DayCommand.pay_due:type_name -> cervane.v1.PayDueCommand
-	18, // 22: cervane.v1.DayCommand.store_blocks:type_name -> cervane.v1.StoreBlocksCommand
+	18, // 21: cervane.v1.DayCommand.pay_due:type_name -> cervane.v1.PayDueCommand
+	19, // 22: cervane.v1.DayCommand.store_blocks:type_name -> cervane.v1.StoreBlocksCommand
 	15, // 23: cervane.v1.DayCommand.seal:type_name -> cervane.v1.DaySeal
-	19, // 24: cervane.v1.DayCommand.set_schedule:type_name -> cervane.v1.SetCloseScheduleRequest
+	20, // 24: cervane.v1.DayCommand.set_schedule:type_name -> cervane.v1.SetCloseScheduleRequest
 	7,  // 25: cervane.v1.PayDueCommand.debts:type_name -> cervane.v1.UnpaidDebt
 	5,  // 26: cervane.v1.SetCloseScheduleRequest.schedule:type_name -> cervane.v1.CloseSchedule
-	21, // 27: cervane.v1.DayQuery.journal:type_name -> cervane.v1.JournalRange
+	22, // 27: cervane.v1.DayQuery.journal:type_name -> cervane.v1.JournalRange
 	11, // 28: cervane.v1.DayQuery.archive:type_name -> cervane.v1.ArchiveLocation
 	14, // 29: cervane.v1.DayResult.day:type_name -> cervane.v1.LedgerDay
 	12, // 30: cervane.v1.DayResult.state:type_name -> cervane.v1.DayState
@@ -2546,7 +2686,7 @@ func file_cervane_v1_days_proto_init() {
 		(*DayCommand_ConfirmActions)(nil),
 		(*DayCommand_EndReapplication)(nil),
 	}
-	file_cervane_v1_days_proto_msgTypes[18].OneofWrappers = []any{
+	file_cervane_v1_days_proto_msgTypes[19].OneofWrappers = []any{
 		(*DayQuery_StateFromDate)(nil),
 		(*DayQuery_OpenLegsDate)(nil),
 		(*DayQuery_Journal)(nil),
@@ -2558,7 +2698,7 @@ func file_cervane_v1_days_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_days_proto_rawDesc), len(file_cervane_v1_days_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

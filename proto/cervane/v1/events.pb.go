@@ -589,8 +589,11 @@ type TransferEvent struct {
 	PayerBalance int64                  `protobuf:"varint,5,opt,name=payer_balance,json=payerBalance,proto3" json:"payer_balance,omitempty"`
 	PayeeBalance int64                  `protobuf:"varint,6,opt,name=payee_balance,json=payeeBalance,proto3" json:"payee_balance,omitempty"`
 	// Set if the transfer pays this obligation of the payer.
-	ObligationId  string      `protobuf:"bytes,7,opt,name=obligation_id,json=obligationId,proto3" json:"obligation_id,omitempty"`
-	HiddenParty   HiddenParty `protobuf:"varint,8,opt,name=hidden_party,json=hiddenParty,proto3,enum=cervane.v1.HiddenParty" json:"hidden_party,omitempty"`
+	ObligationId string      `protobuf:"bytes,7,opt,name=obligation_id,json=obligationId,proto3" json:"obligation_id,omitempty"`
+	HiddenParty  HiddenParty `protobuf:"varint,8,opt,name=hidden_party,json=hiddenParty,proto3,enum=cervane.v1.HiddenParty" json:"hidden_party,omitempty"`
+	// True if a close pays the obligation by set-off, which moves no funds: payer_balance and payee_balance are
+	// unchanged. In the set-offs of one batch, each participant receives as much as it pays.
+	SetOff        bool `protobuf:"varint,9,opt,name=set_off,json=setOff,proto3" json:"set_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,6 +682,13 @@ func (x *TransferEvent) GetHiddenParty() HiddenParty {
 		return x.HiddenParty
 	}
 	return HiddenParty_HIDDEN_PARTY_UNSPECIFIED
+}
+
+func (x *TransferEvent) GetSetOff() bool {
+	if x != nil {
+		return x.SetOff
+	}
+	return false
 }
 
 // ObligationProgress is the state of one allocation's obligation after a LegEvent.
@@ -1119,8 +1129,10 @@ type ObligationPayment struct {
 	CycleId      string `protobuf:"bytes,4,opt,name=cycle_id,json=cycleId,proto3" json:"cycle_id,omitempty"`
 	SubmissionId string `protobuf:"bytes,5,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
 	// Set for a direct payment: its ID, and the operator who made it, if one did.
-	RequestId     string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Operator      string `protobuf:"bytes,7,opt,name=operator,proto3" json:"operator,omitempty"`
+	RequestId string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Operator  string `protobuf:"bytes,7,opt,name=operator,proto3" json:"operator,omitempty"`
+	// As TransferEvent.set_off.
+	SetOff        bool `protobuf:"varint,8,opt,name=set_off,json=setOff,proto3" json:"set_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1204,6 +1216,13 @@ func (x *ObligationPayment) GetOperator() string {
 	return ""
 }
 
+func (x *ObligationPayment) GetSetOff() bool {
+	if x != nil {
+		return x.SetOff
+	}
+	return false
+}
+
 var File_cervane_v1_events_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_events_proto_rawDesc = "" +
@@ -1234,7 +1253,7 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"obligation\x18\x02 \x01(\v2\x16.cervane.v1.ObligationR\n" +
 	"obligation\x12\x1a\n" +
 	"\boperator\x18\x03 \x01(\tR\boperator\x12\x12\n" +
-	"\x04paid\x18\x04 \x01(\x03R\x04paid\"\x9d\x02\n" +
+	"\x04paid\x18\x04 \x01(\x03R\x04paid\"\xb6\x02\n" +
 	"\rTransferEvent\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
@@ -1244,7 +1263,8 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\rpayer_balance\x18\x05 \x01(\x03R\fpayerBalance\x12#\n" +
 	"\rpayee_balance\x18\x06 \x01(\x03R\fpayeeBalance\x12#\n" +
 	"\robligation_id\x18\a \x01(\tR\fobligationId\x12:\n" +
-	"\fhidden_party\x18\b \x01(\x0e2\x17.cervane.v1.HiddenPartyR\vhiddenParty\"`\n" +
+	"\fhidden_party\x18\b \x01(\x0e2\x17.cervane.v1.HiddenPartyR\vhiddenParty\x12\x17\n" +
+	"\aset_off\x18\t \x01(\bR\x06setOff\"`\n" +
 	"\x12ObligationProgress\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x03R\x06amount\x12\x18\n" +
 	"\apending\x18\x02 \x01(\x03R\apending\x12\x18\n" +
@@ -1283,7 +1303,7 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12'\n" +
 	"\x0fopening_balance\x18\x03 \x01(\x03R\x0eopeningBalance\x124\n" +
 	"\aentries\x18\x04 \x03(\v2\x1a.cervane.v1.StatementEntryR\aentries\x12'\n" +
-	"\x0fclosing_balance\x18\x05 \x01(\x03R\x0eclosingBalance\"\xdd\x01\n" +
+	"\x0fclosing_balance\x18\x05 \x01(\x03R\x0eclosingBalance\"\xf6\x01\n" +
 	"\x11ObligationPayment\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12\x1c\n" +
@@ -1292,7 +1312,8 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\rsubmission_id\x18\x05 \x01(\tR\fsubmissionId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x06 \x01(\tR\trequestId\x12\x1a\n" +
-	"\boperator\x18\a \x01(\tR\boperator*[\n" +
+	"\boperator\x18\a \x01(\tR\boperator\x12\x17\n" +
+	"\aset_off\x18\b \x01(\bR\x06setOff*[\n" +
 	"\vHiddenParty\x12\x1c\n" +
 	"\x18HIDDEN_PARTY_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12HIDDEN_PARTY_PAYER\x10\x01\x12\x16\n" +

@@ -131,7 +131,8 @@ type LedgerSnapshotHeader struct {
 	HasBegunInheritance    bool `protobuf:"varint,51,opt,name=has_begun_inheritance,json=hasBegunInheritance,proto3" json:"has_begun_inheritance,omitempty"`
 	HasFinishedInheritance bool `protobuf:"varint,52,opt,name=has_finished_inheritance,json=hasFinishedInheritance,proto3" json:"has_finished_inheritance,omitempty"`
 	// The end of a backup's lease, or 0. Like resume_at_ms, it applies only in the cluster with cluster_id.
-	BackupResumeAtMs int64 `protobuf:"varint,80,opt,name=backup_resume_at_ms,json=backupResumeAtMs,proto3" json:"backup_resume_at_ms,omitempty"`
+	BackupResumeAtMs int64          `protobuf:"varint,80,opt,name=backup_resume_at_ms,json=backupResumeAtMs,proto3" json:"backup_resume_at_ms,omitempty"`
+	ClosePayments    *ClosePayments `protobuf:"bytes,61,opt,name=close_payments,json=closePayments,proto3" json:"close_payments,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -262,6 +263,13 @@ func (x *LedgerSnapshotHeader) GetBackupResumeAtMs() int64 {
 		return x.BackupResumeAtMs
 	}
 	return 0
+}
+
+func (x *LedgerSnapshotHeader) GetClosePayments() *ClosePayments {
+	if x != nil {
+		return x.ClosePayments
+	}
+	return nil
 }
 
 type PeerSnapshot struct {
@@ -507,7 +515,7 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\x11obligation_blocks\x18\x03 \x03(\fR\x10obligationBlocks\x12>\n" +
 	"\vsubmissions\x18\x04 \x03(\v2\x1c.cervane.v1.SubmissionRecordR\vsubmissions\x12H\n" +
 	"\x11tombstone_buckets\x18\x05 \x03(\v2\x1b.cervane.v1.TombstoneBucketR\x10tombstoneBuckets\x12\x18\n" +
-	"\ajournal\x18\x06 \x01(\fR\ajournal\"\x9f\x05\n" +
+	"\ajournal\x18\x06 \x01(\fR\ajournal\"\xe1\x05\n" +
 	"\x14LedgerSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.cervane.v1.LedgerStatusR\x06status\x12%\n" +
@@ -524,7 +532,8 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\x16announced_ledger_count\x182 \x01(\rR\x14announcedLedgerCount\x122\n" +
 	"\x15has_begun_inheritance\x183 \x01(\bR\x13hasBegunInheritance\x128\n" +
 	"\x18has_finished_inheritance\x184 \x01(\bR\x16hasFinishedInheritance\x12-\n" +
-	"\x13backup_resume_at_ms\x18P \x01(\x03R\x10backupResumeAtMs\"|\n" +
+	"\x13backup_resume_at_ms\x18P \x01(\x03R\x10backupResumeAtMs\x12@\n" +
+	"\x0eclose_payments\x18= \x01(\v2\x19.cervane.v1.ClosePaymentsR\rclosePayments\"|\n" +
 	"\fPeerSnapshot\x12!\n" +
 	"\fwatermark_ms\x18\x01 \x01(\x03R\vwatermarkMs\x12\x18\n" +
 	"\areveals\x18\x02 \x01(\fR\areveals\x12\x16\n" +
@@ -571,7 +580,8 @@ var file_cervane_v1_ledger_state_proto_goTypes = []any{
 	(*LedgerStatus)(nil),         // 8: cervane.v1.LedgerStatus
 	(*DayState)(nil),             // 9: cervane.v1.DayState
 	(*LaterChange)(nil),          // 10: cervane.v1.LaterChange
-	(*LedgerResult)(nil),         // 11: cervane.v1.LedgerResult
+	(*ClosePayments)(nil),        // 11: cervane.v1.ClosePayments
+	(*LedgerResult)(nil),         // 12: cervane.v1.LedgerResult
 }
 var file_cervane_v1_ledger_state_proto_depIdxs = []int32{
 	1,  // 0: cervane.v1.LedgerSnapshot.header:type_name -> cervane.v1.LedgerSnapshotHeader
@@ -582,12 +592,13 @@ var file_cervane_v1_ledger_state_proto_depIdxs = []int32{
 	2,  // 5: cervane.v1.LedgerSnapshotHeader.peers:type_name -> cervane.v1.PeerSnapshot
 	9,  // 6: cervane.v1.LedgerSnapshotHeader.days:type_name -> cervane.v1.DayState
 	10, // 7: cervane.v1.LedgerSnapshotHeader.later_changes:type_name -> cervane.v1.LaterChange
-	11, // 8: cervane.v1.RequestRecord.result:type_name -> cervane.v1.LedgerResult
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 8: cervane.v1.LedgerSnapshotHeader.close_payments:type_name -> cervane.v1.ClosePayments
+	12, // 9: cervane.v1.RequestRecord.result:type_name -> cervane.v1.LedgerResult
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_state_proto_init() }

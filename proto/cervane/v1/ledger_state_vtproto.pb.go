@@ -164,6 +164,18 @@ func (m *LedgerSnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.ClosePayments != nil {
+		size, err := m.ClosePayments.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.Days != nil {
 		size, err := m.Days.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -567,6 +579,10 @@ func (m *LedgerSnapshotHeader) SizeVT() (n int) {
 	}
 	if m.Days != nil {
 		l = m.Days.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClosePayments != nil {
+		l = m.ClosePayments.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.BackupResumeAtMs != 0 {
@@ -1285,6 +1301,42 @@ func (m *LedgerSnapshotHeader) UnmarshalVT(dAtA []byte) error {
 				m.Days = &DayState{}
 			}
 			if err := m.Days.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosePayments", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ClosePayments == nil {
+				m.ClosePayments = &ClosePayments{}
+			}
+			if err := m.ClosePayments.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

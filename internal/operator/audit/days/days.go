@@ -45,6 +45,8 @@ type ledgerDay struct {
 	entryCount, unpaidCount uint64
 	// mirrorSum is 0 if each entry and unpaid debt is also in its counterparty's statement.
 	mirrorSum uint64
+	// closeSetOffSum is 0 if each participant has received what it has paid in the set-offs outside any cycle.
+	closeSetOffSum uint64
 }
 
 // VerifyDays checks the closed days with dates, which are consecutive closes, and returns the first fault:
@@ -54,6 +56,7 @@ type ledgerDay struct {
 //     is not negative.
 //   - A ledger's closing balances sum to the supply, and both parties have each entry and unpaid debt.
 //   - Each cycle is whole: every participant receives, on some ledger and on that day, what it pays.
+//     So it does in the set-offs of the close, on each ledger.
 func VerifyDays(ctx context.Context, source archive.Source, dates []string) (audit.DayReport, error) {
 	v := newDayVerifier(source)
 	for _, date := range dates {
@@ -142,6 +145,8 @@ func (d *ledgerDay) checkTotals() error {
 		return fmt.Errorf("the closing balances sum to %d, expected the supply of %d", d.closingTotal, swap.Supply)
 	case d.mirrorSum != 0:
 		return errors.New("an entry or unpaid debt differs between the statements of its two parties")
+	case d.closeSetOffSum != 0:
+		return errors.New("a participant's payments and receipts differ in the set-offs of the close")
 	case d.entryCount != totals.GetEntryCount() || d.unpaidCount != totals.GetUnpaidCount():
 		return fmt.Errorf("entry_count=%d and unpaid_count=%d, expected the index's %d and %d",
 			d.entryCount, d.unpaidCount, totals.GetEntryCount(), totals.GetUnpaidCount())
@@ -193,6 +198,9 @@ func (v *dayVerifier) verifyPart(day *ledgerDay, part *pb.AccountStatement) erro
 		if entry.CycleId != "" {
 			cycleKey := maphash.String(v.seed, entry.CycleId)
 			v.cycleSums[cycleKey] += maphash.String(v.seed, part.Participant) * uint64(change)
+		} else if entry.Kind == pb.EntryKind_ENTRY_KIND_SET_OFF_PAID ||
+			entry.Kind == pb.EntryKind_ENTRY_KIND_SET_OFF_RECEIVED {
+			day.closeSetOffSum += maphash.String(v.seed, part.Participant) * uint64(change)
 		}
 	}
 	day.entryCount += uint64(len(part.Entries))

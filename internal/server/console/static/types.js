@@ -45,7 +45,7 @@
 /** @typedef {{ledger: number, debtor: string, id: string}} ObligationKey */
 /** @typedef {{duplicate: boolean, obligation?: Obligation}} WriteResult */
 /** @typedef {'amount' | 'unsettled' | 'submissionId' | 'requestId' | 'operator'} PaymentText */
-/** @typedef {{timeMs: number} & Record<PaymentText, string>} Payment */
+/** @typedef {{timeMs: number, setOff: boolean} & Record<PaymentText, string>} Payment */
 /** @typedef {{due: string, notDue: string, held: string, heldDue: string}} DebtSums */
 /** @typedef {DebtSums & {obligationCount: number}} DebtTotals */
 /** @typedef {{payable: DebtSums, receivable: DebtSums, net: string}} ExactPosition */

@@ -50,9 +50,9 @@ async function renderPayments(key) {
       {title: 'Time', getCell: ({timeMs}) => formatTime(timeMs)},
       {title: 'Amount', isNumeric: true, getCell: ({amount}) => formatMoney(key.ledger, amount)},
       {title: 'Remainder after it', isNumeric: true, getCell: ({unsettled}) => formatAmount(key.ledger, unsettled)},
-      {title: 'Paid by', getCell: ({submissionId, requestId, operator}) => (submissionId
+      {title: 'Paid by', getCell: ({submissionId, requestId, operator, setOff}) => (submissionId
         ? createCycleLink(submissionId)
-        : ['direct payment ', createIdText(requestId), operator && ` by operator ${operator}`])},
+        : [setOff ? 'set-off ' : 'direct payment ', createIdText(requestId), operator && ` by operator ${operator}`])},
     ], payments, unlisted > 0n ? '' : 'None.'))];
 }
 
