@@ -6,6 +6,7 @@
 - [Batch windows](batch-windows.md)
 - [Bounded reads, exact lists and final statements](bounded-reads.md)
 - [Close of day](close-of-day.md)
+- [The close pays inside the ledger](close-payments.md)
 - [Columnar history](columnar-history.md)
 - [What the console says when it does not know](console-uncertain-results.md)
 - [A console with no build step and no backend of its own](console-without-build-step.md)
@@ -14,6 +15,7 @@
 - [Auditing posted traffic after the run](deferred-audit.md)
 - [Exclusion must not cost a healthy majority its quorum](exclusion-liveness.md)
 - [Restarting while another member is down](exclusion.md)
+- [Every column of an input file is recognised, mapped or ignored](explicit-columns.md) (known issue)
 - [An upgrade ends with an explicit step](explicit-upgrade.md)
 - [Failed syncs, and fields that a snapshot drops](failed-syncs.md)
 - [Fair shares of reads and of stored IDs](fair-shares.md)

@@ -28,14 +28,14 @@ func (h *testHistory) addCloseSetOffs(actor string, amount int64, ids ...string)
 func TestSetOffsOfACloseMustBeBalancedInTheirBatch(t *testing.T) {
 	t.Parallel()
 	for _, testCase := range []struct {
-		name, actor string
-		batches     [][]string
-		isValid     bool
+		name, actor   string
+		batches       [][]string
+		expectedCheck string
 	}{
-		{"whole cycle", closeOperator, [][]string{{"x", "y"}}, true},
-		{"part of a cycle", closeOperator, [][]string{{"x"}}, false},
-		{"cycle in two batches", closeOperator, [][]string{{"x"}, {"y"}}, false},
-		{"set-off by a member", "alice", [][]string{{"x", "y"}}, false},
+		{"whole cycle", closeOperator, [][]string{{"x", "y"}}, ""},
+		{"part of a cycle", closeOperator, [][]string{{"x"}}, "debt"},
+		{"cycle in two batches", closeOperator, [][]string{{"x"}, {"y"}}, "debt"},
+		{"set-off by a member", "alice", [][]string{{"x", "y"}}, "debt"},
 	} {
 		h := newTestHistory()
 		// A member's request ID may equal one of the close.
@@ -46,8 +46,6 @@ func TestSetOffsOfACloseMustBeBalancedInTheirBatch(t *testing.T) {
 		for _, ids := range testCase.batches {
 			h.addCloseSetOffs(testCase.actor, testAmount, ids...)
 		}
-		if report := h.RUN; report.OK != testCase.isValid {
-			t.Errorf("%s: report=%+v, expected isValid=%t", testCase.name, report, testCase.isValid)
-		}
+		t.Run(testCase.name, func(t *testing.T) { h.assertVerdict(t, testCase.expectedCheck) })
 	}
 }

@@ -62,13 +62,13 @@ For a date that is already closed with the same --pay-due, the command only prin
 func printClosedDay(s *session, day *pb.BusinessDay) error {
 	return printResult(s.command, day, func(writer io.Writer) {
 		fmt.Fprintf(writer, "Closed %s.\n\n", day.Date)
-		writeCells(writer, "LEDGER", "CURRENCY", "CUT-OFF", "ENTRIES", "PAYMENTS", "PAID", "BY SET-OFF",
-			"UNPAID DEBTS", "UNPAID")
+		writeCells(writer, "LEDGER", "CURRENCY", "CUT-OFF", "ENTRIES", "PAYMENTS", "PAID", "UNPAID DEBTS", "UNPAID",
+			"PAID BY SET-OFF")
 		for _, closed := range day.Ledgers {
 			ledger, totals := closed.Ledger, closed.Totals
 			writeCells(writer, ledger, s.getCurrency(ledger), formatTime(closed.CutOffAtMs), totals.EntryCount,
-				totals.PaidCount, s.formatAmount(ledger, totals.PaidAmount), s.formatAmount(ledger, totals.SetOffAmount),
-				totals.UnpaidCount, s.formatAmount(ledger, totals.UnpaidAmount))
+				totals.PaidCount, s.formatAmount(ledger, totals.PaidAmount),
+				totals.UnpaidCount, s.formatAmount(ledger, totals.UnpaidAmount), s.formatAmount(ledger, totals.SetOffAmount))
 		}
 	})
 }

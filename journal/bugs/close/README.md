@@ -24,8 +24,8 @@
 - [The close of a past date paid debts of later dates](pay-due-early.md)
 - [The close paid a debtor's newer debt before its older one](pay-due-order.md)
 - [`--pay-due` did not merge the funds on parallel paths](pay-due-parallel-paths.md)
-- [The limits of `--pay-due` left funded debts unpaid](pay-due-pass-limit.md) (known issue)
-- [`--pay-due` paid a newer debt before an older one that had been released](pay-due-released-debt.md) (known issue)
+- [The limits of `--pay-due` left funded debts unpaid](pay-due-pass-limit.md)
+- [`--pay-due` paid a newer debt before an older one that had been released](pay-due-released-debt.md)
 - [A debtor could make the close skip its debt](pay-due-request-id.md)
 - [`--pay-due` spent its limit of payments on split funds](pay-due-split-funds.md)
 - [A schedule in a zone of one host never closed](schedule-host-zone.md)

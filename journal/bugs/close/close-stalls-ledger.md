@@ -13,6 +13,6 @@ In one run of the same case, the slowest deposit took 0.21 s, and the payments 1
 The machine's load average was 33 instead of about 60.
 
 **Cost.** The search gives up on smaller ledgers. Beyond its limit a close pays as in version 5, so the two
-[open](pay-due-released-debt.md#still-open) [issues](pay-due-pass-limit.md#still-open) apply earlier.
+[open](pay-due-released-debt.md#what-remained-in-version-6) [issues](pay-due-pass-limit.md#what-remained-in-version-6) apply earlier.
 
 **Test.** `TestSearchForUnlistedDebtsStopsAtItsReadLimit`.

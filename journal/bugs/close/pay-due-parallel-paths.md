@@ -11,7 +11,7 @@ A pass in posting order then advanced the other funds by only one debt of the ch
 **Fix.** 16 passes in topological order, which ignore the debtors' limits, precede the passes in posting order. Payments are monotone,
 so a plan pays no less of any debt than before.
 
-**Cost.** A plan can have 16 more partial payments for each debtor. No replicated rule changes. The [limit](pay-due-pass-limit.md#still-open)
+**Cost.** A plan can have 16 more partial payments for each debtor. No replicated rule changes. The [limit](pay-due-pass-limit.md#what-remained-in-version-6)
 remains, and no ratio of debts to funds is proven to stay within it.
 
 **Test.** `TestCloseMatchesUnlimitedPassesOnParallelSuppliers`.

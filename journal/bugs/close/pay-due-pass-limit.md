@@ -43,7 +43,9 @@ Nor does that of a ledger that begins the day after another's cut-off, which may
 
 **Tests.** `TestCloseSpendsDepositJustBeforeCutOff`, the tests after it, and `TestCutOffMatchesUnlimitedPassesOnDebtsAfterTheLastPlan`.
 
-## Still open
+## What remained in version 6
+
+Version 7 removes both by [paying inside the ledger](../../decisions/close-payments.md).
 
 **Funds that circulate among far larger debts** stop at the limit of payments. For the same reason the final list passes only once
 through a cycle, also if every plan was outdated.

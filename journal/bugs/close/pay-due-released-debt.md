@@ -34,7 +34,9 @@ It also refuses a command while over 20,000 debts that fell due at once are stil
 
 **Tests.** `released_debt_test.go`, `TestVersion5PaysOnlyListedDebts` and `TestWorkersChangeNoPaymentOfAClose`.
 
-## Still open
+## What remained in version 6
+
+Version 7 removes this by [paying inside the ledger](../../decisions/close-payments.md).
 
 That cost is quadratic in a dense ledger, and would stall one with 25 million debts for seconds in each command. So a command [stops searching](close-stalls-ledger.md) after
 20,000 pairs and debts, which takes over 10,000 open debts, and follows the plan as before.

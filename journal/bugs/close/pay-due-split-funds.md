@@ -21,7 +21,7 @@ A model of four plans left a debt funded in this many of 5,000 generated graphs:
 | Passes, each sorted by the oldest unpaid debts | 1,089 | 277 |
 | Largest funds first (chosen, for the fewest payments) | 895 | 278 |
 
-273 of the last column are consecutive cycles with a fraction of the funds in each, which is the [open limit](pay-due-pass-limit.md#still-open).
+273 of the last column are consecutive cycles with a fraction of the funds in each, which is the [open limit](pay-due-pass-limit.md#what-remained-in-version-6).
 On 20,000 graphs, the FIFO planner paid less of some debt than the original one in 2,038, and this planner in none.
 
 **Cost.** A plan can have 64 more payments for each debtor. Planning a million debts took 5.7 s instead of 2.6 s, in one run on a busy machine.

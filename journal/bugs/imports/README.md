@@ -7,16 +7,16 @@
 - [An import dropped rows without a word](import-drops-rows.md)
 - [An import hid the quota that had stopped it](import-hides-quota.md)
 - [An import posted euros as dollars](import-ignores-header-currency.md)
-- [An import posted what its file did not mean](import-misreads-files.md) (known issue)
+- [An import posted what its file did not mean](import-misreads-files.md)
 - [An import missed or misread due dates](import-misses-due-dates.md)
 - [An import missed dates with several words or combining marks](import-misses-multiword-dates.md)
-- [An import missed running payment terms](import-misses-payment-terms.md) (known issue)
+- [An import missed running payment terms](import-misses-payment-terms.md)
 - [An import missed complete dates beside punctuation](import-misses-punctuated-dates.md)
-- [An import missed `15/09` and months in other languages](import-misses-short-dates.md) (known issue)
+- [An import missed `15/09` and months in other languages](import-misses-short-dates.md)
 - [An import took ordinary text for due dates, and missed due dates in text](import-ordinary-text-as-dates.md)
 - [An import refused ordinary descriptions and addresses](import-refuses-descriptions.md)
 - [An import refused three ordinary forms of a file](import-refuses-ordinary-forms.md)
 - [A large import of rows that were refused earlier never ended](import-stalls-on-rejected-rows.md)
 - [An import took `Main` and `pcs` for months](import-takes-prefixes-for-months.md)
-- [An import takes ordinary words for months](import-takes-words-for-months.md) (known issue)
+- [An import takes ordinary words for months](import-takes-words-for-months.md)
 - [An import missed dates and subtotals in spellings that it did not know](import-unknown-spellings.md)

@@ -71,6 +71,10 @@ func TestVerifyDaysFindsEachFault(t *testing.T) {
 		"unpaid debt differs": func(_, second *storedDay) {
 			second.alice.Unpaid = []*pb.UnpaidDebt{{Debtor: "bob", Creditor: "alice", Amount: 1}}
 		},
+		"set-offs of the close": func(_, second *storedDay) {
+			second.alice.Entries[0].Kind = pb.EntryKind_ENTRY_KIND_SET_OFF_RECEIVED
+			second.issuer.Entries[0].Kind = pb.EntryKind_ENTRY_KIND_SET_OFF_PAID
+		},
 		"expected the supply": func(_, second *storedDay) {
 			second.alice.Entries[0] = &pb.StatementEntry{Amount: 1, BalanceChange: 1, Balance: 11}
 			second.alice.ClosingBalance = 11
