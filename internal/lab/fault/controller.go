@@ -84,6 +84,9 @@ func (c *Controller) StartFault(ctx context.Context, fault Fault) (Injection, er
 	if err != nil {
 		return Injection{}, fmt.Errorf("resolve target %s: %w", fault.Target, err)
 	}
+	if fault.Action == ActionCutLink {
+		nodes = listLinkEnds(c.getSettings(), target.Site)
+	}
 	active := &activeFault{fault: fault, target: target, nodes: nodes}
 	if fault.Action == ActionPause || fault.Action.StopsProcess() {
 		err = c.disruptProcesses(ctx, active)
@@ -134,7 +137,7 @@ func (c *Controller) sendStatesLocked(ctx context.Context, ids []config.NodeID) 
 		state := &pb.FaultState{Sequence: time.Now().UnixNano()}
 		for _, active := range c.active {
 			if slices.Contains(active.nodes, id) {
-				active.fault.addToState(state, active.nodes, active.target)
+				active.addToState(state, id, c.getSettings())
 			}
 		}
 		group.Go(func() error { return c.nodes.SetFaultState(ctx, id, state) })

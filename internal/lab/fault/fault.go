@@ -43,6 +43,9 @@ const (
 	ActionPartitionInbound Action = "partition_inbound"
 	// ActionPartitionOutbound blocks only what the target sends.
 	ActionPartitionOutbound Action = "partition_outbound"
+	// ActionCutLink cuts the target, which is a site, off from the next site. Both still reach the third one, and
+	// clients. It also stands for a link that fails in one direction, which stalls TCP in both.
+	ActionCutLink Action = "cut_link"
 	// ActionLoss drops Percent of the Raft messages and commands that the target sends.
 	ActionLoss Action = "loss"
 	// ActionDuplicate repeats Percent of them.
@@ -81,6 +84,7 @@ var actionParameters = map[Action]parameter{
 	ActionPartition:         parameterNone,
 	ActionPartitionInbound:  parameterNone,
 	ActionPartitionOutbound: parameterNone,
+	ActionCutLink:           parameterNone,
 	ActionLoss:              parameterPercent,
 	ActionDuplicate:         parameterPercent,
 	ActionClockSkew:         parameterSignedValue,
@@ -126,7 +130,10 @@ func (f Fault) Validate(settings config.Settings) error {
 	if err := f.validateParameter(); err != nil {
 		return err
 	}
-	_, err := ParseTarget(f.Target, settings)
+	target, err := ParseTarget(f.Target, settings)
+	if err == nil && f.Action == ActionCutLink && target.Site == 0 {
+		return fmt.Errorf("target=%q: action %s needs site/1, site/2 or site/3", f.Target, f.Action)
+	}
 	return err
 }
 
@@ -158,15 +165,17 @@ func (f Fault) getPreparationTime() time.Duration {
 	return convertMilliseconds(f.ValueMS)
 }
 
-// addToState adds the effect of a fault on a set of nodes to the state of one of them.
-func (f Fault) addToState(state *pb.FaultState, nodes []config.NodeID, target Target) {
-	switch f.Action {
+// addToState adds the effect of the fault to the state of id, which is one of its nodes.
+func (a *activeFault) addToState(state *pb.FaultState, id config.NodeID, settings config.Settings) {
+	switch f := a.fault; f.Action {
+	case ActionCutLink:
+		state.LinkBlocks = append(state.LinkBlocks, buildLinkCut(settings, id, a.nodes))
 	case ActionPartition, ActionPartitionInbound, ActionPartitionOutbound:
 		block := &pb.LinkBlock{
 			Inbound: f.Action != ActionPartitionOutbound, Outbound: f.Action != ActionPartitionInbound,
 		}
-		if target.Role != "" {
-			block.ReachableNodes = formatNodeIDs(nodes)
+		if a.target.Role != "" || a.target.Site != 0 {
+			block.ReachableNodes = formatNodeIDs(a.nodes)
 		}
 		state.LinkBlocks = append(state.LinkBlocks, block)
 	case ActionLoss:

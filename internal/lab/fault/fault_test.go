@@ -96,6 +96,7 @@ func TestTargetsResolveToNodes(t *testing.T) {
 		{action: ActionPause, target: "finder", expected: "[finder-2]"},
 		{action: ActionPause, target: "finder/all", expected: "[finder-1 finder-2]"},
 		{action: ActionPause, target: "gateway", expected: "[gateway-1]"},
+		{action: ActionPause, target: "site/3", expected: "[ledger-1-3 ledger-2-3 coordinator-1-3]"},
 		{action: ActionWatcherLag, target: "ledger/2/leader", expected: "[ledger-2-1 ledger-2-2 ledger-2-3]"},
 		{
 			action: ActionWatcherLag, target: "gateway",
@@ -239,5 +240,29 @@ func TestFullDiskFailsWritesToOpenFile(t *testing.T) {
 		if _, err := file.WriteAt([]byte{1}, 0); !errors.Is(err, expected) {
 			t.Errorf("WriteAt = %v, expected %v", err, expected)
 		}
+	}
+}
+
+func TestCutLinkSeparatesOnlyTwoSites(t *testing.T) {
+	t.Parallel()
+	controller, fake := createController(t)
+	startFault(t, controller, Fault{Action: ActionCutLink, Target: "site/3"})
+	for _, testCase := range []struct {
+		node, peer string
+		isBlocked  bool
+	}{
+		{node: "ledger-1-3", peer: "coordinator-1-1", isBlocked: true},
+		{node: "gateway-1", peer: "ledger-2-3", isBlocked: true},
+		{node: "gateway-1", peer: clientName},
+		{node: "gateway-1", peer: "ledger-2-1"},
+		{node: "ledger-1-3", peer: "ledger-1-2"},
+		{node: "ledger-1-2", peer: "ledger-1-3"},
+	} {
+		if actual := fake.states[testCase.node].current.Load().isBlocked(testCase.peer, outbound); actual != testCase.isBlocked {
+			t.Errorf("%s has is_blocked=%t for peer=%q, expected %t", testCase.node, actual, testCase.peer, testCase.isBlocked)
+		}
+	}
+	if _, err := controller.StartFault(t.Context(), Fault{Action: ActionCutLink, Target: "ledger/1"}); err == nil {
+		t.Error("StartFault accepted a cut link with a target that is no site")
 	}
 }

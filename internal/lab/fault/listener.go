@@ -34,14 +34,14 @@ type clientConnection struct {
 
 func (c *clientConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)
-	if byteCount > 0 && c.state.waitForLink(c.ctx, "", inbound) != nil {
+	if byteCount > 0 && c.state.waitForLink(c.ctx, clientName, inbound) != nil {
 		return 0, net.ErrClosed
 	}
 	return byteCount, err
 }
 
 func (c *clientConnection) Write(buffer []byte) (int, error) {
-	if c.state.waitForLink(c.ctx, "", outbound) != nil {
+	if c.state.waitForLink(c.ctx, clientName, outbound) != nil {
 		return 0, net.ErrClosed
 	}
 	return c.Conn.Write(buffer)

@@ -91,8 +91,10 @@ const (
 	outbound direction = true
 )
 
-// isBlocked reports whether a partition stops messages from or to a peer. The
-// name of a client is empty.
+// clientName stands for every client of a gateway among the names of peers.
+const clientName = ""
+
+// isBlocked reports whether a partition stops messages from or to a peer.
 func (v *stateVersion) isBlocked(peerName string, direction direction) bool {
 	return slices.ContainsFunc(v.LinkBlocks, func(block *pb.LinkBlock) bool {
 		coversDirection := (direction == inbound && block.Inbound) || (direction == outbound && block.Outbound)

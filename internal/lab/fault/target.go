@@ -18,22 +18,23 @@ const (
 	SelectFollower Selector = "follower"
 )
 
-// Target is a parsed target. A zero Role, Group or Member matches every node.
+// Target is a parsed target. A zero Role, Group, Member or Site matches every node.
 type Target struct {
 	Role     config.Role
 	Group    uint32
 	Member   uint32
+	Site     uint32
 	Selector Selector
 }
 
-// ParseTarget parses "all", a node's name, or ROLE[/N][/leader|/follower|/all].
+// ParseTarget parses "all", site/N, a node's name, or ROLE[/N][/leader|/follower|/all].
 // A ledger needs its number; "coordinator/leader" means shard 1; "finder" means
 // the active finder.
 func ParseTarget(text string, settings config.Settings) (Target, error) {
 	target, isValid := parseTargetSyntax(text)
 	if !isValid {
 		return Target{}, fmt.Errorf("target=%q: expected ledger/N, ledger/N/leader, ledger/N/follower, "+
-			"coordinator, coordinator/leader, finder, gateway, archive, all or the name of a node", text)
+			"coordinator, coordinator/leader, finder, gateway, archive, site/N, all or the name of a node", text)
 	}
 	minimumCount := 1
 	if target.Selector == SelectFollower {
@@ -50,6 +51,10 @@ func ParseTarget(text string, settings config.Settings) (Target, error) {
 func parseTargetSyntax(text string) (target Target, isValid bool) {
 	if text == "all" {
 		return Target{Selector: SelectAll}, true
+	}
+	if number, isSite := strings.CutPrefix(text, "site/"); isSite {
+		site, err := strconv.ParseUint(number, 10, 32)
+		return Target{Site: uint32(site), Selector: SelectAll}, err == nil && site >= 1 && site <= SiteCount
 	}
 	if id, err := config.ParseNodeID(text); err == nil {
 		return Target{Role: id.Role, Group: id.Group, Member: id.Member, Selector: SelectAll}, true
@@ -90,7 +95,7 @@ func (t Target) listCandidates(settings config.Settings) []config.NodeID {
 	var candidates []config.NodeID
 	for _, id := range settings.ListNodeIDs() {
 		if (t.Role == "" || t.Role == id.Role) && (t.Group == 0 || t.Group == id.Group) &&
-			(t.Member == 0 || t.Member == id.Member) {
+			(t.Member == 0 || t.Member == id.Member) && (t.Site == 0 || t.Site == getSite(id)) {
 			candidates = append(candidates, id)
 		}
 	}

@@ -116,10 +116,11 @@ func (g *group) callWithRetries(client *process, drawServer func() *member, serv
 			return
 		}
 		client.runAfter(attemptTimeout, attempt)
-		w.sendMessage(client, server.process, func() {
+		relay := w.findRelay(client, server)
+		w.sendThroughRelay(client, relay, server.process, func() {
 			serve(server, func(response []byte) {
 				if response != nil {
-					w.sendMessage(server.process, client, func() { finish(response) })
+					w.sendThroughRelay(server.process, relay, client, func() { finish(response) })
 				}
 			})
 		})
@@ -270,7 +271,7 @@ func (m *member) publishRecords() {
 			return
 		}
 		records = append(records, record{cursor: m.applier.GetPosition().Index})
-		m.world.sendMessage(m.process, s.subscriber, func() {
+		m.world.sendThroughRelay(m.process, m.world.findRelay(s.subscriber, m), s.subscriber, func() {
 			for _, next := range records {
 				if next.cursor > s.cursor && s.isActive() {
 					s.cursor = next.cursor

@@ -21,6 +21,9 @@ type network struct {
 	lossPercent        int
 	duplicationPercent int
 	faults             []*linkFault
+	// siteCut is the only fault that clients avoid through a relay, unless hasNoRelays. It may be nil.
+	siteCut     *siteCut
+	hasNoRelays bool
 }
 
 // sendMessage runs receive at destination, possibly in a later incarnation.

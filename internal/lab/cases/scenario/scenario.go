@@ -1,5 +1,6 @@
 // Package scenario reproduces, on a real local cluster, the three failures that
 // the system is designed against: contention, watcher lag and a stale graph.
+// It also cuts the links between sites.
 // Each run is a replay with its audit, followed by the scenario's own checks.
 //
 // The package's tests cover the cases that need exact timing; see sim.Cluster.
@@ -43,7 +44,8 @@ type session struct {
 
 // List returns every scenario.
 func List() []Scenario {
-	return slices.Concat(listContentionScenarios(), listWatcherLagScenarios(), listStaleGraphScenarios())
+	return slices.Concat(listContentionScenarios(), listWatcherLagScenarios(), listStaleGraphScenarios(),
+		listSiteScenarios())
 }
 
 // BuildCase returns the case that runs the scenario with options.
