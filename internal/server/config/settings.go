@@ -23,7 +23,7 @@ type Settings struct {
 	ShardCount   int `key:"shard_count" default:"1" min:"1" max:"64" fixed:"true"`
 	FinderCount  int `key:"finder_count" default:"2" min:"0" max:"8" fixed:"true"`
 	GatewayCount int `key:"gateway_count" default:"1" min:"1" max:"64" fixed:"true"`
-	ArchiveCount int `key:"archive_count" default:"0" absent:"0" min:"0" max:"16" fixed:"true"`
+	ArchiveCount int `key:"archive_count" default:"1" absent:"0" min:"0" max:"16" fixed:"true"`
 	// These are the parts of LedgerCount and ShardCount that WithAddedNodes has added. The ledgers' defaults and the
 	// first shard of a submission depend on the other part only.
 	AddedLedgerCount int `key:"added_ledger_count" default:"0" min:"0" fixed:"true"`
