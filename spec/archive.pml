@@ -61,9 +61,8 @@ bool may_lead;
 inline run_round() {
 	select (reachable_set : 1 .. ALL_REPLICAS);
 	select (written_set : 1 .. ALL_REPLICAS);
-	may_lead = entry_count < ENTRY_COUNT && is_majority(reachable_set) && has_bit(written_set, replica) &&
-		(written_set & reachable_set) == written_set && ((reachable_set & fenced_set) == 0 || reachable_set == ALL_REPLICAS) &&
-		!has_loss;
+	may_lead = is_majority(reachable_set) && has_bit(written_set, replica) &&
+		(written_set & reachable_set) == written_set && ((reachable_set & fenced_set) == 0 || reachable_set == ALL_REPLICAS);
 	for (index : 0 .. REPLICA_COUNT - 1) {
 		if
 		:: has_bit(reachable_set, index) ->
@@ -139,7 +138,7 @@ active proctype run_group() {
 	:: atomic {
 		select (replica : 0 .. REPLICA_COUNT - 1);
 		if
-		:: run_round()
+		:: entry_count < ENTRY_COUNT && !has_loss -> run_round()
 		:: led_entry[replica] != 0 -> append_to_archive()
 		:: has_bit(committed_set, replica) -> confirm_entry()
 		:: reboot_replica()
@@ -147,7 +146,7 @@ active proctype run_group() {
 		/* A restarted archive knows only the terms of its entries. */
 		:: archive_term = entry_term[archived_entry]
 		fi;
-		is_loss_explained = !has_loss || may_load(0) || may_load(1) || may_load(2) || was_detached || has_reused_term || !HAS_WITNESS;
+		is_loss_explained = was_detached || has_reused_term || !HAS_WITNESS || !has_loss || may_load(0) || may_load(1) || may_load(2);
 		replica = 0; index = 0; reachable_set = 0; written_set = 0; entry = 0; new_term = 0; may_lead = false;
 		assert(is_history_kept);
 		assert(is_loss_explained);

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Model-checks each case in cases.txt and fence_cases.txt, or those whose name contains the argument.
+# Model-checks each case in the files *cases.txt, or those whose name contains the argument.
 # Needs spin and gcc.
 set -euo pipefail
 spec_directory=$(cd "$(dirname "$0")" && pwd)
@@ -14,7 +14,7 @@ check_case() {
   mkdir "$output_directory/$name"
   cd "$output_directory/$name"
   cp "$spec_directory"/*.pml .
-  [[ $name == fence-* ]] && model=fence.pml
+  [[ $name =~ ^(fence|archive|lease)- ]] && model=${name%%-*}.pml
   # A failing search ends early, so its time is that of the compiler.
   [ "$expected" = pass ] && optimization=-O1
   spin "${@/#/-D}" -a "$model" >report.txt
