@@ -17,7 +17,7 @@ import (
 
 const (
 	demoLength = 15 * time.Second
-	// cyclesPerCore leaves a small machine time for the cluster's 48 processes.
+	// cyclesPerCore leaves a small machine time for the cluster's 49 processes.
 	cyclesPerCore = 150
 	demoOutageMS  = 3000
 )

@@ -29,7 +29,7 @@ func requireFailureAfterWipe(t *testing.T, target, expected string) {
 		"faults.json":     `[{"at_ms": 1000, "duration_ms": 100, "action": "wipe", "target": "` + target + `"}]`,
 	})
 	arguments := []string{"replay", day, "--output", t.TempDir(), "--data-directory", t.TempDir()}
-	for _, override := range slices.Concat(clustertest.SmallProfile, shortTimeouts, []string{"replica_count=1"}) {
+	for _, override := range slices.Concat(clustertest.SmallProfile, shortTimeouts, []string{"replica_count=1", "archive_count=0"}) {
 		arguments = append(arguments, "--set", override)
 	}
 	var output bytes.Buffer

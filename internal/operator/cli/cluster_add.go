@@ -27,7 +27,10 @@ func newClusterAddCommand() *cobra.Command {
 hosts/HOST again and start the new nodes while this command waits.
 
 Gateways restart one at a time, and for a ledger so do the coordinators. If the
-command is interrupted, "cluster restart" completes the addition.`,
+command is interrupted, "cluster restart" completes the addition.
+
+A log archive needs no restart. The command ends when it has a copy of each of
+its groups. A further archive takes over some of the groups.`,
 		Example:   "  cervane cluster add ledger --set currency=EUR --set commit_delay=50ms",
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		ValidArgs: []string{"ledger", "shard", "gateway", "finder", "archive"},
@@ -56,6 +59,9 @@ command is interrupted, "cluster restart" completes the addition.`,
 		added, err := access.AddNodes(command.Context(), addition)
 		if err != nil {
 			return err
+		}
+		if addition.Role == config.RoleArchive {
+			reportArchivePlacement(command, access.Config)
 		}
 		return printAddedNodes(command, added)
 	})

@@ -20,7 +20,7 @@ func newClusterInitCommand() *cobra.Command {
 
 Copy each of those directories to /etc/cervane on its machine. Keep DIRECTORY
 itself private: it holds the keys that sign certificates and tokens.`,
-		Example: "  cervane cluster init production --hosts a.example.com,b.example.com,c.example.com",
+		Example: "  cervane cluster init production --hosts a.example.com,b.example.com,c.example.com --archive-hosts d.example.com",
 		Args:    cobra.ExactArgs(1),
 	}
 	addOverrideFlag(command, &overrides)
@@ -42,6 +42,8 @@ func addDeploymentFlags(command *cobra.Command) *cluster.Deployment {
 	deployment := &cluster.Deployment{}
 	flags := command.Flags()
 	flags.StringSliceVar(&deployment.Hosts, "hosts", nil, "the machines' `names` or IP addresses, comma-separated")
+	flags.StringSliceVar(&deployment.ArchiveHosts, "archive-hosts", nil,
+		"the `names` of the log archives' own machines (default: those of --hosts)")
 	flags.Uint16Var(&deployment.BasePort, "base-port", 7400,
 		"first `port` on each machine; a node takes two and a gateway three")
 	flags.StringVar(&deployment.DataDirectory, "data-directory", "/var/lib/cervane",
@@ -55,6 +57,7 @@ func addDeploymentFlags(command *cobra.Command) *cluster.Deployment {
 
 // printPlacement prints each host's nodes, then what the operator does next.
 func printPlacement(command *cobra.Command, placed *config.Cluster, nextStep string) error {
+	defer reportArchivePlacement(command, placed)
 	hosts, nodesByHost := cluster.GroupByHost(placed)
 	namesByHost := map[string][]string{}
 	for host, nodes := range nodesByHost {

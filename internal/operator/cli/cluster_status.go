@@ -29,6 +29,8 @@ type nodeRow struct {
 	CPUSeconds     float64       `json:"cpu_seconds"`
 	ResidentBytes  int64         `json:"resident_bytes"`
 	Version        string        `json:"version"`
+	// LogArchive is set for the leader of a group that has one.
+	LogArchive *archiveState `json:"log_archive,omitempty"`
 }
 
 func newClusterStatusCommand() *cobra.Command {
@@ -41,18 +43,20 @@ func newClusterStatusCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	flag := addClusterFlag(command)
-	command.Flags().DurationVar(&waitTimeout, "wait", 0, "first wait up to this `duration` until every node is ready")
+	command.Flags().DurationVar(&waitTimeout, "wait", 0, "first wait up to this `duration` until every node is ready and every group is attached to its log archive")
 	command.RunE = flag.withAccess(func(command *cobra.Command, _ []string, access *cluster.Access) error {
 		if waitTimeout > 0 {
 			ctx, cancel := context.WithTimeout(command.Context(), waitTimeout)
 			defer cancel()
 			// The table below shows what is still not ready.
 			_ = access.WaitUntilReady(ctx)
+			_ = access.WaitUntilAttached(ctx)
 		}
 		rows, notReadyCount := listNodeRows(command.Context(), access)
 		if err := printResult(command, rows, func(writer io.Writer) { writeNodeRows(writer, rows) }); err != nil {
 			return err
 		}
+		reportArchivePlacement(command, access.Config)
 		if notReadyCount > 0 {
 			return fmt.Errorf("%d of %d nodes are not ready", notReadyCount, len(rows))
 		}
@@ -97,6 +101,7 @@ func buildNodeRows(nodes []config.Node, statuses map[config.NodeID]*pb.NodeStatu
 			CPUSeconds:     status.GetCpuSeconds(),
 			ResidentBytes:  status.GetResidentBytes(),
 			Version:        status.GetVersion(),
+			LogArchive:     newArchiveState(status.GetArchive()),
 		}
 		if status == nil {
 			row.NotReadyReason = "unreachable"
@@ -123,6 +128,7 @@ func writeNodeRows(writer io.Writer, rows []nodeRow) {
 		if row.Leader {
 			state += ", leader"
 		}
+		state += row.LogArchive.describeDetachment()
 		fmt.Fprintf(writer, "%s\t%s\t%d\t%d\t%d\t%.1f s\t%d MiB\t%s\n",
 			row.Name, row.Address, row.Term, row.AppliedIndex, row.ProcessID, row.CPUSeconds,
 			row.ResidentBytes>>20, state)

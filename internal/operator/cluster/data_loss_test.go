@@ -54,7 +54,7 @@ func waitForDataLoss(t *testing.T, access *cluster.Access, expected string) {
 }
 
 func TestWipedGroupStartsAgainOnlyWhenTheLossIsAccepted(t *testing.T) {
-	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
+	started := clustertest.Start(t, "ledger_count=1", "finder_count=0", "archive_count=0")
 	api := started.NewOperatorClient()
 	group := started.NewGroupClient(config.RoleLedger, 1)
 	defer group.Close()
@@ -115,7 +115,7 @@ func TestRollbackOfEveryMemberIsNoticed(t *testing.T) {
 		"by a gateway": config.RoleGateway, "by another ledger": config.RoleLedger, "by its records": noWitness,
 	} {
 		t.Run(name, func(t *testing.T) {
-			started := clustertest.Start(t, "ledger_count=2", "finder_count=0")
+			started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "archive_count=0")
 			api, copies := started.NewOperatorClient(), t.TempDir()
 			depositOnFirstLedger(t, api, "first")
 			release := killNodes(started, firstLedgerIDs)

@@ -63,6 +63,13 @@ func (a *Access) AddNodes(ctx context.Context, addition Addition) ([]config.Node
 	if err := a.completeGrowth(ctx, stored, addition); err != nil {
 		return nil, fmt.Errorf(`%w; when the new nodes run, complete the addition with "cervane cluster restart"`, err)
 	}
+	if addition.Role == config.RoleArchive {
+		ctx, cancel := context.WithTimeout(ctx, addition.StartTimeout)
+		defer cancel()
+		if err := a.WaitUntilAttached(ctx); err != nil {
+			return nil, fmt.Errorf(`%s has been added, but %w; "cervane cluster status" shows the progress`, added[0].ID, err)
+		}
+	}
 	return added, nil
 }
 

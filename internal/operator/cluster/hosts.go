@@ -25,6 +25,8 @@ var hostNamePattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]*[a-z0-9])?(\.[a-z0
 type Deployment struct {
 	// Hosts are names or IP addresses. Nodes are assigned to them in turn.
 	Hosts []string
+	// ArchiveHosts, unless empty, take the place of Hosts for the log archives.
+	ArchiveHosts []string
 	// BasePort is the first of the consecutive ports that each host uses.
 	BasePort uint16
 	// DataDirectory is where each host keeps one subdirectory for each node.
@@ -60,13 +62,24 @@ func (d Deployment) placeNodes(cluster *config.Cluster) error {
 	if err != nil {
 		return err
 	}
+	archiveHosts, err := normalizeHosts(d.ArchiveHosts)
+	if err != nil {
+		return err
+	}
+	if len(archiveHosts) > cluster.Settings.ArchiveCount {
+		return fmt.Errorf("%d archive hosts are listed, expected at most archive_count=%d", len(archiveHosts), cluster.Settings.ArchiveCount)
+	}
 	// The members of a group are consecutive, so they land on different hosts.
 	for index := range cluster.Nodes {
 		node := &cluster.Nodes[index]
 		if node.ID.Role == config.RoleGateway {
 			node.APINames = d.APINames
 		}
-		if err := assignAddresses(cluster, node, hosts[index%len(hosts)], int(d.BasePort)); err != nil {
+		host := hosts[index%len(hosts)]
+		if node.ID.Role == config.RoleArchive && len(archiveHosts) > 0 {
+			host = archiveHosts[int(node.ID.Member-1)%len(archiveHosts)]
+		}
+		if err := assignAddresses(cluster, node, host, int(d.BasePort)); err != nil {
 			return err
 		}
 	}

@@ -19,7 +19,7 @@ func TestRollbackIsNoticedByAWitnessThatReturnsLater(t *testing.T) {
 }
 
 func rollBackWithoutWitnesses(t *testing.T, restartsAgain bool) {
-	started := clustertest.Start(t, "ledger_count=2", "finder_count=0")
+	started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "archive_count=0")
 	api, copies := started.NewOperatorClient(), t.TempDir()
 	release := killNodes(started, firstLedgerIDs)
 	for _, id := range firstLedgerIDs {

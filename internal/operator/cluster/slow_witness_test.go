@@ -16,7 +16,7 @@ func TestRollbackIsNoticedByAWitnessThatStartsSlowly(t *testing.T) {
 	const slowDuration = 3 * time.Second
 	for name, isLoadSlow := range map[string]bool{"replay": false, "load": true} {
 		t.Run(name, func(t *testing.T) {
-			overrides := []string{"ledger_count=2", "finder_count=0"}
+			overrides := []string{"ledger_count=2", "finder_count=0", "archive_count=0"}
 			if !isLoadSlow {
 				// A replica replays its log one commit delay after its start.
 				overrides = append(overrides, "first_timeout=40s", "reveal_margin=10s", "ledger.2.commit_delay=3s")

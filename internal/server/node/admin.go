@@ -99,6 +99,7 @@ func (s *adminServer) GetNodeStatus(ctx context.Context, _ *pb.GetNodeStatusRequ
 	}
 	if e.replica != nil {
 		member := e.replica.GetStatus()
+		status.Archive = member.Archive
 		status.Leader = member.Role == pb.MemberRole_MEMBER_ROLE_LEADER
 		status.AppliedVersion = member.Version
 		status.Term, status.CommitIndex, status.AppliedIndex = member.Term, member.CommitIndex, member.AppliedIndex

@@ -319,8 +319,10 @@ type NodeStatus struct {
 	SupportedVersion uint32 `protobuf:"varint,70,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
 	// The state-machine version of a replica's last applied entry.
 	AppliedVersion uint32 `protobuf:"varint,71,opt,name=applied_version,json=appliedVersion,proto3" json:"applied_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set by the leader of a group that has a log archive.
+	Archive       *ArchiveStatus `protobuf:"bytes,80,opt,name=archive,proto3" json:"archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -463,6 +465,13 @@ func (x *NodeStatus) GetAppliedVersion() uint32 {
 		return x.AppliedVersion
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetArchive() *ArchiveStatus {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
 }
 
 // FaultState is the combined effect of the faults that are injected into one node.
@@ -890,7 +899,7 @@ var File_cervane_v1_admin_proto protoreflect.FileDescriptor
 const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16cervane/v1/admin.proto\x12\n" +
-	"cervane.v1\"\x16\n" +
+	"cervane.v1\x1a\x18cervane/v1/replica.proto\"\x16\n" +
 	"\x14GetNodeStatusRequest\"\x11\n" +
 	"\x0fStopNodeRequest\"\x12\n" +
 	"\x10StopNodeResponse\"L\n" +
@@ -899,7 +908,7 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\x06values\x18\x02 \x03(\tR\x06values\"\x19\n" +
 	"\x17ProposeSettingsResponse\"\x15\n" +
 	"\x13RaiseVersionRequest\"\x16\n" +
-	"\x14RaiseVersionResponse\"\xc5\x04\n" +
+	"\x14RaiseVersionResponse\"\xfa\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -920,7 +929,8 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\x12blocked_member_ids\x18\x11 \x03(\x04R\x10blockedMemberIds\x12#\n" +
 	"\rfile_settings\x18\x14 \x03(\tR\ffileSettings\x12+\n" +
 	"\x11supported_version\x18F \x01(\rR\x10supportedVersion\x12'\n" +
-	"\x0fapplied_version\x18G \x01(\rR\x0eappliedVersion\"\xbb\x02\n" +
+	"\x0fapplied_version\x18G \x01(\rR\x0eappliedVersion\x123\n" +
+	"\aarchive\x18P \x01(\v2\x19.cervane.v1.ArchiveStatusR\aarchive\"\xbb\x02\n" +
 	"\n" +
 	"FaultState\x126\n" +
 	"\vlink_blocks\x18\x01 \x03(\v2\x15.cervane.v1.LinkBlockR\n" +
@@ -998,28 +1008,30 @@ var file_cervane_v1_admin_proto_goTypes = []any{
 	(*StartFaultResponse)(nil),      // 12: cervane.v1.StartFaultResponse
 	(*EndFaultRequest)(nil),         // 13: cervane.v1.EndFaultRequest
 	(*EndFaultResponse)(nil),        // 14: cervane.v1.EndFaultResponse
+	(*ArchiveStatus)(nil),           // 15: cervane.v1.ArchiveStatus
 }
 var file_cervane_v1_admin_proto_depIdxs = []int32{
-	9,  // 0: cervane.v1.FaultState.link_blocks:type_name -> cervane.v1.LinkBlock
-	0,  // 1: cervane.v1.AdminService.GetNodeStatus:input_type -> cervane.v1.GetNodeStatusRequest
-	1,  // 2: cervane.v1.AdminService.StopNode:input_type -> cervane.v1.StopNodeRequest
-	3,  // 3: cervane.v1.AdminService.ProposeSettings:input_type -> cervane.v1.ProposeSettingsRequest
-	5,  // 4: cervane.v1.AdminService.RaiseVersion:input_type -> cervane.v1.RaiseVersionRequest
-	8,  // 5: cervane.v1.FaultService.SetFaultState:input_type -> cervane.v1.FaultState
-	11, // 6: cervane.v1.SupervisorService.StartFault:input_type -> cervane.v1.StartFaultRequest
-	13, // 7: cervane.v1.SupervisorService.EndFault:input_type -> cervane.v1.EndFaultRequest
-	7,  // 8: cervane.v1.AdminService.GetNodeStatus:output_type -> cervane.v1.NodeStatus
-	2,  // 9: cervane.v1.AdminService.StopNode:output_type -> cervane.v1.StopNodeResponse
-	4,  // 10: cervane.v1.AdminService.ProposeSettings:output_type -> cervane.v1.ProposeSettingsResponse
-	6,  // 11: cervane.v1.AdminService.RaiseVersion:output_type -> cervane.v1.RaiseVersionResponse
-	10, // 12: cervane.v1.FaultService.SetFaultState:output_type -> cervane.v1.SetFaultStateResponse
-	12, // 13: cervane.v1.SupervisorService.StartFault:output_type -> cervane.v1.StartFaultResponse
-	14, // 14: cervane.v1.SupervisorService.EndFault:output_type -> cervane.v1.EndFaultResponse
-	8,  // [8:15] is the sub-list for method output_type
-	1,  // [1:8] is the sub-list for method input_type
-	1,  // [1:1] is the sub-list for extension type_name
-	1,  // [1:1] is the sub-list for extension extendee
-	0,  // [0:1] is the sub-list for field type_name
+	15, // 0: cervane.v1.NodeStatus.archive:type_name -> cervane.v1.ArchiveStatus
+	9,  // 1: cervane.v1.FaultState.link_blocks:type_name -> cervane.v1.LinkBlock
+	0,  // 2: cervane.v1.AdminService.GetNodeStatus:input_type -> cervane.v1.GetNodeStatusRequest
+	1,  // 3: cervane.v1.AdminService.StopNode:input_type -> cervane.v1.StopNodeRequest
+	3,  // 4: cervane.v1.AdminService.ProposeSettings:input_type -> cervane.v1.ProposeSettingsRequest
+	5,  // 5: cervane.v1.AdminService.RaiseVersion:input_type -> cervane.v1.RaiseVersionRequest
+	8,  // 6: cervane.v1.FaultService.SetFaultState:input_type -> cervane.v1.FaultState
+	11, // 7: cervane.v1.SupervisorService.StartFault:input_type -> cervane.v1.StartFaultRequest
+	13, // 8: cervane.v1.SupervisorService.EndFault:input_type -> cervane.v1.EndFaultRequest
+	7,  // 9: cervane.v1.AdminService.GetNodeStatus:output_type -> cervane.v1.NodeStatus
+	2,  // 10: cervane.v1.AdminService.StopNode:output_type -> cervane.v1.StopNodeResponse
+	4,  // 11: cervane.v1.AdminService.ProposeSettings:output_type -> cervane.v1.ProposeSettingsResponse
+	6,  // 12: cervane.v1.AdminService.RaiseVersion:output_type -> cervane.v1.RaiseVersionResponse
+	10, // 13: cervane.v1.FaultService.SetFaultState:output_type -> cervane.v1.SetFaultStateResponse
+	12, // 14: cervane.v1.SupervisorService.StartFault:output_type -> cervane.v1.StartFaultResponse
+	14, // 15: cervane.v1.SupervisorService.EndFault:output_type -> cervane.v1.EndFaultResponse
+	9,  // [9:16] is the sub-list for method output_type
+	2,  // [2:9] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_admin_proto_init() }
@@ -1027,6 +1039,7 @@ func file_cervane_v1_admin_proto_init() {
 	if File_cervane_v1_admin_proto != nil {
 		return
 	}
+	file_cervane_v1_replica_proto_init()
 	file_cervane_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

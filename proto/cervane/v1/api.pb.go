@@ -4137,11 +4137,15 @@ type ReplicaInfo struct {
 	Reachable bool                   `protobuf:"varint,3,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	Leader    bool                   `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
 	// True while the replica catches up after a start, and neither votes nor answers.
-	Fenced        bool   `protobuf:"varint,5,opt,name=fenced,proto3" json:"fenced,omitempty"`
-	Term          uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
-	CommitIndex   uint64 `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	AppliedIndex  uint64 `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	TimeMs        int64  `protobuf:"varint,9,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Fenced       bool   `protobuf:"varint,5,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Term         uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	CommitIndex  uint64 `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	TimeMs       int64  `protobuf:"varint,9,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// Set on the leader of a group that has a log archive.
+	LogArchive *LogArchiveInfo `protobuf:"bytes,20,opt,name=log_archive,json=logArchive,proto3" json:"log_archive,omitempty"`
+	// True while the replica loads the log archive's copy, after its group has lost data.
+	Rebuilding    bool `protobuf:"varint,21,opt,name=rebuilding,proto3" json:"rebuilding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4239,6 +4243,101 @@ func (x *ReplicaInfo) GetTimeMs() int64 {
 	return 0
 }
 
+func (x *ReplicaInfo) GetLogArchive() *LogArchiveInfo {
+	if x != nil {
+		return x.LogArchive
+	}
+	return nil
+}
+
+func (x *ReplicaInfo) GetRebuilding() bool {
+	if x != nil {
+		return x.Rebuilding
+	}
+	return false
+}
+
+// LogArchiveInfo describes the process from which a group is rebuilt if it loses its disks.
+type LogArchiveInfo struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// True while the archive has every write that the group has confirmed.
+	Attached bool `protobuf:"varint,2,opt,name=attached,proto3" json:"attached,omitempty"`
+	// Empty while the group is attached.
+	DetachmentReason string `protobuf:"bytes,3,opt,name=detachment_reason,json=detachmentReason,proto3" json:"detachment_reason,omitempty"`
+	// The group's time from the last archived entry to the last applied one.
+	LagMs int64 `protobuf:"varint,4,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// True if the cluster has several hosts, and the archive runs on that of one of the group's replicas.
+	SharesHost    bool `protobuf:"varint,5,opt,name=shares_host,json=sharesHost,proto3" json:"shares_host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogArchiveInfo) Reset() {
+	*x = LogArchiveInfo{}
+	mi := &file_cervane_v1_api_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogArchiveInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogArchiveInfo) ProtoMessage() {}
+
+func (x *LogArchiveInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogArchiveInfo.ProtoReflect.Descriptor instead.
+func (*LogArchiveInfo) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *LogArchiveInfo) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LogArchiveInfo) GetAttached() bool {
+	if x != nil {
+		return x.Attached
+	}
+	return false
+}
+
+func (x *LogArchiveInfo) GetDetachmentReason() string {
+	if x != nil {
+		return x.DetachmentReason
+	}
+	return ""
+}
+
+func (x *LogArchiveInfo) GetLagMs() int64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+func (x *LogArchiveInfo) GetSharesHost() bool {
+	if x != nil {
+		return x.SharesHost
+	}
+	return false
+}
+
 type LedgerInfo struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Description *LedgerDescription     `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
@@ -4253,7 +4352,7 @@ type LedgerInfo struct {
 
 func (x *LedgerInfo) Reset() {
 	*x = LedgerInfo{}
-	mi := &file_cervane_v1_api_proto_msgTypes[58]
+	mi := &file_cervane_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4265,7 +4364,7 @@ func (x *LedgerInfo) String() string {
 func (*LedgerInfo) ProtoMessage() {}
 
 func (x *LedgerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[58]
+	mi := &file_cervane_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4278,7 +4377,7 @@ func (x *LedgerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerInfo.ProtoReflect.Descriptor instead.
 func (*LedgerInfo) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *LedgerInfo) GetDescription() *LedgerDescription {
@@ -4321,7 +4420,7 @@ type ShardInfo struct {
 
 func (x *ShardInfo) Reset() {
 	*x = ShardInfo{}
-	mi := &file_cervane_v1_api_proto_msgTypes[59]
+	mi := &file_cervane_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4333,7 +4432,7 @@ func (x *ShardInfo) String() string {
 func (*ShardInfo) ProtoMessage() {}
 
 func (x *ShardInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[59]
+	mi := &file_cervane_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4346,7 +4445,7 @@ func (x *ShardInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardInfo.ProtoReflect.Descriptor instead.
 func (*ShardInfo) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ShardInfo) GetShard() uint32 {
@@ -4382,7 +4481,7 @@ type FinderInfo struct {
 
 func (x *FinderInfo) Reset() {
 	*x = FinderInfo{}
-	mi := &file_cervane_v1_api_proto_msgTypes[60]
+	mi := &file_cervane_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4394,7 +4493,7 @@ func (x *FinderInfo) String() string {
 func (*FinderInfo) ProtoMessage() {}
 
 func (x *FinderInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[60]
+	mi := &file_cervane_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4407,7 +4506,7 @@ func (x *FinderInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinderInfo.ProtoReflect.Descriptor instead.
 func (*FinderInfo) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *FinderInfo) GetName() string {
@@ -4444,7 +4543,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cervane_v1_api_proto_msgTypes[61]
+	mi := &file_cervane_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4456,7 +4555,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[61]
+	mi := &file_cervane_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4469,7 +4568,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ClusterStatus) GetTimeMs() int64 {
@@ -4512,7 +4611,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[62]
+	mi := &file_cervane_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4524,7 +4623,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[62]
+	mi := &file_cervane_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4537,7 +4636,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *AddMemberRequest) GetParticipant() string {
@@ -4562,7 +4661,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[63]
+	mi := &file_cervane_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4574,7 +4673,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[63]
+	mi := &file_cervane_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4587,7 +4686,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 type AddMembersRequest struct {
@@ -4602,7 +4701,7 @@ type AddMembersRequest struct {
 
 func (x *AddMembersRequest) Reset() {
 	*x = AddMembersRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[64]
+	mi := &file_cervane_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4614,7 +4713,7 @@ func (x *AddMembersRequest) String() string {
 func (*AddMembersRequest) ProtoMessage() {}
 
 func (x *AddMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[64]
+	mi := &file_cervane_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4627,7 +4726,7 @@ func (x *AddMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMembersRequest.ProtoReflect.Descriptor instead.
 func (*AddMembersRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *AddMembersRequest) GetParticipants() []string {
@@ -4654,7 +4753,7 @@ type MemberRejection struct {
 
 func (x *MemberRejection) Reset() {
 	*x = MemberRejection{}
-	mi := &file_cervane_v1_api_proto_msgTypes[65]
+	mi := &file_cervane_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4666,7 +4765,7 @@ func (x *MemberRejection) String() string {
 func (*MemberRejection) ProtoMessage() {}
 
 func (x *MemberRejection) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[65]
+	mi := &file_cervane_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4679,7 +4778,7 @@ func (x *MemberRejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRejection.ProtoReflect.Descriptor instead.
 func (*MemberRejection) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *MemberRejection) GetIndex() uint32 {
@@ -4706,7 +4805,7 @@ type AddMembersResponse struct {
 
 func (x *AddMembersResponse) Reset() {
 	*x = AddMembersResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[66]
+	mi := &file_cervane_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4718,7 +4817,7 @@ func (x *AddMembersResponse) String() string {
 func (*AddMembersResponse) ProtoMessage() {}
 
 func (x *AddMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[66]
+	mi := &file_cervane_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4731,7 +4830,7 @@ func (x *AddMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMembersResponse.ProtoReflect.Descriptor instead.
 func (*AddMembersResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *AddMembersResponse) GetRejections() []*MemberRejection {
@@ -4753,7 +4852,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[67]
+	mi := &file_cervane_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4765,7 +4864,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[67]
+	mi := &file_cervane_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4778,7 +4877,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RemoveMemberRequest) GetParticipant() string {
@@ -4807,7 +4906,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[68]
+	mi := &file_cervane_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4819,7 +4918,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[68]
+	mi := &file_cervane_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4832,7 +4931,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RemoveMemberResponse) GetDuplicate() bool {
@@ -4861,7 +4960,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[69]
+	mi := &file_cervane_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4873,7 +4972,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[69]
+	mi := &file_cervane_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4886,7 +4985,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListMembersRequest) GetLimit() uint32 {
@@ -4919,7 +5018,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cervane_v1_api_proto_msgTypes[70]
+	mi := &file_cervane_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4931,7 +5030,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[70]
+	mi := &file_cervane_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4944,7 +5043,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Member) GetParticipant() string {
@@ -4965,7 +5064,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[71]
+	mi := &file_cervane_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4977,7 +5076,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[71]
+	mi := &file_cervane_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4990,7 +5089,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ListMembersResponse) GetMembers() []*Member {
@@ -5035,7 +5134,7 @@ type ConfigureParticipantRequest struct {
 
 func (x *ConfigureParticipantRequest) Reset() {
 	*x = ConfigureParticipantRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[72]
+	mi := &file_cervane_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5047,7 +5146,7 @@ func (x *ConfigureParticipantRequest) String() string {
 func (*ConfigureParticipantRequest) ProtoMessage() {}
 
 func (x *ConfigureParticipantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[72]
+	mi := &file_cervane_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5060,7 +5159,7 @@ func (x *ConfigureParticipantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureParticipantRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureParticipantRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ConfigureParticipantRequest) GetRequestId() string {
@@ -5125,7 +5224,7 @@ type ConfigureParticipantResponse struct {
 
 func (x *ConfigureParticipantResponse) Reset() {
 	*x = ConfigureParticipantResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[73]
+	mi := &file_cervane_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5137,7 +5236,7 @@ func (x *ConfigureParticipantResponse) String() string {
 func (*ConfigureParticipantResponse) ProtoMessage() {}
 
 func (x *ConfigureParticipantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[73]
+	mi := &file_cervane_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5150,7 +5249,7 @@ func (x *ConfigureParticipantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureParticipantResponse.ProtoReflect.Descriptor instead.
 func (*ConfigureParticipantResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ConfigureParticipantResponse) GetAccounts() []*Account {
@@ -5192,7 +5291,7 @@ type PauseLedgerRequest struct {
 
 func (x *PauseLedgerRequest) Reset() {
 	*x = PauseLedgerRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[74]
+	mi := &file_cervane_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5204,7 +5303,7 @@ func (x *PauseLedgerRequest) String() string {
 func (*PauseLedgerRequest) ProtoMessage() {}
 
 func (x *PauseLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[74]
+	mi := &file_cervane_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5217,7 +5316,7 @@ func (x *PauseLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseLedgerRequest.ProtoReflect.Descriptor instead.
 func (*PauseLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *PauseLedgerRequest) GetRequestId() string {
@@ -5274,7 +5373,7 @@ type PauseLedgerResponse struct {
 
 func (x *PauseLedgerResponse) Reset() {
 	*x = PauseLedgerResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[75]
+	mi := &file_cervane_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5286,7 +5385,7 @@ func (x *PauseLedgerResponse) String() string {
 func (*PauseLedgerResponse) ProtoMessage() {}
 
 func (x *PauseLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[75]
+	mi := &file_cervane_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5299,7 +5398,7 @@ func (x *PauseLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseLedgerResponse.ProtoReflect.Descriptor instead.
 func (*PauseLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{75}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *PauseLedgerResponse) GetDuplicate() bool {
@@ -5332,7 +5431,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[76]
+	mi := &file_cervane_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5344,7 +5443,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[76]
+	mi := &file_cervane_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5357,7 +5456,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{76}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *IssueTokenRequest) GetRole() TokenRole {
@@ -5398,7 +5497,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[77]
+	mi := &file_cervane_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5410,7 +5509,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[77]
+	mi := &file_cervane_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5423,7 +5522,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{77}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *IssueTokenResponse) GetToken() string {
@@ -5448,7 +5547,7 @@ type RenewTokenRequest struct {
 
 func (x *RenewTokenRequest) Reset() {
 	*x = RenewTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[78]
+	mi := &file_cervane_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5460,7 +5559,7 @@ func (x *RenewTokenRequest) String() string {
 func (*RenewTokenRequest) ProtoMessage() {}
 
 func (x *RenewTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[78]
+	mi := &file_cervane_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5473,7 +5572,7 @@ func (x *RenewTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewTokenRequest.ProtoReflect.Descriptor instead.
 func (*RenewTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{78}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{79}
 }
 
 type ListTokensRequest struct {
@@ -5487,7 +5586,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[79]
+	mi := &file_cervane_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5499,7 +5598,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[79]
+	mi := &file_cervane_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5512,7 +5611,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{79}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ListTokensRequest) GetSubject() string {
@@ -5547,7 +5646,7 @@ type ListedToken struct {
 
 func (x *ListedToken) Reset() {
 	*x = ListedToken{}
-	mi := &file_cervane_v1_api_proto_msgTypes[80]
+	mi := &file_cervane_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5559,7 +5658,7 @@ func (x *ListedToken) String() string {
 func (*ListedToken) ProtoMessage() {}
 
 func (x *ListedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[80]
+	mi := &file_cervane_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5572,7 +5671,7 @@ func (x *ListedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedToken.ProtoReflect.Descriptor instead.
 func (*ListedToken) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{80}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListedToken) GetIdentity() *Identity {
@@ -5599,7 +5698,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[81]
+	mi := &file_cervane_v1_api_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5611,7 +5710,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[81]
+	mi := &file_cervane_v1_api_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5624,7 +5723,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{81}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListTokensResponse) GetTokens() []*ListedToken {
@@ -5658,7 +5757,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[82]
+	mi := &file_cervane_v1_api_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5670,7 +5769,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[82]
+	mi := &file_cervane_v1_api_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5683,7 +5782,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{82}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *RevokeTokenRequest) GetToken() string {
@@ -5732,7 +5831,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[83]
+	mi := &file_cervane_v1_api_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5744,7 +5843,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[83]
+	mi := &file_cervane_v1_api_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5757,7 +5856,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{83}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *RevokeTokenResponse) GetTokenId() string {
@@ -5813,7 +5912,7 @@ type InjectFaultRequest struct {
 
 func (x *InjectFaultRequest) Reset() {
 	*x = InjectFaultRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[84]
+	mi := &file_cervane_v1_api_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5825,7 +5924,7 @@ func (x *InjectFaultRequest) String() string {
 func (*InjectFaultRequest) ProtoMessage() {}
 
 func (x *InjectFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[84]
+	mi := &file_cervane_v1_api_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5838,7 +5937,7 @@ func (x *InjectFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectFaultRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{84}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *InjectFaultRequest) GetAction() string {
@@ -5891,7 +5990,7 @@ type InjectFaultResponse struct {
 
 func (x *InjectFaultResponse) Reset() {
 	*x = InjectFaultResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[85]
+	mi := &file_cervane_v1_api_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5903,7 +6002,7 @@ func (x *InjectFaultResponse) String() string {
 func (*InjectFaultResponse) ProtoMessage() {}
 
 func (x *InjectFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[85]
+	mi := &file_cervane_v1_api_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5916,7 +6015,7 @@ func (x *InjectFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectFaultResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{85}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{86}
 }
 
 var File_cervane_v1_api_proto protoreflect.FileDescriptor
@@ -6235,7 +6334,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\frefund_guard\x18\x05 \x01(\bR\vrefundGuard\x12!\n" +
 	"\fretention_ms\x18\x06 \x01(\x03R\vretentionMs\x12'\n" +
 	"\x0ffault_injection\x18\a \x01(\bR\x0efaultInjection\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xfe\x01\n" +
+	"\x17GetClusterStatusRequest\"\xdb\x02\n" +
 	"\vReplicaInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -6245,7 +6344,19 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12!\n" +
 	"\fcommit_index\x18\a \x01(\x04R\vcommitIndex\x12#\n" +
 	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\x12\x17\n" +
-	"\atime_ms\x18\t \x01(\x03R\x06timeMs\"\xda\x01\n" +
+	"\atime_ms\x18\t \x01(\x03R\x06timeMs\x12;\n" +
+	"\vlog_archive\x18\x14 \x01(\v2\x1a.cervane.v1.LogArchiveInfoR\n" +
+	"logArchive\x12\x1e\n" +
+	"\n" +
+	"rebuilding\x18\x15 \x01(\bR\n" +
+	"rebuilding\"\xa5\x01\n" +
+	"\x0eLogArchiveInfo\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\battached\x18\x02 \x01(\bR\battached\x12+\n" +
+	"\x11detachment_reason\x18\x03 \x01(\tR\x10detachmentReason\x12\x15\n" +
+	"\x06lag_ms\x18\x04 \x01(\x03R\x05lagMs\x12\x1f\n" +
+	"\vshares_host\x18\x05 \x01(\bR\n" +
+	"sharesHost\"\xda\x01\n" +
 	"\n" +
 	"LedgerInfo\x12?\n" +
 	"\vdescription\x18\x01 \x01(\v2\x1d.cervane.v1.LedgerDescriptionR\vdescription\x123\n" +
@@ -6470,7 +6581,7 @@ func file_cervane_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
+var file_cervane_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
 var file_cervane_v1_api_proto_goTypes = []any{
 	(CycleSelection)(0),                    // 0: cervane.v1.CycleSelection
 	(TokenRole)(0),                         // 1: cervane.v1.TokenRole
@@ -6532,63 +6643,64 @@ var file_cervane_v1_api_proto_goTypes = []any{
 	(*Network)(nil),                        // 57: cervane.v1.Network
 	(*GetClusterStatusRequest)(nil),        // 58: cervane.v1.GetClusterStatusRequest
 	(*ReplicaInfo)(nil),                    // 59: cervane.v1.ReplicaInfo
-	(*LedgerInfo)(nil),                     // 60: cervane.v1.LedgerInfo
-	(*ShardInfo)(nil),                      // 61: cervane.v1.ShardInfo
-	(*FinderInfo)(nil),                     // 62: cervane.v1.FinderInfo
-	(*ClusterStatus)(nil),                  // 63: cervane.v1.ClusterStatus
-	(*AddMemberRequest)(nil),               // 64: cervane.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),              // 65: cervane.v1.AddMemberResponse
-	(*AddMembersRequest)(nil),              // 66: cervane.v1.AddMembersRequest
-	(*MemberRejection)(nil),                // 67: cervane.v1.MemberRejection
-	(*AddMembersResponse)(nil),             // 68: cervane.v1.AddMembersResponse
-	(*RemoveMemberRequest)(nil),            // 69: cervane.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),           // 70: cervane.v1.RemoveMemberResponse
-	(*ListMembersRequest)(nil),             // 71: cervane.v1.ListMembersRequest
-	(*Member)(nil),                         // 72: cervane.v1.Member
-	(*ListMembersResponse)(nil),            // 73: cervane.v1.ListMembersResponse
-	(*ConfigureParticipantRequest)(nil),    // 74: cervane.v1.ConfigureParticipantRequest
-	(*ConfigureParticipantResponse)(nil),   // 75: cervane.v1.ConfigureParticipantResponse
-	(*PauseLedgerRequest)(nil),             // 76: cervane.v1.PauseLedgerRequest
-	(*PauseLedgerResponse)(nil),            // 77: cervane.v1.PauseLedgerResponse
-	(*IssueTokenRequest)(nil),              // 78: cervane.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),             // 79: cervane.v1.IssueTokenResponse
-	(*RenewTokenRequest)(nil),              // 80: cervane.v1.RenewTokenRequest
-	(*ListTokensRequest)(nil),              // 81: cervane.v1.ListTokensRequest
-	(*ListedToken)(nil),                    // 82: cervane.v1.ListedToken
-	(*ListTokensResponse)(nil),             // 83: cervane.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),             // 84: cervane.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),            // 85: cervane.v1.RevokeTokenResponse
-	(*InjectFaultRequest)(nil),             // 86: cervane.v1.InjectFaultRequest
-	(*InjectFaultResponse)(nil),            // 87: cervane.v1.InjectFaultResponse
-	nil,                                    // 88: cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	(*Error)(nil),                          // 89: cervane.v1.Error
-	(*Obligation)(nil),                     // 90: cervane.v1.Obligation
-	(*Account)(nil),                        // 91: cervane.v1.Account
-	(ObligationState)(0),                   // 92: cervane.v1.ObligationState
-	(*CycleSubmission)(nil),                // 93: cervane.v1.CycleSubmission
-	(*Cycle)(nil),                          // 94: cervane.v1.Cycle
-	(CycleStatus)(0),                       // 95: cervane.v1.CycleStatus
-	(ObligationEligibility)(0),             // 96: cervane.v1.ObligationEligibility
-	(*ObligationPayment)(nil),              // 97: cervane.v1.ObligationPayment
-	(*Position)(nil),                       // 98: cervane.v1.Position
-	(*ObligationExplanation)(nil),          // 99: cervane.v1.ObligationExplanation
-	(*Statement)(nil),                      // 100: cervane.v1.Statement
-	(*BusinessDay)(nil),                    // 101: cervane.v1.BusinessDay
-	(*CloseSchedule)(nil),                  // 102: cervane.v1.CloseSchedule
-	(StatementFormat)(0),                   // 103: cervane.v1.StatementFormat
-	(*AccountStatement)(nil),               // 104: cervane.v1.AccountStatement
-	(*SwapTerms)(nil),                      // 105: cervane.v1.SwapTerms
-	(*Leg)(nil),                            // 106: cervane.v1.Leg
-	(*LegStatus)(nil),                      // 107: cervane.v1.LegStatus
-	(*LedgerStatus)(nil),                   // 108: cervane.v1.LedgerStatus
-	(*CoordinatorStatus)(nil),              // 109: cervane.v1.CoordinatorStatus
-	(*FinderStatus)(nil),                   // 110: cervane.v1.FinderStatus
-	(*GetFundingAdviceRequest)(nil),        // 111: cervane.v1.GetFundingAdviceRequest
-	(*ListOperatorActionsRequest)(nil),     // 112: cervane.v1.ListOperatorActionsRequest
-	(*SetCloseScheduleRequest)(nil),        // 113: cervane.v1.SetCloseScheduleRequest
-	(*FundingAdvice)(nil),                  // 114: cervane.v1.FundingAdvice
-	(*ListOperatorActionsResponse)(nil),    // 115: cervane.v1.ListOperatorActionsResponse
-	(*LedgerEventBatch)(nil),               // 116: cervane.v1.LedgerEventBatch
+	(*LogArchiveInfo)(nil),                 // 60: cervane.v1.LogArchiveInfo
+	(*LedgerInfo)(nil),                     // 61: cervane.v1.LedgerInfo
+	(*ShardInfo)(nil),                      // 62: cervane.v1.ShardInfo
+	(*FinderInfo)(nil),                     // 63: cervane.v1.FinderInfo
+	(*ClusterStatus)(nil),                  // 64: cervane.v1.ClusterStatus
+	(*AddMemberRequest)(nil),               // 65: cervane.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),              // 66: cervane.v1.AddMemberResponse
+	(*AddMembersRequest)(nil),              // 67: cervane.v1.AddMembersRequest
+	(*MemberRejection)(nil),                // 68: cervane.v1.MemberRejection
+	(*AddMembersResponse)(nil),             // 69: cervane.v1.AddMembersResponse
+	(*RemoveMemberRequest)(nil),            // 70: cervane.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),           // 71: cervane.v1.RemoveMemberResponse
+	(*ListMembersRequest)(nil),             // 72: cervane.v1.ListMembersRequest
+	(*Member)(nil),                         // 73: cervane.v1.Member
+	(*ListMembersResponse)(nil),            // 74: cervane.v1.ListMembersResponse
+	(*ConfigureParticipantRequest)(nil),    // 75: cervane.v1.ConfigureParticipantRequest
+	(*ConfigureParticipantResponse)(nil),   // 76: cervane.v1.ConfigureParticipantResponse
+	(*PauseLedgerRequest)(nil),             // 77: cervane.v1.PauseLedgerRequest
+	(*PauseLedgerResponse)(nil),            // 78: cervane.v1.PauseLedgerResponse
+	(*IssueTokenRequest)(nil),              // 79: cervane.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),             // 80: cervane.v1.IssueTokenResponse
+	(*RenewTokenRequest)(nil),              // 81: cervane.v1.RenewTokenRequest
+	(*ListTokensRequest)(nil),              // 82: cervane.v1.ListTokensRequest
+	(*ListedToken)(nil),                    // 83: cervane.v1.ListedToken
+	(*ListTokensResponse)(nil),             // 84: cervane.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),             // 85: cervane.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),            // 86: cervane.v1.RevokeTokenResponse
+	(*InjectFaultRequest)(nil),             // 87: cervane.v1.InjectFaultRequest
+	(*InjectFaultResponse)(nil),            // 88: cervane.v1.InjectFaultResponse
+	nil,                                    // 89: cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	(*Error)(nil),                          // 90: cervane.v1.Error
+	(*Obligation)(nil),                     // 91: cervane.v1.Obligation
+	(*Account)(nil),                        // 92: cervane.v1.Account
+	(ObligationState)(0),                   // 93: cervane.v1.ObligationState
+	(*CycleSubmission)(nil),                // 94: cervane.v1.CycleSubmission
+	(*Cycle)(nil),                          // 95: cervane.v1.Cycle
+	(CycleStatus)(0),                       // 96: cervane.v1.CycleStatus
+	(ObligationEligibility)(0),             // 97: cervane.v1.ObligationEligibility
+	(*ObligationPayment)(nil),              // 98: cervane.v1.ObligationPayment
+	(*Position)(nil),                       // 99: cervane.v1.Position
+	(*ObligationExplanation)(nil),          // 100: cervane.v1.ObligationExplanation
+	(*Statement)(nil),                      // 101: cervane.v1.Statement
+	(*BusinessDay)(nil),                    // 102: cervane.v1.BusinessDay
+	(*CloseSchedule)(nil),                  // 103: cervane.v1.CloseSchedule
+	(StatementFormat)(0),                   // 104: cervane.v1.StatementFormat
+	(*AccountStatement)(nil),               // 105: cervane.v1.AccountStatement
+	(*SwapTerms)(nil),                      // 106: cervane.v1.SwapTerms
+	(*Leg)(nil),                            // 107: cervane.v1.Leg
+	(*LegStatus)(nil),                      // 108: cervane.v1.LegStatus
+	(*LedgerStatus)(nil),                   // 109: cervane.v1.LedgerStatus
+	(*CoordinatorStatus)(nil),              // 110: cervane.v1.CoordinatorStatus
+	(*FinderStatus)(nil),                   // 111: cervane.v1.FinderStatus
+	(*GetFundingAdviceRequest)(nil),        // 112: cervane.v1.GetFundingAdviceRequest
+	(*ListOperatorActionsRequest)(nil),     // 113: cervane.v1.ListOperatorActionsRequest
+	(*SetCloseScheduleRequest)(nil),        // 114: cervane.v1.SetCloseScheduleRequest
+	(*FundingAdvice)(nil),                  // 115: cervane.v1.FundingAdvice
+	(*ListOperatorActionsResponse)(nil),    // 116: cervane.v1.ListOperatorActionsResponse
+	(*LedgerEventBatch)(nil),               // 117: cervane.v1.LedgerEventBatch
 }
 var file_cervane_v1_api_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.PostObligationsRequest.obligations:type_name -> cervane.v1.PostObligationRequest
@@ -6600,175 +6712,176 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	9,   // 6: cervane.v1.Write.withdraw:type_name -> cervane.v1.FundsRequest
 	6,   // 7: cervane.v1.Write.pay:type_name -> cervane.v1.PayObligationRequest
 	7,   // 8: cervane.v1.Write.hold:type_name -> cervane.v1.HoldObligationRequest
-	89,  // 9: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
-	90,  // 10: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
-	91,  // 11: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
-	92,  // 12: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
+	90,  // 9: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
+	91,  // 10: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
+	92,  // 11: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
+	93,  // 12: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
 	10,  // 13: cervane.v1.WriteBatchRequest.writes:type_name -> cervane.v1.Write
 	11,  // 14: cervane.v1.WriteBatchResponse.results:type_name -> cervane.v1.WriteResult
-	93,  // 15: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
-	89,  // 16: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
-	94,  // 17: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
+	94,  // 15: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
+	90,  // 16: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
+	95,  // 17: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
 	15,  // 18: cervane.v1.SubmitCyclesResponse.results:type_name -> cervane.v1.SubmitResult
-	95,  // 19: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
+	96,  // 19: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
 	0,   // 20: cervane.v1.ListCyclesRequest.selection:type_name -> cervane.v1.CycleSelection
-	94,  // 21: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
-	92,  // 22: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
-	96,  // 23: cervane.v1.ListObligationsRequest.eligibility:type_name -> cervane.v1.ObligationEligibility
-	90,  // 24: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
-	97,  // 25: cervane.v1.ListPaymentsResponse.payments:type_name -> cervane.v1.ObligationPayment
-	98,  // 26: cervane.v1.ListPositionsResponse.positions:type_name -> cervane.v1.Position
-	90,  // 27: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
-	99,  // 28: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
-	91,  // 29: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
-	100, // 30: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
-	101, // 31: cervane.v1.ListDaysResponse.days:type_name -> cervane.v1.BusinessDay
-	102, // 32: cervane.v1.ListDaysResponse.schedule:type_name -> cervane.v1.CloseSchedule
-	103, // 33: cervane.v1.GetDayStatementRequest.format:type_name -> cervane.v1.StatementFormat
-	104, // 34: cervane.v1.GetDayStatementResponse.accounts:type_name -> cervane.v1.AccountStatement
-	105, // 35: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
-	106, // 36: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
-	107, // 37: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
+	95,  // 21: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	93,  // 22: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
+	97,  // 23: cervane.v1.ListObligationsRequest.eligibility:type_name -> cervane.v1.ObligationEligibility
+	91,  // 24: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
+	98,  // 25: cervane.v1.ListPaymentsResponse.payments:type_name -> cervane.v1.ObligationPayment
+	99,  // 26: cervane.v1.ListPositionsResponse.positions:type_name -> cervane.v1.Position
+	91,  // 27: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
+	100, // 28: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
+	92,  // 29: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
+	101, // 30: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
+	102, // 31: cervane.v1.ListDaysResponse.days:type_name -> cervane.v1.BusinessDay
+	103, // 32: cervane.v1.ListDaysResponse.schedule:type_name -> cervane.v1.CloseSchedule
+	104, // 33: cervane.v1.GetDayStatementRequest.format:type_name -> cervane.v1.StatementFormat
+	105, // 34: cervane.v1.GetDayStatementResponse.accounts:type_name -> cervane.v1.AccountStatement
+	106, // 35: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
+	107, // 36: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
+	108, // 37: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
 	44,  // 38: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
-	107, // 39: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
-	88,  // 40: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	94,  // 41: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	108, // 39: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
+	89,  // 40: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	95,  // 41: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
 	1,   // 42: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
 	56,  // 43: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
-	56,  // 44: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
-	59,  // 45: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	108, // 46: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
-	59,  // 47: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	109, // 48: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
-	110, // 49: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
-	60,  // 50: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
-	61,  // 51: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
-	62,  // 52: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
-	89,  // 53: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
-	67,  // 54: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
-	72,  // 55: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
-	91,  // 56: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
-	1,   // 57: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
-	54,  // 58: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
-	54,  // 59: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
-	82,  // 60: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
-	2,   // 61: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
-	3,   // 62: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
-	3,   // 63: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
-	4,   // 64: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
-	5,   // 65: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
-	6,   // 66: cervane.v1.ClearingService.PayObligation:input_type -> cervane.v1.PayObligationRequest
-	7,   // 67: cervane.v1.ClearingService.HoldObligation:input_type -> cervane.v1.HoldObligationRequest
-	8,   // 68: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
-	9,   // 69: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
-	9,   // 70: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
-	12,  // 71: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
-	12,  // 72: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
-	93,  // 73: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
-	14,  // 74: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
-	14,  // 75: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
-	17,  // 76: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
-	18,  // 77: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
-	17,  // 78: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
-	20,  // 79: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
-	21,  // 80: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
-	20,  // 81: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
-	23,  // 82: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
-	25,  // 83: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
-	111, // 84: cervane.v1.ClearingService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
-	20,  // 85: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
-	28,  // 86: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
-	29,  // 87: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
-	28,  // 88: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
-	31,  // 89: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
-	112, // 90: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
-	33,  // 91: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
-	113, // 92: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
-	35,  // 93: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
-	37,  // 94: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
-	39,  // 95: cervane.v1.ClearingService.GetArchiveSignature:input_type -> cervane.v1.GetArchiveSignatureRequest
-	41,  // 96: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
-	43,  // 97: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
-	46,  // 98: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
-	47,  // 99: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
-	49,  // 100: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
-	50,  // 101: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
-	51,  // 102: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
-	53,  // 103: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
-	55,  // 104: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
-	58,  // 105: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
-	64,  // 106: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
-	66,  // 107: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
-	69,  // 108: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
-	71,  // 109: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
-	74,  // 110: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
-	76,  // 111: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
-	78,  // 112: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
-	80,  // 113: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
-	81,  // 114: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
-	84,  // 115: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
-	86,  // 116: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
-	11,  // 117: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
-	13,  // 118: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 119: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
-	11,  // 120: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
-	11,  // 121: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
-	11,  // 122: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
-	11,  // 123: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
-	11,  // 124: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
-	11,  // 125: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
-	11,  // 126: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
-	13,  // 127: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 128: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
-	94,  // 129: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
-	16,  // 130: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
-	16,  // 131: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
-	94,  // 132: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
-	19,  // 133: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
-	94,  // 134: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
-	90,  // 135: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
-	22,  // 136: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
-	90,  // 137: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
-	24,  // 138: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
-	26,  // 139: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
-	114, // 140: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
-	27,  // 141: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
-	91,  // 142: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
-	30,  // 143: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
-	91,  // 144: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
-	32,  // 145: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
-	115, // 146: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
-	101, // 147: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
-	34,  // 148: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
-	36,  // 149: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
-	38,  // 150: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
-	40,  // 151: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
-	42,  // 152: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
-	45,  // 153: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
-	48,  // 154: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
-	48,  // 155: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
-	116, // 156: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
-	116, // 157: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
-	52,  // 158: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
-	54,  // 159: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
-	57,  // 160: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
-	63,  // 161: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
-	65,  // 162: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
-	68,  // 163: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
-	70,  // 164: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
-	73,  // 165: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
-	75,  // 166: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
-	77,  // 167: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
-	79,  // 168: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
-	79,  // 169: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
-	83,  // 170: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
-	85,  // 171: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
-	87,  // 172: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
-	117, // [117:173] is the sub-list for method output_type
-	61,  // [61:117] is the sub-list for method input_type
-	61,  // [61:61] is the sub-list for extension type_name
-	61,  // [61:61] is the sub-list for extension extendee
-	0,   // [0:61] is the sub-list for field type_name
+	60,  // 44: cervane.v1.ReplicaInfo.log_archive:type_name -> cervane.v1.LogArchiveInfo
+	56,  // 45: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
+	59,  // 46: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	109, // 47: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
+	59,  // 48: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	110, // 49: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
+	111, // 50: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
+	61,  // 51: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
+	62,  // 52: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
+	63,  // 53: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
+	90,  // 54: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
+	68,  // 55: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
+	73,  // 56: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
+	92,  // 57: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
+	1,   // 58: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
+	54,  // 59: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
+	54,  // 60: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
+	83,  // 61: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
+	2,   // 62: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
+	3,   // 63: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
+	3,   // 64: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
+	4,   // 65: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
+	5,   // 66: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
+	6,   // 67: cervane.v1.ClearingService.PayObligation:input_type -> cervane.v1.PayObligationRequest
+	7,   // 68: cervane.v1.ClearingService.HoldObligation:input_type -> cervane.v1.HoldObligationRequest
+	8,   // 69: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
+	9,   // 70: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
+	9,   // 71: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
+	12,  // 72: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
+	12,  // 73: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
+	94,  // 74: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
+	14,  // 75: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
+	14,  // 76: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
+	17,  // 77: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
+	18,  // 78: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
+	17,  // 79: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
+	20,  // 80: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
+	21,  // 81: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
+	20,  // 82: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
+	23,  // 83: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
+	25,  // 84: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
+	112, // 85: cervane.v1.ClearingService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
+	20,  // 86: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
+	28,  // 87: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
+	29,  // 88: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
+	28,  // 89: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
+	31,  // 90: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
+	113, // 91: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
+	33,  // 92: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
+	114, // 93: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
+	35,  // 94: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
+	37,  // 95: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
+	39,  // 96: cervane.v1.ClearingService.GetArchiveSignature:input_type -> cervane.v1.GetArchiveSignatureRequest
+	41,  // 97: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
+	43,  // 98: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
+	46,  // 99: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
+	47,  // 100: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
+	49,  // 101: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
+	50,  // 102: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
+	51,  // 103: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
+	53,  // 104: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
+	55,  // 105: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
+	58,  // 106: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
+	65,  // 107: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
+	67,  // 108: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
+	70,  // 109: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
+	72,  // 110: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
+	75,  // 111: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
+	77,  // 112: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
+	79,  // 113: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
+	81,  // 114: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
+	82,  // 115: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
+	85,  // 116: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
+	87,  // 117: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
+	11,  // 118: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
+	13,  // 119: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 120: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
+	11,  // 121: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
+	11,  // 122: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
+	11,  // 123: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
+	11,  // 124: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
+	11,  // 125: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
+	11,  // 126: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
+	11,  // 127: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
+	13,  // 128: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 129: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
+	95,  // 130: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
+	16,  // 131: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
+	16,  // 132: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
+	95,  // 133: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
+	19,  // 134: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
+	95,  // 135: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
+	91,  // 136: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
+	22,  // 137: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
+	91,  // 138: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
+	24,  // 139: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
+	26,  // 140: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
+	115, // 141: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
+	27,  // 142: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
+	92,  // 143: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
+	30,  // 144: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
+	92,  // 145: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
+	32,  // 146: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
+	116, // 147: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
+	102, // 148: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
+	34,  // 149: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
+	36,  // 150: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
+	38,  // 151: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
+	40,  // 152: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
+	42,  // 153: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
+	45,  // 154: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
+	48,  // 155: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
+	48,  // 156: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
+	117, // 157: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
+	117, // 158: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
+	52,  // 159: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
+	54,  // 160: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
+	57,  // 161: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
+	64,  // 162: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
+	66,  // 163: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
+	69,  // 164: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
+	71,  // 165: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
+	74,  // 166: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
+	76,  // 167: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
+	78,  // 168: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
+	80,  // 169: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
+	80,  // 170: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
+	84,  // 171: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
+	86,  // 172: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
+	88,  // 173: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
+	118, // [118:174] is the sub-list for method output_type
+	62,  // [62:118] is the sub-list for method input_type
+	62,  // [62:62] is the sub-list for extension type_name
+	62,  // [62:62] is the sub-list for extension extendee
+	0,   // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_api_proto_init() }
@@ -6794,16 +6907,16 @@ func file_cervane_v1_api_proto_init() {
 		(*Write_Hold)(nil),
 	}
 	file_cervane_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
-	file_cervane_v1_api_proto_msgTypes[72].OneofWrappers = []any{}
-	file_cervane_v1_api_proto_msgTypes[74].OneofWrappers = []any{}
-	file_cervane_v1_api_proto_msgTypes[76].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[73].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[75].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[77].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_api_proto_rawDesc), len(file_cervane_v1_api_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   87,
+			NumMessages:   88,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -115,7 +115,7 @@ func TestFollowerSkipsExpiredHistory(t *testing.T) {
 }
 
 func TestFollowerResumesAfterShardRollback(t *testing.T) {
-	cluster := clustertest.Start(t, "finder_count=0")
+	cluster := clustertest.Start(t, "finder_count=0", "archive_count=0")
 	api := cluster.NewOperatorClient()
 	auditor := audit.New(audit.Config{LedgerCount: ledgerCount})
 	follower := live.Follow(t.Context(), api, auditor, live.Options{})

@@ -27,7 +27,7 @@ import (
 // WaitTimeout is generous, because the tests may share two cores.
 const WaitTimeout = 90 * time.Second
 
-// SmallProfile has 14 processes: 3 ledgers and a shard of 3 replicas each, a finder and a gateway.
+// SmallProfile has 15 processes: 3 ledgers and a shard of 3 replicas each, a finder, a gateway and a log archive.
 var SmallProfile = []string{
 	"ledger_count=3", "finder_count=1", "min_commit_delay=2ms", "max_commit_delay=10ms",
 	"operator_posts_add_members=true",

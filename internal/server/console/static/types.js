@@ -128,7 +128,20 @@
  * @property {number} dischargedObligationCount
  */
 
-/** @typedef {{name: string, reachable: boolean, leader: boolean, fenced: boolean, term: number, appliedIndex: number}} Replica */
+/** @typedef {{name: string, attached: boolean, detachmentReason: string, lagMs: number, sharesHost: boolean}} LogArchive */
+
+/**
+ * @typedef {object} Replica
+ * @property {string} name
+ * @property {boolean} reachable
+ * @property {boolean} leader
+ * @property {boolean} fenced
+ * @property {boolean} rebuilding
+ * @property {number} term
+ * @property {number} appliedIndex
+ * @property {LogArchive} [logArchive]
+ */
+
 /** @typedef {{description: LedgerDescription, replicas: Replica[], status?: LedgerStatus, watcherLagMs: number}} LedgerInfo */
 /** @typedef {{status: string, reason: string, count: number}} OutcomeCount */
 

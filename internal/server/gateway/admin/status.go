@@ -89,7 +89,20 @@ func (s *Service) describeReplicas(ctx context.Context, role config.Role, target
 			CommitIndex:  member.CommitIndex,
 			AppliedIndex: member.AppliedIndex,
 			TimeMs:       member.TimeMs,
+			LogArchive:   describeLogArchive(s.config.GetCluster(), nodes[index].ID, member.Archive),
+			Rebuilding:   member.IsRebuilding,
 		}
 	}
 	return replicas
+}
+
+func describeLogArchive(cluster *config.Cluster, replica config.NodeID, status *pb.ArchiveStatus) *pb.LogArchiveInfo {
+	id, hasArchive := cluster.Settings.GetArchiveID(replica)
+	if status == nil || !hasArchive {
+		return nil
+	}
+	return &pb.LogArchiveInfo{
+		Name: id.String(), Attached: status.DetachmentReason == "", DetachmentReason: status.DetachmentReason,
+		LagMs: status.LagMs, SharesHost: cluster.SharesHostWithArchive(replica),
+	}
 }

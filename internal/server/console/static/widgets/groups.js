@@ -22,7 +22,7 @@ function createReplicaBadge(replica, index) {
   if (!replica.reachable) {
     [className, state] = ['bad', 'down'];
   } else if (replica.fenced) {
-    [className, state] = ['warning', 'catching up'];
+    [className, state] = ['warning', replica.rebuilding ? 'rebuilding' : 'catching up'];
   }
   const details = replica.reachable ? `, term ${replica.term}, applied index ${replica.appliedIndex}` : '';
   return createElement('span', {class: `badge ${className}`, title: `${replica.name}: ${state}${details}`},
@@ -36,6 +36,22 @@ function createHealthBadge({replicas, status}) {
   }
   return replicas.every((replica) => replica.reachable && !replica.fenced) ? createBadge('good', 'healthy')
     : createBadge('warning', 'degraded');
+}
+
+/** Only a leader knows the state of the log archive. @param {{replicas: Replica[]}} group */
+function createArchiveBadges({replicas}) {
+  const leader = replicas.find((replica) => replica.leader);
+  const archive = leader?.logArchive;
+  if (!archive) {
+    return leader && createBadge('warning', 'none');
+  }
+  return [
+    archive.attached ? createElement('span', {class: 'badge good', title: archive.name}, 'attached')
+      : createElement('span', {class: 'badge warning', title: `${archive.name}: ${archive.detachmentReason}`},
+        `detached, ${formatDuration(archive.lagMs)} behind`),
+    archive.sharesHost && createElement('span',
+      {class: 'badge warning', title: `${archive.name} runs on the host of a replica`}, 'shared host'),
+  ];
 }
 
 /** @param {LedgerInfo} ledger */
@@ -52,6 +68,7 @@ export function createLedgerTable(cluster) {
     {title: 'State', getCell: (ledger) =>
       [createHealthBadge(ledger), ledger.status?.paused && createBadge('warning', 'paused')]},
     {title: 'Replicas', getCell: ({replicas}) => replicas.map(createReplicaBadge)},
+    {title: 'Log archive', getCell: createArchiveBadges},
     {title: 'Supply', getCell: createSupplyBadge},
     {title: 'Clock (UTC)', getCell: ({status}) => status &&
       [`${formatClock(status.timeMs)} `, createMutedText(formatOffset(status.timeMs - cluster.timeMs))]},
@@ -72,6 +89,7 @@ export function createShardTable(cluster) {
     {title: 'Shard', getCell: ({shard}) => shard},
     {title: 'State', getCell: createHealthBadge},
     {title: 'Replicas', getCell: ({replicas}) => replicas.map(createReplicaBadge)},
+    {title: 'Log archive', getCell: createArchiveBadges},
     {title: 'In flight', isNumeric: true, getCell: ({status}) => status && formatCount(status.inFlightCount)},
     {title: 'Stagger', isNumeric: true, getCell: ({status}) => status && formatDuration(status.staggerMs)},
   ], cluster.shards);
