@@ -18,9 +18,9 @@ import (
 	"github.com/cervane/cervane/test/knownissue"
 )
 
-var twoLedgerProfile = []string{"ledger_count=2", "replica_count=1", "finder_count=0"}
+var twoLedgerProfile = []string{"ledger_count=2", "replica_count=1", "finder_count=0", "archive_count=0"}
 
-var singleLedgerProfile = []string{"ledger_count=1", "replica_count=1", "finder_count=0"}
+var singleLedgerProfile = []string{"ledger_count=1", "replica_count=1", "finder_count=0", "archive_count=0"}
 
 // restoreWithAddedLedger adds ledger 2 after a backup, calls write, and follows the restore up to its second reapply.
 func restoreWithAddedLedger(t *testing.T, write func(*client.Client)) (*client.Client, *cluster.ReapplyResult) {
