@@ -19,6 +19,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/server/transport"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -149,6 +150,17 @@ func (a *Access) NewGroupClient(role config.Role, group uint32) *replica.Client 
 		Members:       a.network.GetGroupConnections(role, group),
 		SubmitTimeout: timeout,
 	})
+}
+
+// NewLedgerClient is NewGroupClient with typed calls.
+func (a *Access) NewLedgerClient(ledger uint32) *groupclient.Ledger {
+	currency := a.Config.Settings.GetLedger(ledger).Currency
+	return groupclient.NewLedger(int(ledger-1), a.NewGroupClient(config.RoleLedger, ledger), currency)
+}
+
+// NewShardClient is NewGroupClient with typed calls.
+func (a *Access) NewShardClient(shard uint32) *groupclient.Shard {
+	return groupclient.NewShard(int(shard-1), a.NewGroupClient(config.RoleCoordinator, shard))
 }
 
 // GetSupervisorConnection returns a connection to a local cluster's supervisor,

@@ -6,10 +6,9 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
-	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
-	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // getMinAvailableDuration exceeds the time that a shard takes to report a ledger that does not answer it.
@@ -32,7 +31,7 @@ func (a *Access) waitForAddedShard(ctx context.Context, storedCount int, timeout
 	minDuration := getMinAvailableDuration(a.Config.Settings)
 	ctx, cancel := context.WithTimeout(ctx, minDuration+timeout)
 	defer cancel()
-	group := a.NewGroupClient(config.RoleCoordinator, uint32(shard))
+	group := a.NewShardClient(uint32(shard))
 	defer group.Close()
 	cause := context.DeadlineExceeded
 	for since := time.Now(); ; {
@@ -49,17 +48,12 @@ func (a *Access) waitForAddedShard(ctx context.Context, storedCount int, timeout
 	}
 }
 
-func checkLedgersAvailable(ctx context.Context, shard *replica.Client) error {
-	query := &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Status{Status: &pb.CoordinatorStatusQuery{}}}
-	reply, err := shard.QueryLinearizable(ctx, pb.Encode(query))
+func checkLedgersAvailable(ctx context.Context, shard *groupclient.Shard) error {
+	status, err := shard.FetchStatus(ctx)
 	if err != nil {
 		return err
 	}
-	result := &pb.CoordinatorQueryResult{}
-	if err := result.UnmarshalVT(reply); err != nil {
-		return err
-	}
-	for index, condition := range result.Status.GetAdmission().GetLedgers() {
+	for index, condition := range status.GetAdmission().GetLedgers() {
 		if condition.Unavailable {
 			return fmt.Errorf("ledger=%d is unavailable", index+1)
 		}

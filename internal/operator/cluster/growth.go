@@ -13,7 +13,6 @@ import (
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
-	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // Addition describes one more ledger, shard, finder, gateway or log archive.
@@ -250,16 +249,11 @@ func (a *Access) completeGrowth(ctx context.Context, stored config.Settings, add
 func (a *Access) waitForControls(ctx context.Context, ledger uint32, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	group := a.NewGroupClient(config.RoleLedger, ledger)
+	group := a.NewLedgerClient(ledger)
 	defer group.Close()
-	query := pb.Encode(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}})
 	for {
-		result := &pb.LedgerQueryResult{}
-		reply, err := group.QueryLinearizable(ctx, query)
-		if err == nil {
-			err = result.UnmarshalVT(reply)
-		}
-		if err == nil && result.Status != nil && !result.Status.AwaitsControls {
+		status, err := group.FetchStatus(ctx)
+		if err == nil && !status.GetAwaitsControls() {
 			return nil
 		}
 		if !wait.SleepUnlessDone(ctx, pollInterval) {

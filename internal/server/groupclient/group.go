@@ -1,5 +1,5 @@
-// Package groupclient sends typed queries and commands to the ledgers and the coordinator shards. It returns the errors
-// of the public API, and limits the concurrent reads of each caller.
+// Package groupclient sends typed queries and commands to the ledgers and the coordinator shards, for gateways,
+// finders and the operator's tools. It returns the errors of the public API, and limits the concurrent reads of each caller.
 package groupclient
 
 import (
@@ -75,6 +75,22 @@ type queryResult interface {
 	UnmarshalVT([]byte) error
 	GetError() *pb.Error
 }
+
+// FetchResult performs a linearizable read for one of the operator's tools. It has no timeout of its own, and its
+// error keeps the cause that the API's errors leave out.
+func (g *Group) FetchResult(ctx context.Context, query pb.Marshaler, result queryResult) error {
+	reply, err := g.Client.QueryLinearizable(ctx, pb.Encode(query))
+	if err != nil {
+		return err
+	}
+	if err := apierror.GetFirst(g.DecodeReply(reply, nil, result), result.GetError()); err != nil {
+		return err
+	}
+	return nil
+}
+
+// Close closes the group's client.
+func (g *Group) Close() { g.Client.Close() }
 
 // runQuery performs a linearizable read (S11).
 func (g *Group) runQuery(ctx context.Context, query pb.Marshaler, result queryResult) *pb.Error {

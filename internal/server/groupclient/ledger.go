@@ -59,6 +59,13 @@ func NewStatusQuery(afterRevocationSequence uint64) *pb.LedgerQuery {
 	return &pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: query}}
 }
 
+// FetchStatus is for the operator's tools; see Group.FetchResult. The status has no revocations.
+func (l *Ledger) FetchStatus(ctx context.Context) (*pb.LedgerStatus, error) {
+	result := &pb.LedgerQueryResult{}
+	err := l.FetchResult(ctx, NewStatusQuery(afterAllRevocations), result)
+	return result.Status, err
+}
+
 // probeStatus returns nil if the ledger does not answer within ProbeTimeout.
 func (l *Ledger) probeStatus(ctx context.Context, afterRevocationSequence uint64) *pb.LedgerStatus {
 	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)

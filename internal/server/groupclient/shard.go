@@ -3,6 +3,7 @@ package groupclient
 import (
 	"context"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/replication/replica"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -22,11 +23,28 @@ func (s *Shard) ExecuteQuery(
 	return result, s.runQuery(ctx, query, result)
 }
 
+// ExecuteRequest sends a request that must not wait behind new work. It returns a rejection as its error.
+func (s *Shard) ExecuteRequest(ctx context.Context, request *pb.CoordinatorRequest) (*pb.CoordinatorResponse, *pb.Error) {
+	response := &pb.CoordinatorResponse{}
+	reply, err := s.Client.Execute(ctx, pb.Encode(request), replica.PriorityHigh)
+	return response, apierror.GetFirst(s.DecodeReply(reply, err, response), response.Error)
+}
+
+// FetchStatus is for the operator's tools; see Group.FetchResult.
+func (s *Shard) FetchStatus(ctx context.Context) (*pb.CoordinatorStatus, error) {
+	result := &pb.CoordinatorQueryResult{}
+	err := s.FetchResult(ctx, newShardStatusQuery(), result)
+	return result.Status, err
+}
+
+func newShardStatusQuery() *pb.CoordinatorQuery {
+	return &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Status{Status: &pb.CoordinatorStatusQuery{}}}
+}
+
 // ProbeStatus returns nil if the shard does not answer within ProbeTimeout.
 func (s *Shard) ProbeStatus(ctx context.Context) *pb.CoordinatorStatus {
 	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
 	defer cancel()
-	result, _ := s.ExecuteQuery(ctx,
-		&pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Status{Status: &pb.CoordinatorStatusQuery{}}})
+	result, _ := s.ExecuteQuery(ctx, newShardStatusQuery())
 	return result.Status
 }

@@ -6,10 +6,8 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
-	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/outcome"
-	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // outcomeTracker drives the outcome.Tracker of one shard.
@@ -21,7 +19,7 @@ type outcomeTracker struct {
 }
 
 func (s *Service) newResolver(ledgers []*groupclient.Ledger) *outcome.Resolver {
-	return outcome.NewResolver(outcomeEnvironment{service: s}, len(ledgers), s.config.Shards)
+	return outcome.NewResolver(s.groups.NewOutcomeEnvironment(), len(ledgers), s.config.Shards)
 }
 
 func newOutcomeTracker(s *Service, shard *groupclient.Shard) *outcomeTracker {
@@ -55,63 +53,4 @@ func (t *outcomeTracker) checkPeriodically(ctx context.Context) {
 	for wait.SleepUnlessDone(ctx, outcome.CheckInterval) {
 		t.CheckWaiters(ctx)
 	}
-}
-
-// outcomeEnvironment implements outcome.Environment with the gateway's connections.
-type outcomeEnvironment struct {
-	outcome.RealTime
-	service *Service
-}
-
-func (e outcomeEnvironment) QueryLedger(
-	ctx context.Context, ledger uint32, query *pb.LedgerQuery, timeout time.Duration,
-) *pb.LedgerQueryResult {
-	target, err := e.service.groups.GetLedger(ledger)
-	if err != nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	if result, err := target.ExecuteQuery(ctx, query); err == nil {
-		return result
-	}
-	return nil
-}
-
-func (e outcomeEnvironment) QueryShard(
-	ctx context.Context, shard int, query *pb.CoordinatorQuery, timeout time.Duration,
-) *pb.CoordinatorQueryResult {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	if result, err := e.service.groups.Shards[shard-1].ExecuteQuery(ctx, query); err == nil {
-		return result
-	}
-	return nil
-}
-
-func (e outcomeEnvironment) ExecuteOnLedger(
-	ctx context.Context, ledger uint32, commands []*pb.LedgerCommand, timeout time.Duration,
-) {
-	target, err := e.service.groups.GetLedger(ledger)
-	if err != nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	target.SubmitCommands(commands, replica.PriorityHigh, func(*pb.LedgerResponse) { cancel() })
-	<-ctx.Done()
-}
-
-func (e outcomeEnvironment) SubmitToShard(
-	shard int, request *pb.CoordinatorRequest, done func(*pb.CoordinatorResponse, bool),
-) {
-	target := e.service.groups.Shards[shard-1]
-	finish := func(reply []byte, isResent bool, replyError error) {
-		response := &pb.CoordinatorResponse{}
-		if err := target.DecodeReply(reply, replyError, response); err != nil {
-			response.Error = err
-		}
-		done(response, isResent)
-	}
-	target.Client.SubmitReportingResend(pb.Encode(request), replica.PriorityNormal, finish)
 }

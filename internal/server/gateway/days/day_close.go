@@ -7,7 +7,6 @@ import (
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/wait"
-	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/closing"
@@ -78,9 +77,8 @@ func (e closingEnvironment) QueryShard(
 func (e closingEnvironment) ExecuteOnShard(ctx context.Context, number int, request *pb.CoordinatorRequest) *pb.Error {
 	ctx, cancel := context.WithTimeout(ctx, groupclient.QueryTimeout)
 	defer cancel()
-	shard, response := e.groups.Shards[number-1], &pb.CoordinatorResponse{}
-	reply, err := shard.Client.Execute(ctx, pb.Encode(request), replica.PriorityHigh)
-	return apierror.GetFirst(shard.DecodeReply(reply, err, response), response.Error)
+	_, err := e.groups.Shards[number-1].ExecuteRequest(ctx, request)
+	return err
 }
 
 // AdvanceClosesPeriodically returns when ctx ends.

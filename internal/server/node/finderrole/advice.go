@@ -1,4 +1,4 @@
-package node
+package finderrole
 
 import (
 	"context"
@@ -45,7 +45,7 @@ func newAdvisor() *advisor {
 }
 
 // GetFundingAdvice implements pb.FinderServiceServer.
-func (r *finderRole) GetFundingAdvice(
+func (r *Role) GetFundingAdvice(
 	ctx context.Context, request *pb.GetFundingAdviceRequest,
 ) (*pb.FundingAdvice, error) {
 	view, err := r.getStartedView(ctx)
@@ -66,7 +66,7 @@ func (r *finderRole) GetFundingAdvice(
 }
 
 // computeAdvice also returns the duration of the computation, without that of a copy.
-func (v *finderView) computeAdvice(
+func (v *graphView) computeAdvice(
 	ctx context.Context, participant string,
 ) (response *pb.FundingAdvice, duration time.Duration, err error) {
 	v.advisor.mutex.Lock()
@@ -99,7 +99,7 @@ func (v *finderView) computeAdvice(
 }
 
 // copyBook copies one part of the graph in each step of planning, and stores the book until it expires.
-func (v *finderView) copyBook(ctx context.Context) (*timedBook, error) {
+func (v *graphView) copyBook(ctx context.Context) (*timedBook, error) {
 	var participantCount, debtCount int
 	if err := v.executeInput(ctx, func() { participantCount, debtCount = v.core.GetGraphSize() }); err != nil {
 		return nil, err

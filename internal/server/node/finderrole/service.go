@@ -1,4 +1,4 @@
-package node
+package finderrole
 
 import (
 	"context"
@@ -23,7 +23,7 @@ const (
 )
 
 // GetStatus implements pb.FinderServiceServer.
-func (r *finderRole) GetStatus(ctx context.Context, _ *pb.GetFinderStatusRequest) (*pb.FinderStatus, error) {
+func (r *Role) GetStatus(ctx context.Context, _ *pb.GetFinderStatusRequest) (*pb.FinderStatus, error) {
 	if err := auth.RequireRole(ctx, config.RoleGateway, config.RoleAdmin, config.RoleFinder); err != nil {
 		return nil, err
 	}
@@ -37,12 +37,12 @@ func (r *finderRole) GetStatus(ctx context.Context, _ *pb.GetFinderStatusRequest
 	if err := view.executeInput(ctx, func() { result = view.core.GetStatus() }); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	result.CannotSubmit = r.isLeaseSilent.Load() && !view.hearsOtherShard.Load()
+	result.CannotSubmit = r.isLeaseSilent.Load() && !view.isOtherShardReachable.Load()
 	return result, nil
 }
 
 // getStartedView returns the view for a query, if the caller may send one and the view can answer it.
-func (r *finderRole) getStartedView(ctx context.Context) (*finderView, error) {
+func (r *Role) getStartedView(ctx context.Context) (*graphView, error) {
 	if err := auth.RequireRole(ctx, config.RoleGateway, config.RoleAdmin); err != nil {
 		return nil, err
 	}
@@ -54,7 +54,7 @@ func (r *finderRole) getStartedView(ctx context.Context) (*finderView, error) {
 }
 
 // ExplainObligation implements pb.FinderServiceServer.
-func (r *finderRole) ExplainObligation(
+func (r *Role) ExplainObligation(
 	ctx context.Context, request *pb.FinderExplainRequest,
 ) (*pb.ObligationExplanation, error) {
 	view, err := r.getStartedView(ctx)
@@ -84,18 +84,18 @@ func (r *finderRole) ExplainObligation(
 	return result, nil
 }
 
-func (r *finderRole) registerMetrics() {
+func (r *Role) registerMetrics() {
 	type reader = func(*pb.FinderStatus) uint64
 	bind := func(read reader) func() float64 {
 		return func() float64 { return float64(read(r.view.Load().status.Load())) }
 	}
 	addGauge := func(name, help string, read reader) {
-		r.environment.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "cervane_finder_" + name,
+		r.config.Registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "cervane_finder_" + name,
 			Help: help}, bind(read)))
 	}
 	addCounter := func(name, help string, read reader) {
 		options := prometheus.CounterOpts{Name: "cervane_finder_" + name, Help: help}
-		r.environment.Metrics.MustRegister(prometheus.NewCounterFunc(options, bind(read)))
+		r.config.Registerer.MustRegister(prometheus.NewCounterFunc(options, bind(read)))
 	}
 	addGauge("active", "1 if this finder submits cycles, 0 if it is a standby.", func(current *pb.FinderStatus) uint64 {
 		if current.Active {

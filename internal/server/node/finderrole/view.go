@@ -1,4 +1,4 @@
-package node
+package finderrole
 
 import (
 	"context"
@@ -21,22 +21,23 @@ import (
 )
 
 const (
-	// Inputs collect for finderTickInterval, because batches cost less for each event.
-	finderTickInterval = 10 * time.Millisecond
-	finderIdleInterval = 100 * time.Millisecond
-	// finderInputCapacity bounds the decoded batches that wait for the planning
+	// Inputs collect for tickInterval, because batches cost less for each event.
+	tickInterval = 10 * time.Millisecond
+	idleInterval = 100 * time.Millisecond
+	// inputCapacity bounds the decoded batches that wait for the planning
 	// goroutine. A full queue stalls the subscriptions, which resume from disk.
-	finderInputCapacity = 256
-	// ledgerSilenceTimeout outlasts a leader election.
-	ledgerSilenceTimeout = 2 * time.Second
-	// finderStartTimeout is the wait for a group without a leader, after which the finder plans without it.
-	finderStartTimeout = 3 * time.Second
+	inputCapacity = 256
+	// sourceIdleTimeout outlasts a leader election.
+	sourceIdleTimeout = 2 * time.Second
+	// startTimeout is the wait for a group without a leader, after which the finder plans without it.
+	startTimeout          = 3 * time.Second
+	settingsCheckInterval = time.Second
 )
 
-// finderView is one finder.Finder with the streams that feed it. One goroutine
+// graphView is one finder.Finder with the streams that feed it. One goroutine
 // owns the Finder; others decode its inputs and encode its submissions.
-type finderView struct {
-	role     *finderRole
+type graphView struct {
+	role     *Role
 	settings *config.Settings
 	core     *finder.Finder
 	advisor  *advisor
@@ -51,14 +52,14 @@ type finderView struct {
 	// isStarted is set once every source is heard or has no leader.
 	isStarted        atomic.Bool
 	heardLedgerCount atomic.Int32
-	// hearsOtherShard is about the shards after the first.
-	hearsOtherShard atomic.Bool
+	// isOtherShardReachable is true if a shard other than shard 1 responds.
+	isOtherShardReachable atomic.Bool
 	// status is a recent status, for readers that must not wait.
 	status      atomic.Pointer[pb.FinderStatus]
 	checkpoints checkpointExchange
 
 	// The planning goroutine owns these.
-	ledgers, shards []finderSource
+	ledgers, shards []groupSource
 	// now is the start of the current step.
 	startTime, now time.Time
 	applied        []*finder.Input
@@ -67,34 +68,34 @@ type finderView struct {
 type ledgerBatch struct {
 	input *finder.Input
 	// source is nil for a part of the open state.
-	source *finderSource
+	source *groupSource
 }
 
-type finderSource struct {
+type groupSource struct {
 	client *replica.Client
 	// heardAt is zero until the first record.
 	heardAt time.Time
 }
 
-func newFinderView(role *finderRole) *finderView {
-	settings := role.environment.GetSettings()
-	view := &finderView{
+func newView(role *Role) *graphView {
+	settings := role.config.GetSettings()
+	view := &graphView{
 		advisor:     newAdvisor(),
 		settings:    settings,
 		role:        role,
 		core:        finder.New(settings.BuildFinderConfig(newIncarnation())),
-		batches:     make(chan ledgerBatch, finderInputCapacity),
-		inputs:      make(chan func(), finderInputCapacity),
-		submissions: make(chan []finder.Cycle, finderInputCapacity),
+		batches:     make(chan ledgerBatch, inputCapacity),
+		inputs:      make(chan func(), inputCapacity),
+		submissions: make(chan []finder.Cycle, inputCapacity),
 		stopped:     make(chan struct{}),
 		wakeUp:      make(chan struct{}, 1),
 		checkpoints: checkpointExchange{mandateChecks: make(chan []finder.MandateCheck)},
 	}
-	for _, client := range role.environment.GetLedgerClients() {
-		view.ledgers = append(view.ledgers, finderSource{client: client})
+	for _, client := range role.config.GetLedgerClients() {
+		view.ledgers = append(view.ledgers, groupSource{client: client})
 	}
-	for _, client := range role.environment.GetShardClients() {
-		view.shards = append(view.shards, finderSource{client: client})
+	for _, client := range role.config.GetShardClients() {
+		view.shards = append(view.shards, groupSource{client: client})
 	}
 	view.tracker = role.getTracker(view)
 	view.status.Store(view.core.GetStatus())
@@ -102,7 +103,7 @@ func newFinderView(role *finderRole) *finderView {
 }
 
 // runUntilFailure returns when ctx ends or a stream cannot be resumed.
-func (v *finderView) runUntilFailure(ctx context.Context) error {
+func (v *graphView) runUntilFailure(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { close(v.stopped) })
 	for index := range v.ledgers {
@@ -119,9 +120,9 @@ func (v *finderView) runUntilFailure(ctx context.Context) error {
 }
 
 // waitForConfigChange fails when the stored settings call for a Finder with another configuration.
-func (v *finderView) waitForConfigChange(ctx context.Context) error {
-	for checked := v.settings; wait.SleepUnlessDone(ctx, settingsPollInterval); {
-		current := v.role.environment.GetSettings()
+func (v *graphView) waitForConfigChange(ctx context.Context) error {
+	for checked := v.settings; wait.SleepUnlessDone(ctx, settingsCheckInterval); {
+		current := v.role.config.GetSettings()
 		if current != checked && !reflect.DeepEqual(current.BuildFinderConfig(""), checked.BuildFinderConfig("")) {
 			return errors.New("the stored settings have changed")
 		}
@@ -131,14 +132,14 @@ func (v *finderView) waitForConfigChange(ctx context.Context) error {
 }
 
 // queueInput queues input for the planning goroutine's next step. It waits while the queue is full.
-func (v *finderView) queueInput(input func()) {
+func (v *graphView) queueInput(input func()) {
 	select {
 	case v.inputs <- input:
 	case <-v.stopped:
 	}
 }
 
-func (v *finderView) queueBatch(batch ledgerBatch) {
+func (v *graphView) queueBatch(batch ledgerBatch) {
 	select {
 	case v.batches <- batch:
 	case <-v.stopped:
@@ -146,19 +147,19 @@ func (v *finderView) queueBatch(batch ledgerBatch) {
 }
 
 // postInput is queueInput for an input that an idle planning goroutine must not delay.
-func (v *finderView) postInput(input func()) {
+func (v *graphView) postInput(input func()) {
 	v.queueInput(input)
 	v.wakePlanner()
 }
 
-func (v *finderView) wakePlanner() {
+func (v *graphView) wakePlanner() {
 	select {
 	case v.wakeUp <- struct{}{}:
 	default:
 	}
 }
 
-func (v *finderView) followLedger(ctx context.Context, ledger uint32) error {
+func (v *graphView) followLedger(ctx context.Context, ledger uint32) error {
 	source, decoder := &v.ledgers[ledger-1], v.core.NewDecoder(ledger)
 	answer, err := source.client.Query(ctx, finder.EncodeOpenStateQuery(), replica.Linearizable)
 	if err != nil {
@@ -182,7 +183,7 @@ func (v *finderView) followLedger(ctx context.Context, ledger uint32) error {
 }
 
 // executeInput runs input on the planning goroutine and waits for it. After an error, input may still run.
-func (v *finderView) executeInput(ctx context.Context, input func()) error {
+func (v *graphView) executeInput(ctx context.Context, input func()) error {
 	inputs, done := v.inputs, make(chan struct{})
 	for {
 		select {
@@ -199,7 +200,7 @@ func (v *finderView) executeInput(ctx context.Context, input func()) error {
 	}
 }
 
-func (v *finderView) followShard(ctx context.Context, source *finderSource) error {
+func (v *graphView) followShard(ctx context.Context, source *groupSource) error {
 	return source.client.Subscribe(ctx, machine.StreamNotices, replica.CursorTip,
 		func(cursor uint64, _ int64, record []byte) error {
 			refusals, err := v.core.DecodeRefusals(record)
@@ -215,7 +216,7 @@ func (v *finderView) followShard(ctx context.Context, source *finderSource) erro
 }
 
 // planCycles alternates between all waiting inputs and one bounded step of planning.
-func (v *finderView) planCycles() error {
+func (v *graphView) planCycles() error {
 	v.startTime = time.Now()
 	v.now = v.startTime
 	timer := time.NewTimer(0)
@@ -228,7 +229,7 @@ func (v *finderView) planCycles() error {
 		v.core.SetActive(v.isStarted.Load() && v.role.holdsLease.Load())
 		v.checkpoints.synchronizeFinder(v.core, v.now)
 		v.dispatchWork(v.core.Plan(time.Since(v.startTime).Milliseconds()), v.core.TakeJob())
-		if v.now.Sub(statusTime) >= finderIdleInterval {
+		if v.now.Sub(statusTime) >= idleInterval {
 			statusTime = v.now
 			v.status.Store(v.core.GetStatus())
 		}
@@ -237,7 +238,7 @@ func (v *finderView) planCycles() error {
 }
 
 // applyInputs runs each waiting input after the batches that were queued before it.
-func (v *finderView) applyInputs() {
+func (v *graphView) applyInputs() {
 	inputCount := len(v.inputs)
 	v.applied = v.applied[:0]
 	for range len(v.batches) {
@@ -254,27 +255,27 @@ func (v *finderView) applyInputs() {
 }
 
 // waitForStep returns when the next step is due, and reports false if the view has stopped.
-func (v *finderView) waitForStep(timer *time.Timer) bool {
-	interval, wakeUp := finderIdleInterval, v.wakeUp
+func (v *graphView) waitForStep(timer *time.Timer) bool {
+	interval, wakeUp := idleInterval, v.wakeUp
 	switch {
-	case v.core.HasWork() || max(len(v.batches), len(v.inputs)) > finderInputCapacity/2:
+	case v.core.HasWork() || max(len(v.batches), len(v.inputs)) > inputCapacity/2:
 		interval = 0
 	case v.core.IsWaitingForTime():
-		interval, wakeUp = finderTickInterval, nil
+		interval, wakeUp = tickInterval, nil
 	}
 	timer.Reset(interval - time.Since(v.now))
 	select {
 	case <-timer.C:
 	case <-wakeUp:
 		// Further inputs follow at the pace of ticks.
-		time.Sleep(finderTickInterval - time.Since(v.now))
+		time.Sleep(tickInterval - time.Since(v.now))
 	case <-v.stopped:
 		return false
 	}
 	return true
 }
 
-func (v *finderView) dispatchWork(cycles []finder.Cycle, job *finder.Job) {
+func (v *graphView) dispatchWork(cycles []finder.Cycle, job *finder.Job) {
 	if len(cycles) > 0 {
 		select {
 		case v.submissions <- cycles:
@@ -286,23 +287,23 @@ func (v *finderView) dispatchWork(cycles []finder.Cycle, job *finder.Job) {
 	}
 }
 
-func (v *finderView) checkSources() {
+func (v *graphView) checkSources() {
 	now := v.now
 	if !v.isStarted.Load() {
-		v.isStarted.Store(!slices.ContainsFunc(slices.Concat(v.ledgers, v.shards), func(source finderSource) bool {
-			return source.heardAt.IsZero() && (source.client.HasLeader() || now.Sub(v.startTime) < finderStartTimeout)
+		v.isStarted.Store(!slices.ContainsFunc(slices.Concat(v.ledgers, v.shards), func(source groupSource) bool {
+			return source.heardAt.IsZero() && (source.client.HasLeader() || now.Sub(v.startTime) < startTimeout)
 		}))
 	}
 	var heardCount int32
 	for index, source := range v.ledgers {
-		isHeard := now.Sub(source.heardAt) < ledgerSilenceTimeout
+		isHeard := now.Sub(source.heardAt) < sourceIdleTimeout
 		v.core.SetLedgerReachable(uint32(index+1), isHeard)
 		if isHeard {
 			heardCount++
 		}
 	}
 	v.heardLedgerCount.Store(heardCount)
-	v.hearsOtherShard.Store(slices.ContainsFunc(v.shards[1:], func(source finderSource) bool {
-		return now.Sub(source.heardAt) < ledgerSilenceTimeout && source.client.HasLeader()
+	v.isOtherShardReachable.Store(slices.ContainsFunc(v.shards[1:], func(source groupSource) bool {
+		return now.Sub(source.heardAt) < sourceIdleTimeout && source.client.HasLeader()
 	}))
 }

@@ -1,4 +1,4 @@
-package node
+package finderrole
 
 import (
 	"slices"
@@ -8,20 +8,20 @@ import (
 )
 
 const (
-	// maxFinderBatchCount keeps a request with the longest names below the replica's payload limit.
-	maxFinderBatchCount = 1_000
+	// maxBatchCount keeps a request with the longest names below the replica's payload limit.
+	maxBatchCount = 1_000
 	// typicalSubmissionBytes sizes the buffer of a batch.
 	typicalSubmissionBytes = 96
 )
 
 // sendSubmissions gives the batches to the shards in turn, and skips those that are silent or have no leader.
-func (v *finderView) sendSubmissions() error {
+func (v *graphView) sendSubmissions() error {
 	for shardIndex := 0; ; {
 		select {
 		case <-v.stopped:
 			return nil
 		case cycles := <-v.submissions:
-			for batch := range slices.Chunk(cycles, maxFinderBatchCount) {
+			for batch := range slices.Chunk(cycles, maxBatchCount) {
 				for range v.shards {
 					shardIndex = (shardIndex + 1) % len(v.shards)
 					if v.shards[shardIndex].client.HasLeader() && !v.tracker.IsShardSilent(shardIndex+1) {
@@ -34,7 +34,7 @@ func (v *finderView) sendSubmissions() error {
 	}
 }
 
-func (v *finderView) sendBatch(shard int, cycles []finder.Cycle) {
+func (v *graphView) sendBatch(shard int, cycles []finder.Cycle) {
 	handleResponse := func(response *pb.CoordinatorResponse) {
 		var refusals []finder.Refusal
 		for index := 0; response.Error != nil && index < len(cycles); index++ {
@@ -43,7 +43,7 @@ func (v *finderView) sendBatch(shard int, cycles []finder.Cycle) {
 		for _, result := range response.Results {
 			number := cycles[result.Index].Number
 			if result.Error != nil {
-				v.role.environment.Logger.Error("shard rejected a finder's submission", "number", number,
+				v.role.config.Logger.Error("shard rejected a finder's submission", "number", number,
 					"cause", result.Error)
 			}
 			refusals = finder.AppendResultRefusal(refusals, number, result)

@@ -1,4 +1,4 @@
-package node
+package finderrole
 
 import (
 	"context"
@@ -72,7 +72,7 @@ func (e *checkpointExchange) synchronizeFinder(core *finder.Finder, now time.Tim
 }
 
 // runMandateChecks ends the imported rejections that a mandate has ended since their checkpoint.
-func (v *finderView) runMandateChecks(ctx context.Context) error {
+func (v *graphView) runMandateChecks(ctx context.Context) error {
 	for {
 		select {
 		case <-ctx.Done():
@@ -86,7 +86,7 @@ func (v *finderView) runMandateChecks(ctx context.Context) error {
 	}
 }
 
-func (v *finderView) checkMandate(ctx context.Context, check finder.MandateCheck) error {
+func (v *graphView) checkMandate(ctx context.Context, check finder.MandateCheck) error {
 	isFound, err := check.FindMandate(func(query []byte) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, mandateQueryTimeout)
 		defer cancel()

@@ -1,4 +1,4 @@
-package node
+package finderrole
 
 import (
 	"context"
@@ -12,7 +12,7 @@ const electionPollCount = 6
 
 // electWithoutLease lets one finder use the other shards if none is active while shard 1 is silent.
 // The shard's next answer overrides the result.
-func (r *finderRole) electWithoutLease(ctx context.Context) error {
+func (r *Role) electWithoutLease(ctx context.Context) error {
 	var answerCount uint64
 	for pollCount, isElected := 0, false; wait.SleepUnlessDone(ctx, handoverPollInterval); pollCount++ {
 		view := r.view.Load()
@@ -21,12 +21,12 @@ func (r *finderRole) electWithoutLease(ctx context.Context) error {
 			answerCount, pollCount, isElected = current, 0, isElected && current == answerCount
 		}
 		r.isLeaseSilent.Store(pollCount >= electionPollCount)
-		isHolder, hearsOtherShard := r.holdsLease.Load() && !isElected, view.hearsOtherShard.Load()
-		if pollCount < electionPollCount || isHolder && hearsOtherShard {
+		isHolder, isOtherShardReachable := r.holdsLease.Load() && !isElected, view.isOtherShardReachable.Load()
+		if pollCount < electionPollCount || isHolder && isOtherShardReachable {
 			continue
 		}
 		hasActivePeer, hasPreferredPeer := r.comparePeers(ctx, view)
-		isElected = !hasActivePeer && !isHolder && (isElected || !hasPreferredPeer && hearsOtherShard)
+		isElected = !hasActivePeer && !isHolder && (isElected || !hasPreferredPeer && isOtherShardReachable)
 		// The last holder of the lease keeps its role until a peer has replaced it.
 		if r.leaseAnswerCount.Load() == answerCount && (!isHolder || hasActivePeer) {
 			r.setActive(isElected)
@@ -37,9 +37,9 @@ func (r *finderRole) electWithoutLease(ctx context.Context) error {
 
 // comparePeers reports whether another finder is active, and whether one hears more ledgers than view, or as many
 // with a lower number. It ignores a finder that cannot submit cycles.
-func (r *finderRole) comparePeers(ctx context.Context, view *finderView) (hasActivePeer, hasPreferredPeer bool) {
-	ownNumber, ownCount := r.environment.ID.Member, int(view.heardLedgerCount.Load())
-	for index, connection := range r.environment.GetFinderConnections() {
+func (r *Role) comparePeers(ctx context.Context, view *graphView) (hasActivePeer, hasPreferredPeer bool) {
+	ownNumber, ownCount := r.config.ID.Member, int(view.heardLedgerCount.Load())
+	for index, connection := range r.config.ListFinders() {
 		if number := uint32(index + 1); number != ownNumber {
 			status := requestPeerStatus(ctx, pb.NewFinderServiceClient(connection))
 			if status.GetCannotSubmit() {

@@ -1,4 +1,4 @@
-package node
+package finderrole
 
 import (
 	"context"
@@ -21,7 +21,7 @@ const (
 )
 
 // watchStandbys makes the active finder leave the lease to a standby that hears more ledgers.
-func (r *finderRole) watchStandbys(ctx context.Context) error {
+func (r *Role) watchStandbys(ctx context.Context) error {
 	for pollCount := 0; wait.SleepUnlessDone(ctx, handoverPollInterval); {
 		pollCount++
 		if !r.holdsLease.Load() || !r.hasBetterStandby(ctx) {
@@ -31,7 +31,7 @@ func (r *finderRole) watchStandbys(ctx context.Context) error {
 			continue
 		}
 		pollCount = 0
-		r.environment.Logger.Warn("finder leaves the lease to a standby that hears more ledgers")
+		r.config.Logger.Warn("finder leaves the lease to a standby that hears more ledgers")
 		r.isHandingOver.Store(true)
 		wait.SleepUnlessDone(ctx, handoverDuration)
 		r.isHandingOver.Store(false)
@@ -43,14 +43,14 @@ func (r *finderRole) watchStandbys(ctx context.Context) error {
 }
 
 // hasBetterStandby reports whether another finder hears more ledgers than this one.
-func (r *finderRole) hasBetterStandby(ctx context.Context) bool {
+func (r *Role) hasBetterStandby(ctx context.Context) bool {
 	view := r.view.Load()
 	ownCount := int(view.heardLedgerCount.Load())
 	if ownCount == len(view.ledgers) {
 		return false
 	}
-	for index, connection := range r.environment.GetFinderConnections() {
-		isOther := uint32(index+1) != r.environment.ID.Member
+	for index, connection := range r.config.ListFinders() {
+		isOther := uint32(index+1) != r.config.ID.Member
 		if isOther && countHeardLedgers(requestPeerStatus(ctx, pb.NewFinderServiceClient(connection))) > ownCount {
 			return true
 		}

@@ -1,4 +1,4 @@
-package node
+package finderrole
 
 import (
 	"testing"
@@ -28,12 +28,13 @@ func TestCheckpointReachesEachSuccessorWithItsAge(t *testing.T) {
 			}
 			exchange.fillRequest(request, now)
 			payload := pb.Encode(&pb.CoordinatorRequest{FinderLease: request})
-			response, err := decodeShardResponse(history.Apply(shard, &machine.Entry{
+			response := &pb.CoordinatorResponse{}
+			err := response.UnmarshalVT(history.Apply(shard, &machine.Entry{
 				Version: machine.NewestVersion, Index: uint64(nowMS / stepMS), TimeMS: nowMS, NeedsResponses: true,
 				Requests: []machine.Request{{Caller: machine.RoleFinder, Payload: payload}},
-			})[0], nil)
-			if err != nil {
-				t.Fatal(err)
+			})[0])
+			if err != nil || response.Error != nil {
+				t.Fatalf("response={%v} and error=%v, expected a lease", response, err)
 			}
 			exchange.observeResponse(request, response, now)
 		}
