@@ -55,7 +55,7 @@ func (a *Access) restartInOrder(
 // orderRestarts goes role by role, from the ledgers to the gateways, so that a node's queries reach only builds that
 // are at least as new. Within a role the leaders are last, so that a group usually hands over its leadership only once.
 func (a *Access) orderRestarts(ctx context.Context) []config.NodeID {
-	roles := []config.Role{config.RoleArchive, config.RoleLedger, config.RoleCoordinator, config.RoleFinder, config.RoleGateway}
+	roles := []config.Role{config.RoleLedger, config.RoleCoordinator, config.RoleFinder, config.RoleGateway, config.RoleArchive}
 	ids := a.Config.Settings.ListNodeIDs()
 	statuses := a.GetNodeStatuses(ctx, ids)
 	getRank := func(id config.NodeID) int {

@@ -16,7 +16,7 @@ func TestRollingRestartFinishesEachRoleBeforeItsSenders(t *testing.T) {
 	if err := started.RestartNodes(t.Context(), clustertest.WaitTimeout, recordRole); err != nil {
 		t.Fatal(err)
 	}
-	expected := []config.Role{config.RoleLedger, config.RoleCoordinator, config.RoleFinder, config.RoleGateway}
+	expected := []config.Role{config.RoleLedger, config.RoleCoordinator, config.RoleFinder, config.RoleGateway, config.RoleArchive}
 	if actual := slices.Compact(roles); !slices.Equal(actual, expected) {
 		t.Errorf("restarted roles=%v, expected %v", actual, expected)
 	}
