@@ -1,5 +1,5 @@
 /* One replicated group whose members restart with old disks, after
- * internal/replication/replica/core/fence.go, voting_record.go, exclusion.go and absence.go.
+ * internal/replication/replica/core/fence.go, survey.go, voting_record.go and exclusion.go.
  *
  * The logs share one tree of entries, and a log is the index of its last entry.
  * A message takes effect in one step, but a candidate keeps the votes and a
@@ -18,11 +18,22 @@
 #ifndef MAX_RESTART_COUNT
 #define MAX_RESTART_COUNT 2
 #endif
-/* Member 1 leads at the start, and the last member has this standing. */
+#ifndef INITIAL_LEADER
+#define INITIAL_LEADER 1
+#endif
+/* OLD_MEMBERS has the bit 1 << ID for each member that starts with release 0.4.0, which excludes absent members. */
+#ifndef OLD_MEMBERS
+#define OLD_MEMBERS 0
+#endif
+/* With CHANGES_RELEASE, each restart can install either release. */
+#ifndef CHANGES_RELEASE
+#define CHANGES_RELEASE 0
+#endif
+/* The last member has this standing at the start. */
 #ifndef INITIAL_STANDING
 #define INITIAL_STANDING INCLUDED
 #endif
-/* Members from this ID on can be suspended, one at a time. */
+/* Release 0.4.0 can suspend the members from this ID on, one at a time. */
 #ifndef FIRST_SUSPENDABLE
 #define FIRST_SUSPENDABLE MEMBER_COUNT
 #endif
@@ -42,9 +53,17 @@
 #ifndef CHECKS_LIVENESS
 #define CHECKS_LIVENESS 0
 #endif
-/* With CONNECTS_BLOCKED, that majority may include a member that is blocked already. */
-#ifndef CONNECTS_BLOCKED
-#define CONNECTS_BLOCKED 0
+/* With CONNECTS_ALL_BUT_LAST, the connected members are all but the last, and need no record. */
+#ifndef CONNECTS_ALL_BUT_LAST
+#define CONNECTS_ALL_BUT_LAST 0
+#endif
+/* With SKIPS_LAST, the answers of the others can complete a survey without the last member. */
+#ifndef SKIPS_LAST
+#define SKIPS_LAST 0
+#endif
+/* With HAS_REPLACEMENT, member 1 can be replaced by an empty successor, in addition to the member that loses data. */
+#ifndef HAS_REPLACEMENT
+#define HAS_REPLACEMENT 0
 #endif
 /* With LOSES_ANY_DISKS, several members can have lost data at one time. A commit then counts while some log holds it. */
 #ifndef LOSES_ANY_DISKS
@@ -66,14 +85,12 @@
 #endif
 #define NO_FENCE 1
 #define SKIP_ANY_MEMBER 2
-#define SKIP_SUSPENDED 3
-#define EXCLUDE_BEFORE_COMMIT 4
+#define TRUST_SUCCESSOR 3
+#define ACCEPT_SKIPPED_PEER 4
 #define INCLUDE_BEFORE_COMMIT 5
 #define APPEND_TO_BLOCKED 6
 #define VOTE_OF_BLOCKED 7
-#define TRUST_ANY_LOG 8
-#define SUSPEND_WITHOUT_MAJORITY 9
-#define TRUST_TWO_LOGS 10
+#define TRUST_ONE_DISK 8
 #define TRUST_UNCONFIRMED_RECORD 11
 #define RECORD_OMITS_COMMIT 12
 #define RECORD_OMITS_TERM 13
@@ -81,6 +98,9 @@
 #define INCLUDED 0
 #define SUSPENDED 1
 #define EXCLUDED 2
+
+/* UNKNOWN_TERM is above every term. */
+#define UNKNOWN_TERM 255
 
 #define FOLLOWER 0
 #define CANDIDATE 1
@@ -122,6 +142,11 @@ typedef Member {
    * has acknowledged a leader's last entry. */
   byte supporters;
   bool is_fenced;
+  bool is_old;
+  /* is_successor is true from a replacement until the fence lifts. */
+  bool is_successor;
+  /* The member ignores the last member's requests of terms below skipped_peer_term. */
+  byte skipped_peer_term;
   /* required_term is 0 until the survey is complete. */
   byte required_term;
   byte required_log;
@@ -133,8 +158,9 @@ typedef Member {
   byte best_log;
   byte unconfirmed_log;
   bool has_unfenced_answer;
-  /* excluding_log_count counts the answers that exclude a member. Only negative controls use it. */
-  byte excluding_log_count;
+  bool is_best_log_old;
+  bool has_unverified_answer;
+  bool has_successor_answer;
   /* skipped_with_fenced_count is the number of fenced members when the survey skipped one. */
   byte skipped_with_fenced_count
 }
@@ -147,7 +173,7 @@ byte restart_count;
 byte damaged;
 /* connected has a bit for each member of a majority whose members hear each other and do not restart. */
 byte connected;
-bool has_checked_liveness;
+bool has_checked_liveness, has_replaced;
 hidden byte member_id, count, best, skipped, eligible;
 hidden byte is_commit_kept, is_leader_unique, is_fence_allowed, is_live;
 
@@ -162,8 +188,9 @@ hidden byte is_commit_kept, is_leader_unique, is_fence_allowed, is_live;
 #define IS_BLOCKED(log, id) (STANDING(log, id) != INCLUDED)
 #define ACCEPTS_TERM(member, t) (!member.is_fenced || member.required_term != 0 && t >= member.required_term)
 #define COUNT(b) ((b >> 1 & 1) + (b >> 2 & 1) + (b >> 3 & 1) + (b >> 4 & 1) + (b >> 5 & 1))
-#define IS_EXCLUSION_TRUSTED(member) (entries[member.last].standing == EXCLUDED && \
-  (FLAW == TRUST_TWO_LOGS || FLAW == TRUST_ANY_LOG))
+#define IS_VERIFIED(member) (!member.is_fenced || member.required_term != 0 && COVERS(member.last, member.required_log))
+#define ACCEPTS_SENDER (m != MEMBER_COUNT || M.term >= P.skipped_peer_term || FLAW == ACCEPT_SKIPPED_PEER)
+#define INITIAL_PEER_TERM(id) (SKIPS_LAST && id != MEMBER_COUNT -> UNKNOWN_TERM : 0)
 #define LATER_LOG(a, b) (COVERS(a, b) -> a : b)
 #define MAX(a, b) (a > b -> a : b)
 #define IS_RECORD_CURRENT(member) (!member.is_fenced || member.required_term != 0)
@@ -177,14 +204,11 @@ hidden byte is_commit_kept, is_leader_unique, is_fence_allowed, is_live;
 #define IS_LAST_COMMITTED (entries[M.last].term == M.term && HAS_QUORUM)
 #define CAN_APPEND (M.role == LEADER && entry_count < ENTRY_COUNT)
 #define IS_CONNECTED(id) ((connected & BIT(id)) != 0)
-/* Any member can find p absent, also wrongly, unless both are connected. */
-#define WITNESSES (ALL_MEMBERS & ~(IS_CONNECTED(p) -> connected : BIT(p)))
-#define IS_ABSENCE_CONFIRMED ((WITNESSES & BIT(m)) != 0 && 2 * COUNT(WITNESSES) > MEMBER_COUNT)
-#define CAN_SEND_APPEND (M.role == LEADER && P.term <= M.term && ACCEPTS_TERM(P, M.term) && \
-  entries[M.last].term == M.term && (!IS_BLOCKED(M.last, p) || FLAW == APPEND_TO_BLOCKED))
+#define CAN_SEND_APPEND (M.role == LEADER && P.term <= M.term && ACCEPTS_TERM(P, M.term) && ACCEPTS_SENDER && \
+  entries[M.last].term == M.term && (!IS_BLOCKED(M.last, p) || FLAW == APPEND_TO_BLOCKED && !M.is_old))
 #define CAN_GAIN_VOTE (M.role == CANDIDATE && (P.term < M.term || P.term == M.term && !P.has_voted) && \
   ACCEPTS_TERM(P, M.term) && COVERS(M.last, P.last) && COVERS(M.last, P.required_log) && \
-  (!IS_BLOCKED(M.last, p) || FLAW == VOTE_OF_BLOCKED))
+  ACCEPTS_SENDER && (!IS_BLOCKED(M.last, p) || FLAW == VOTE_OF_BLOCKED && !M.is_old))
 
 #define RAISE_TERM(member, next_term) \
   if \
@@ -196,7 +220,8 @@ hidden byte is_commit_kept, is_leader_unique, is_fence_allowed, is_live;
 inline clear_answers(id) {
   members[id].answered = 0; members[id].highest_term = 0; members[id].confirmers = 0;
   members[id].best_log = 0; members[id].unconfirmed_log = 0;
-  members[id].has_unfenced_answer = false; members[id].excluding_log_count = 0
+  members[id].has_unfenced_answer = false; members[id].is_best_log_old = false;
+  members[id].has_unverified_answer = false; members[id].has_successor_answer = false
 }
 
 #define APPEND_ENTRY(next_subject, next_standing) \
@@ -214,7 +239,7 @@ inline append_entry() {
 inline lift_fence(id) {
   is_fence_allowed = members[id].skipped_with_fenced_count != FORBIDDEN_FENCED_COUNT;
   assert(is_fence_allowed);
-  members[id].is_fenced = false; members[id].required_term = 0; members[id].required_log = 0;
+  members[id].is_fenced = false; members[id].is_successor = false; members[id].required_term = 0; members[id].required_log = 0;
   members[id].skipped_with_fenced_count = 0; members[id].is_survey_complete = false; clear_answers(id);
   damaged = (damaged == id -> 0 : damaged)
 }
@@ -255,29 +280,35 @@ inline receive_vote_request() {
 inline record_answer() {
   M.answered = M.answered | BIT(p);
   M.highest_term = (P.term > M.highest_term -> P.term : M.highest_term);
+  M.is_best_log_old = M.is_old && (COVERS(P.last, M.best_log) -> P.is_old : M.is_best_log_old);
   M.best_log = LATER_LOG(P.last, M.best_log);
+  P.skipped_peer_term = INITIAL_PEER_TERM(p);
   OBSERVE_RECORD_ID(p, m); OBSERVE_RECORD_ID(m, p);
   if
   :: !HAS_RECORDS
   :: HAS_RECORDS && P.record.peer_ids[m] == M.record.id -> M.confirmers = M.confirmers | BIT(p)
   :: else -> M.unconfirmed_log = LATER_LOG(P.last, M.unconfirmed_log)
   fi;
-  M.has_unfenced_answer = M.has_unfenced_answer || !P.is_fenced;
-  M.excluding_log_count = M.excluding_log_count + IS_EXCLUSION_TRUSTED(P)
+  M.has_unfenced_answer = M.is_old && (M.has_unfenced_answer || !P.is_fenced);
+  M.has_successor_answer = M.has_successor_answer || P.is_successor && !IS_VERIFIED(P);
+  M.has_unverified_answer = HAS_REPLACEMENT && (M.has_unverified_answer || !P.is_successor && !IS_VERIFIED(P))
 }
 
-/* select_skipped sets skipped to the members whose answers the survey does not need. */
+/* select_skipped sets skipped to the members whose answers the survey does not need. Only release 0.4.0 reports or
+ * believes an exclusion. */
 inline select_skipped() {
-  best = LATER_LOG(M.last, M.best_log);
-  count = M.excluding_log_count + IS_EXCLUSION_TRUSTED(M);
+  best = LATER_LOG(M.best_log, M.last);
   if
-  :: FLAW == SKIP_ANY_MEMBER || FLAW == TRUST_ANY_LOG && count > 0 -> skipped = BIT(MEMBER_COUNT)
-  :: FLAW == SKIP_SUSPENDED && entries[best].standing == SUSPENDED -> skipped = BIT(entries[best].subject)
-  :: entries[best].standing == EXCLUDED && (M.has_unfenced_answer || count >= 2) ->
+  :: FLAW == SKIP_ANY_MEMBER || SKIPS_LAST && (MEMBER_COUNT > 3 || FLAW == TRUST_ONE_DISK) -> skipped = BIT(MEMBER_COUNT)
+  :: entries[best].standing == EXCLUDED && M.has_unfenced_answer && (best != M.best_log || M.is_best_log_old) ->
      skipped = BIT(entries[best].subject)
   :: else -> skipped = 0
   fi
 }
+
+/* A quorum of three members can consist of a predecessor and of one member whose disk is rolled back. */
+#define LACKS_PREDECESSOR (FLAW != TRUST_SUCCESSOR && (M.has_successor_answer || M.is_successor) && \
+  (M.has_unverified_answer || !M.is_successor && !IS_VERIFIED(M)))
 
 /* start_participation sets the required term, unless the member has one. */
 inline start_participation() {
@@ -307,7 +338,8 @@ inline resume_from_record() {
 inline complete_survey() {
   select_skipped();
   if
-  :: (M.answered | skipped | BIT(m)) == ALL_MEMBERS ->
+  :: (M.answered | BIT(m)) == ALL_MEMBERS && LACKS_PREDECESSOR -> clear_answers(m)
+  :: (M.answered | skipped | BIT(m)) == ALL_MEMBERS && !LACKS_PREDECESSOR ->
      best = LATER_LOG(M.record.acknowledged, M.unconfirmed_log);
      M.required_log = (IS_RECORD_CONFIRMED && COVERS(M.best_log, best) -> best : M.best_log);
      /* An acknowledgement of this run has a term that the fence accepts. */
@@ -325,6 +357,7 @@ inline restart_member() {
   M.role = FOLLOWER; M.supporters = 0; M.is_survey_complete = false;
   M.record.term = (HAS_RECORDS && FLAW != RECORD_OMITS_TERM -> MAX(M.term, M.record.term) : 0);
   M.is_fenced = (FLAW != NO_FENCE); M.required_term = 0; M.required_log = 0; M.skipped_with_fenced_count = 0;
+  M.skipped_peer_term = INITIAL_PEER_TERM(m);
   clear_answers(m)
 }
 
@@ -372,6 +405,12 @@ proctype run_member(byte m) provided (!has_checked_liveness) {
 end:
   do
   :: d_step { CAN_RESTART -> restart_member() }
+  :: d_step {
+       HAS_REPLACEMENT && m == 1 && !has_replaced ->
+       has_replaced = true; restart_member(); restart_count--; lose_record();
+       M.is_successor = true; M.last = 0; M.term = 0; M.has_voted = false
+     }
+  :: d_step { CHANGES_RELEASE && HAS_JUST_RESTARTED -> M.is_old = !M.is_old }
   :: d_step { HAS_JUST_RESTARTED && reboot_count < MAX_REBOOT_COUNT -> lose_record() }
   :: d_step { HAS_JUST_RESTARTED && stale_member == m -> copy_record(M.record, stale_record); stale_member = 0 }
   :: d_step { M.is_fenced && M.required_term == 0 && IS_RECORD_CONFIRMED -> resume_from_record() }
@@ -388,12 +427,12 @@ end:
      }
   :: d_step { CAN_APPEND && entries[M.last].standing == EXCLUDED -> APPEND_ENTRY(entries[M.last].subject, SUSPENDED) }
   :: d_step {
-       CAN_APPEND && entries[M.last].standing == SUSPENDED && entries[M.last].subject != m &&
-         (IS_LAST_COMMITTED || FLAW == EXCLUDE_BEFORE_COMMIT) ->
+       CAN_APPEND && M.is_old && entries[M.last].standing == SUSPENDED && entries[M.last].subject != m && IS_LAST_COMMITTED ->
        APPEND_ENTRY(entries[M.last].subject, EXCLUDED)
      }
   :: d_step {
-       CAN_APPEND && entries[M.last].standing == SUSPENDED && (IS_LAST_COMMITTED || FLAW == INCLUDE_BEFORE_COMMIT) ->
+       CAN_APPEND && entries[M.last].standing == SUSPENDED &&
+         (IS_LAST_COMMITTED || FLAW == INCLUDE_BEFORE_COMMIT && !M.is_old) ->
        APPEND_ENTRY(0, INCLUDED)
      }
   od
@@ -404,24 +443,25 @@ proctype run_link(byte m; byte p) provided (!has_checked_liveness) {
 end:
   do
   :: d_step {
-       CAN_APPEND && p >= FIRST_SUSPENDABLE && entries[M.last].standing == INCLUDED &&
-         (IS_ABSENCE_CONFIRMED || FLAW == SUSPEND_WITHOUT_MAJORITY) ->
+       CAN_APPEND && M.is_old && p >= FIRST_SUSPENDABLE && !IS_CONNECTED(p) && entries[M.last].standing == INCLUDED ->
        APPEND_ENTRY(p, SUSPENDED)
      }
+  :: d_step { p == MEMBER_COUNT && M.skipped_peer_term == UNKNOWN_TERM -> M.skipped_peer_term = P.term + 1 }
   :: d_step { CAN_SEND_APPEND -> receive_append() }
   :: d_step { CAN_GAIN_VOTE -> receive_vote_request() }
   :: d_step {
-       M.is_fenced && !M.is_survey_complete && (M.answered & BIT(p)) == 0 -> record_answer(); complete_survey()
+       M.is_fenced && !M.is_survey_complete && (M.answered & BIT(p)) == 0 && !(SKIPS_LAST && p == MEMBER_COUNT) ->
+       record_answer(); complete_survey()
      }
   od
 }
 
-/* select_eligible sets eligible to the members that no log blocks, and that are unfenced or have a record and their data. */
+/* select_eligible sets eligible to the members that are unfenced, or have a record and their data. */
 inline select_eligible() {
   eligible = ALL_MEMBERS;
   for (member_id : 1 .. MEMBER_COUNT) {
-    eligible = eligible & ~(members[member_id].is_fenced && (!HAS_RECORDS || damaged == member_id) -> BIT(member_id) : 0);
-    eligible = eligible & ~(CONNECTS_BLOCKED -> 0 : BIT(entries[members[member_id].last].subject))
+    eligible = eligible & ~(members[member_id].is_fenced && !CONNECTS_ALL_BUT_LAST &&
+      (!HAS_RECORDS || damaged == member_id) -> BIT(member_id) : 0)
   }
 }
 
@@ -437,9 +477,12 @@ inline commit_in_next_term() {
          :: else
          fi
        }
-       is_live = IS_RECORD_CONFIRMED;
-       assert(is_live);
-       resume_from_record()
+       if
+       :: IS_RECORD_CONFIRMED -> resume_from_record()
+       :: else -> complete_survey()
+       fi;
+       is_live = M.required_term != 0;
+       assert(is_live)
     :: else
     fi
   }
@@ -481,9 +524,11 @@ init {
     entries[1].term = 1; entries[1].prefix = BIT(1);
     entries[1].standing = INITIAL_STANDING; entries[1].subject = (INITIAL_STANDING == INCLUDED -> 0 : MEMBER_COUNT);
     for (m : 1 .. MEMBER_COUNT) {
-      M.term = 1; M.has_voted = true; M.record.id = HAS_RECORDS;
+      M.term = 1; M.has_voted = true; M.record.id = HAS_RECORDS; M.is_old = (OLD_MEMBERS & BIT(m)) != 0;
       if
-      :: !IS_BLOCKED(1, m) -> M.last = 1; M.record.acknowledged = HAS_RECORDS; members[1].supporters = members[1].supporters | BIT(m)
+      :: !IS_BLOCKED(1, m) ->
+         M.last = 1; M.record.acknowledged = HAS_RECORDS;
+         members[INITIAL_LEADER].supporters = members[INITIAL_LEADER].supporters | BIT(m)
       :: else
       fi;
       if
@@ -499,10 +544,12 @@ init {
     }
     for (m : 2 .. ALL_MEMBERS) {
       if
-      :: CHECKS_LIVENESS && m % 2 == 0 && COUNT(m) == MEMBER_COUNT / 2 + 1 -> run check_liveness(m)
+      :: CHECKS_LIVENESS && m % 2 == 0 &&
+           (CONNECTS_ALL_BUT_LAST -> m == ALL_MEMBERS - BIT(MEMBER_COUNT) : COUNT(m) == MEMBER_COUNT / 2 + 1) ->
+         run check_liveness(m)
       :: else
       fi
     }
-    members[1].role = LEADER
+    members[INITIAL_LEADER].role = LEADER
   }
 }
