@@ -65,16 +65,6 @@ groups:
         annotations:
           summary: "{{ $labels.node }} runs but is not ready."
           runbook: runbook.md#nodenotready
-      - alert: ReplicaExcluded
-        # A member that is behind may hold an exclusion that has ended, so a leader's log overrules the others.
-        expr: >-
-          max by (group) (cervane_replica_blocked_members) > 0
-          unless on (group) (cervane_replica_blocked_members == 0 and on (node) cervane_replica_is_leader == 1)
-        for: 1m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.group }} keeps {{ $value }} of its members out of every quorum."
-          runbook: runbook.md#replicaexcluded
       - alert: ReplicasDiverged
         # The window outlasts the restart of a replica that a majority has contradicted.
         expr: max_over_time(cervane_replica_digest_mismatches[1h]) > 0

@@ -29,23 +29,6 @@ tests:
       - eval_time: 80m
         alertname: CyclePartial
 
-  - name: an exclusion fires with or without a leader, unless the leader has ended it
-    interval: 1m
-    input_series:
-      - {series: 'cervane_replica_blocked_members{group="ledger-1", node="ledger-1-1"}', values: 1x5}
-      - {series: 'cervane_replica_blocked_members{group="ledger-1", node="ledger-1-2"}', values: 0x5}
-      - {series: 'cervane_replica_blocked_members{group="ledger-2", node="ledger-2-1"}', values: 1x5}
-      - {series: 'cervane_replica_blocked_members{group="ledger-2", node="ledger-2-2"}', values: 0x5}
-      - {series: 'cervane_replica_is_leader{group="ledger-2", node="ledger-2-2"}', values: 1x5}
-    alert_rule_test:
-      - eval_time: 3m
-        alertname: ReplicaExcluded
-        exp_alerts:
-          - exp_labels: {severity: warning, group: ledger-1}
-            exp_annotations:
-              summary: ledger-1 keeps 1 of its members out of every quorum.
-              runbook: runbook.md#replicaexcluded
-
   - name: a follower whose disk hangs is stalled
     interval: 15s
     input_series:

@@ -19,6 +19,7 @@
 - [An upgrade ends with an explicit step](explicit-upgrade.md)
 - [Failed syncs, and fields that a snapshot drops](failed-syncs.md)
 - [Fair shares of reads and of stored IDs](fair-shares.md)
+- [The fence without exclusions](fence-without-exclusions.md)
 - [A file is read as meant, or refused](file-meaning.md)
 - [A finder with one amount for each pair, and concurrent search](finder-pairs.md)
 - [Applying and linking on several goroutines](finder-stages.md)

@@ -1,5 +1,7 @@
 # Exclusion must not cost a healthy majority its quorum
 
+Exclusions were [later removed](fence-without-exclusions.md).
+
 ## The problem
 
 Call the leader A and the followers B and C. C fell silent, and 100 ms later B's stream to A was reset. A still counted C as

@@ -1,5 +1,7 @@
 # Restarting while another member is down
 
+Exclusions were [later removed](fence-without-exclusions.md).
+
 ## The problem
 
 The [restart fence](restart-fence.md) made a starting member hear every peer. With one replica down, a restart of a second

@@ -39,7 +39,7 @@ func (w *world) scheduleFaults() {
 		},
 		func() func() { return w.delayWatcher(w.workload.drawLedger(), w.drawDuration(0, 10*time.Second)) },
 		w.loseAcknowledgedCopy, w.delayDiskWrites, w.skewWallClock, w.restartGracefully, w.killFinder,
-		w.restartWithOneDown, w.rollBackToExclusion, w.resetStreamsWithOneSilent, w.cutLinkToLeader,
+		w.restartWithOneDown, w.rollBackAfterReturn, w.movePartition, w.resetStreamsWithOneSilent, w.cutLinkToLeader,
 	}
 	for _, g := range w.groups {
 		g.checkMajorities()

@@ -45,7 +45,6 @@ func (w *world) newGroup(name string, config core.Config, newRole func(*member) 
 	config.MemberCount, config.ElectionTimeout = w.settings.ReplicaCount, electionTimeout
 	config.BatchWindow, config.Retention = w.settings.BatchWindow, w.settings.HistoryRetention
 	config.IDRetention = max(w.settings.IDRetention, w.settings.HistoryRetention)
-	config.ExclusionDelay = w.exclusionDelay
 	g := &group{world: w, name: name, config: config, newRole: newRole}
 	for id := range uint64(config.MemberCount) {
 		g.members = append(g.members, &member{

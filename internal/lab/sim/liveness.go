@@ -11,22 +11,19 @@ import (
 
 const (
 	livenessSampleInterval = 100 * time.Millisecond
-	// contactDelay is the time in which connected members hear each other, and what they reported before expires.
-	contactDelay = 1500 * time.Millisecond
 	// commitTimeout covers the resignation of a leader that is cut off, an election and a commit delay.
 	commitTimeout = 6 * time.Second
 	// maxReadyLag is the documented lag of a ready member, without its two commit delays.
 	maxReadyLag = 3 * time.Second
 )
 
-// majority checks liveness during the faults. While its members are connected and none restarts, no log may block one
-// of them, and the group must commit, whatever happens to the other members and however often a stream is reset.
+// majority checks liveness during the faults. While its members are connected and none restarts, the group must commit,
+// whatever has happened before, whatever happens to the other members and however often a stream is reset.
 type majority struct {
 	group   *group
 	members []*member
-	// incarnations are those of the members since connectedAt.
+	// incarnations are those of the members at the last sample.
 	incarnations []int
-	connectedAt  time.Duration
 	// The group has applied no entry after appliedIndex since appliedAt.
 	appliedIndex uint64
 	appliedAt    time.Duration
@@ -57,15 +54,9 @@ func (q *majority) checkLiveness() {
 	for _, m := range q.members {
 		incarnations = append(incarnations, m.incarnation)
 	}
-	blocker, blocked := q.findBlockedMember()
-	if !q.isConnected() || !slices.Equal(incarnations, q.incarnations) ||
-		blocked != nil && w.now-q.connectedAt < contactDelay {
-		q.incarnations, q.connectedAt, q.appliedAt = incarnations, w.now, w.now
+	if !q.isConnected() || !slices.Equal(incarnations, q.incarnations) {
+		q.incarnations, q.appliedAt = incarnations, w.now
 		return
-	}
-	if blocked != nil {
-		w.failRun("liveness", "%s blocks %s, although %s have been connected since %s",
-			blocker.name, blocked.name, formatMembers(q.members), q.connectedAt)
 	}
 	if index := q.group.reference.index; index > q.appliedIndex {
 		q.appliedIndex, q.appliedAt = index, w.now
@@ -97,18 +88,6 @@ func (q *majority) canResume(m *member) bool {
 		!slices.ContainsFunc(q.members, func(peer *member) bool {
 			return peer.wallClockError != 0 || peer != m && peer.votingRecord.PeerRecordIDs[m.id-1] != m.votingRecord.ID
 		})
-}
-
-// findBlockedMember returns a member of the majority that the log of another one blocks, or nil.
-func (q *majority) findBlockedMember() (blocker, blocked *member) {
-	for _, blocker := range q.members {
-		for _, blocked := range q.members {
-			if blocker != blocked && blocker.incarnationState != nil && blocker.core.IsBlocked(blocked.id) {
-				return blocker, blocked
-			}
-		}
-	}
-	return nil, nil
 }
 
 // checkReadiness requires that a member that is ready after the permitted lag has applied all that any has applied now.

@@ -274,9 +274,6 @@ func (m *member) sendSnapshot(transfer core.SnapshotTransfer) {
 		}
 	}
 	m.runAfter(time.Second, func() { finish(false) })
-	if m.core.IsBlocked(transfer.To) {
-		return
-	}
 	m.runAfter(w.drawDuration(0, 300*time.Millisecond), func() {
 		w.sendMessage(m.process, receiver.process, func() {
 			staged, err := receiver.store.ImportSnapshot(bytes.NewReader(stream.Bytes()))

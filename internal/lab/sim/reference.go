@@ -150,14 +150,11 @@ func (r *reference) checkMember(m *member) {
 			w.failRun("S8", "%s serves at index=%d, although index=%d was applied before it started",
 				m.name, index, m.startIndex)
 		}
-		if len(m.core.GetStatus(m.readClocks()).GetExcludedMemberIds()) > 0 {
-			w.statistics["fences lifted without an excluded member"]++
+		if slices.ContainsFunc(r.group.members, func(peer *member) bool { return !peer.isUp }) {
+			w.statistics["fences lifted while a member is down"]++
 			if r.group.damaged == m {
-				w.statistics["disks repaired without an excluded member"]++
+				w.statistics["disks repaired while a member is down"]++
 			}
-		}
-		if slices.ContainsFunc(r.group.members, func(peer *member) bool { return !peer.isUp && !m.core.IsBlocked(peer.id) }) {
-			w.statistics["fences lifted while an included member is down"]++
 		}
 		if r.group.damaged == m {
 			r.group.damaged = nil

@@ -29,9 +29,9 @@ var requiredStatistics = []string{
 	"queued reservations", "rejected reveals", "LEG_STATE_CLAIMED by RELEASE_CAUSE_RELAY",
 	"LEG_STATE_REFUNDED by RELEASE_CAUSE_TIMEOUT", "snapshots installed", "fault: wipe", "fault: rollback",
 	"gateway markers", "outcomes past the horizon", "fault: coordinators down past the retention",
-	"shards added", "fences lifted without an excluded member", "disks repaired without an excluded member",
+	"shards added", "disks repaired while a member is down", "fault: moving partition",
 	"fault: stream reset", "fault: cut link", "fault: former voting record",
-	"fences lifted while an included member is down", "outcomes past the ID horizon",
+	"fences lifted while a member is down", "outcomes past the ID horizon",
 }
 
 func TestSeeds(t *testing.T) {

@@ -43,7 +43,6 @@ type world struct {
 	maxWakeLatency     time.Duration
 	maxWriteLatency    time.Duration
 	maxApplyLatency    time.Duration
-	exclusionDelay     time.Duration
 	network            network
 	// stalePercent is the share of a role's own commands that are delayed.
 	stalePercent int
@@ -95,7 +94,6 @@ func newWorld(seed uint64) *world {
 		onViolation:        func(violation *Violation) { panic(violation) },
 		isWatcherPaused:    map[uint32]bool{},
 		memtableBytes:      8 << 10,
-		exclusionDelay:     []time.Duration{0, 3 * time.Second, time.Minute}[seed%3],
 		maxWakeLatency:     2 * time.Millisecond,
 		onLoggedOutcome:    func(*pb.Cycle) {},
 		healedAt:           faultDuration,

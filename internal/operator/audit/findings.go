@@ -27,6 +27,7 @@ const (
 	checkStream
 	checkReread
 	checkAcknowledgedWrite
+	checkAcceptedLoss
 	checkSettledOutcome
 	checkUnsettledOutcome
 	checkOutcomeStable
@@ -54,6 +55,7 @@ var checkTable = [checkCount]struct {
 	checkStream:            {"gapless_stream", PromiseDurability},
 	checkReread:            {"reread", PromiseDurability},
 	checkAcknowledgedWrite: {"acknowledged_write", PromiseDurability},
+	checkAcceptedLoss:      {"accepted_loss", PromiseDurability},
 	checkSettledOutcome:    {"settled_outcome", PromiseDurability},
 	checkUnsettledOutcome:  {"unsettled_outcome", PromiseOutcome},
 	checkOutcomeStable:     {"outcome_stable", PromiseOutcome},

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -22,7 +24,6 @@ type nodeRow struct {
 	Ready          bool          `json:"ready"`
 	NotReadyReason string        `json:"not_ready_reason,omitempty"`
 	Leader         bool          `json:"leader"`
-	Excluded       bool          `json:"excluded"`
 	Term           uint64        `json:"term"`
 	AppliedIndex   uint64        `json:"applied_index"`
 	ProcessID      int64         `json:"process_id"`
@@ -31,6 +32,8 @@ type nodeRow struct {
 	Version        string        `json:"version"`
 	// LogArchive is set for the leader of a group that has one.
 	LogArchive *archiveState `json:"log_archive,omitempty"`
+	// AcceptedLosses are those in the node's log.
+	AcceptedLosses []acceptedLoss `json:"accepted_losses,omitempty"`
 }
 
 func newClusterStatusCommand() *cobra.Command {
@@ -39,7 +42,7 @@ func newClusterStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show each node's readiness, leadership and resource use",
 		Long: "Ask each node directly. The exit status is 0 only if every node is ready and runs this release.\n" +
-			"A replica that its group keeps out of every quorum is shown as excluded.",
+			"Each loss of data that an operator has accepted is listed below the table.",
 		Args: cobra.NoArgs,
 	}
 	flag := addClusterFlag(command)
@@ -69,20 +72,26 @@ func listNodeRows(ctx context.Context, access *cluster.Access) (rows []nodeRow, 
 	return buildNodeRows(access.Config.Nodes, access.GetNodeStatuses(ctx, access.Config.Settings.ListNodeIDs()))
 }
 
-// isExcluded asks the members of id's group that have the highest commit index, because an excluded member is not
-// told, and one that is behind may hold an exclusion that has ended.
-func isExcluded(id config.NodeID, statuses map[config.NodeID]*pb.NodeStatus) bool {
-	var commitIndex, blockingCommitIndex uint64
-	for memberID, status := range statuses {
-		if memberID.Role != id.Role || memberID.Group != id.Group {
-			continue
-		}
-		commitIndex = max(commitIndex, status.GetCommitIndex())
-		if slices.Contains(status.GetBlockedMemberIds(), uint64(id.Member)) {
-			blockingCommitIndex = max(blockingCommitIndex, status.GetCommitIndex())
+// acceptedLoss is the JSON form of a pb.AcceptedLoss.
+type acceptedLoss struct {
+	StartMS int64 `json:"start_ms"`
+	EndMS   int64 `json:"end_ms"`
+}
+
+// writeAcceptedLosses lists each loss once, although every replica of its group reports it.
+func writeAcceptedLosses(writer io.Writer, rows []nodeRow) {
+	var lines []string
+	for _, row := range rows {
+		for _, loss := range row.AcceptedLosses {
+			line := audit.DescribeAcceptedLoss(row.Name.GetGroupName(), loss.StartMS, loss.EndMS)
+			if !slices.Contains(lines, line) {
+				lines = append(lines, line)
+			}
 		}
 	}
-	return blockingCommitIndex > 0 && blockingCommitIndex == commitIndex
+	if len(lines) > 0 {
+		fmt.Fprintf(writer, "\n%s.\n", strings.Join(lines, ".\n"))
+	}
 }
 
 func buildNodeRows(nodes []config.Node, statuses map[config.NodeID]*pb.NodeStatus) (rows []nodeRow, notReadyCount int) {
@@ -94,7 +103,6 @@ func buildNodeRows(nodes []config.Node, statuses map[config.NodeID]*pb.NodeStatu
 			MetricsAddress: node.MetricsAddress,
 			NotReadyReason: status.GetNotReadyReason(),
 			Leader:         status.GetLeader(),
-			Excluded:       isExcluded(node.ID, statuses),
 			Term:           status.GetTerm(),
 			AppliedIndex:   status.GetAppliedIndex(),
 			ProcessID:      status.GetProcessId(),
@@ -102,6 +110,9 @@ func buildNodeRows(nodes []config.Node, statuses map[config.NodeID]*pb.NodeStatu
 			ResidentBytes:  status.GetResidentBytes(),
 			Version:        status.GetVersion(),
 			LogArchive:     newArchiveState(status.GetArchive()),
+		}
+		for _, loss := range status.GetAcceptedLosses() {
+			row.AcceptedLosses = append(row.AcceptedLosses, acceptedLoss{StartMS: loss.StartMs, EndMS: loss.EndMs})
 		}
 		if status == nil {
 			row.NotReadyReason = "unreachable"
@@ -122,9 +133,6 @@ func writeNodeRows(writer io.Writer, rows []nodeRow) {
 		if row.Ready {
 			state = "ready"
 		}
-		if row.Excluded {
-			state += ", excluded"
-		}
 		if row.Leader {
 			state += ", leader"
 		}
@@ -133,4 +141,5 @@ func writeNodeRows(writer io.Writer, rows []nodeRow) {
 			row.Name, row.Address, row.Term, row.AppliedIndex, row.ProcessID, row.CPUSeconds,
 			row.ResidentBytes>>20, state)
 	}
+	writeAcceptedLosses(writer, rows)
 }

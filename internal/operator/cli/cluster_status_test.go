@@ -8,26 +8,27 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-func TestClusterStatusShowsTheExclusionsOfTheLatestLog(t *testing.T) {
+func TestClusterStatusListsEachAcceptedLossOnce(t *testing.T) {
+	t.Parallel()
 	var nodes []config.Node
 	for index := range uint32(6) {
 		id := config.NodeID{Role: config.RoleLedger, Group: 1 + index/3, Member: 1 + index%3}
 		nodes = append(nodes, config.Node{ID: id})
 	}
+	losses := []*pb.AcceptedLoss{{EndMs: 1_000}, {StartMs: 2_000, EndMs: 3_500}}
 	rows, _ := buildNodeRows(nodes, map[config.NodeID]*pb.NodeStatus{
-		nodes[0].ID: {CommitIndex: 9, BlockedMemberIds: []uint64{3}, Leader: true},
-		nodes[1].ID: {CommitIndex: 9},
-		nodes[3].ID: {CommitIndex: 20, Leader: true},
-		nodes[4].ID: {CommitIndex: 5, BlockedMemberIds: []uint64{3}},
-		nodes[5].ID: {CommitIndex: 20},
+		nodes[0].ID: {Leader: true},
+		nodes[3].ID: {AcceptedLosses: losses[:1]},
+		nodes[4].ID: {AcceptedLosses: losses},
 	})
 	var table strings.Builder
 	writeNodeRows(&table, rows)
-	lines := strings.Split(table.String(), "\n")[1:]
-	expectedStates := []string{"ready, leader", "ready", "unreachable, excluded", "ready, leader", "ready", "ready"}
-	for index, expected := range expectedStates {
-		if !strings.HasSuffix(lines[index], "\t"+expected) {
-			t.Errorf("row = %q, expected state=%q", lines[index], expected)
-		}
+	const expected = `unreachable
+
+ledger-2: an operator has accepted the loss of any write confirmed before 1970-01-01T00:00:01.000Z.
+ledger-2: an operator has accepted the loss of any write confirmed between 1970-01-01T00:00:02.000Z and 1970-01-01T00:00:03.500Z.
+`
+	if !strings.HasSuffix(table.String(), expected) {
+		t.Errorf("output = %q, expected the suffix %q", table.String(), expected)
 	}
 }

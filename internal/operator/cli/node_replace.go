@@ -15,7 +15,11 @@ func newNodeReplaceCommand() *cobra.Command {
 		Long: `Write the files of a successor to each node, and retire the node's certificate.
 
 The successor has the same name. It starts with an empty disk, and catches up
-before it votes or answers. No other node needs a restart.`,
+before it votes or answers. No other node needs a restart.
+
+The command refuses a replica that its fenced group awaits, because that replica
+may hold the only copy of confirmed writes. Start it, or first give up those
+writes with "cluster accept-loss --without".`,
 		Example: "  cervane node replace ledger-3-2 ledger-7-1 --host d.example.com --cluster production",
 		Args:    cobra.MinimumNArgs(1),
 	}

@@ -5,9 +5,13 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // listMembers returns one member of every group, as a machine would host them.
@@ -29,31 +33,13 @@ func killNodes(started *clustertest.Cluster, ids []config.NodeID) (release func(
 	}
 }
 
-func waitForExclusion(t *testing.T, started *clustertest.Cluster, excludedID config.NodeID) {
-	t.Helper()
-	group := started.NewGroupClient(excludedID.Role, excludedID.Group)
-	defer group.Close()
-	clustertest.WaitUntil(t, func() error {
-		for _, member := range group.GetStatus(t.Context()) {
-			expected := []uint64{uint64(excludedID.Member)}
-			if member.MemberId != expected[0] && !slices.Equal(member.ExcludedMemberIds, expected) {
-				return fmt.Errorf("member %d excludes %v, expected %v",
-					member.MemberId, member.ExcludedMemberIds, expected)
-			}
-		}
-		return nil
-	})
-}
-
 func TestRestartsWhileOneMemberOfEveryGroupIsDown(t *testing.T) {
 	started := clustertest.Start(t, "finder_count=0")
 	api := started.NewOperatorClient()
 	running := startLoad(t, api)
 	first, second, third := listMembers(started, 1), listMembers(started, 2), listMembers(started, 3)
 	releaseThird := killNodes(started, third)
-	for _, id := range third {
-		waitForExclusion(t, started, id)
-	}
+	running.waitForProgress()
 	restartNodes := func(ids []config.NodeID, isWiped bool) {
 		release := killNodes(started, ids)
 		for _, id := range ids {
@@ -79,4 +65,58 @@ func TestRestartsWhileOneMemberOfEveryGroupIsDown(t *testing.T) {
 	killNodes(started, first)
 	running.waitForProgress()
 	running.requireLedgersAgree(api)
+}
+
+func TestMovingPartitionStopsNoGroup(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "finder_count=0")
+	api := started.NewOperatorClient()
+	running := startLoad(t, api)
+	// A machine hosts the same replica of every group.
+	setLinkBlocks := func(machine uint32, blocks ...*pb.LinkBlock) {
+		for _, id := range listMembers(started, machine) {
+			require.NoError(t, started.SetFaultState(t.Context(), id, &pb.FaultState{Sequence: time.Now().UnixNano(), LinkBlocks: blocks}))
+		}
+	}
+	isolation := &pb.LinkBlock{Inbound: true, Outbound: true, ReachableNodes: []string{auth.AdminID.String()}}
+	group := started.NewGroupClient(config.RoleLedger, 1)
+	defer group.Close()
+	readTimeMS := func() (timeMS int64) {
+		for _, member := range group.GetStatus(t.Context()) {
+			timeMS = max(timeMS, member.TimeMs)
+		}
+		return timeMS
+	}
+	// Release 0.4.0 excluded a replica after 3 s, and needed both others to readmit it.
+	const partitionDuration = 5 * time.Second
+	for machine := uint32(1); machine <= 3; machine++ {
+		setLinkBlocks(machine, isolation)
+		setLinkBlocks(machine - 1)
+		endMS := time.Now().Add(partitionDuration).UnixMilli()
+		running.waitForProgress()
+		clustertest.WaitUntil(t, func() error {
+			if timeMS := readTimeMS(); timeMS < endMS {
+				return fmt.Errorf("ledger 1 has time_ms=%d, expected at least %d", timeMS, endMS)
+			}
+			return nil
+		})
+	}
+	setLinkBlocks(3)
+	started.RequireReady()
+	running.requireLedgersAgree(api)
+}
+
+func TestFourOfFiveReplicasResumeAfterAReboot(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "finder_count=0", "replica_count=5")
+	api := started.NewOperatorClient()
+	depositOnFirstLedger(t, api, "first")
+	killNodes(started, listMembers(started, 5))
+	rebootedIDs := slices.Concat(listMembers(started, 1), listMembers(started, 2), listMembers(started, 3), listMembers(started, 4))
+	release := killNodes(started, rebootedIDs)
+	removeVotingRecords(t, started, rebootedIDs)
+	release()
+	if balance := depositOnFirstLedger(t, api, "second").GetAccount().GetBalance(); balance != 200 {
+		t.Errorf("balance = %d, expected 200", balance)
+	}
 }

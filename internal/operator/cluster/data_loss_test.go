@@ -60,7 +60,7 @@ func TestWipedGroupStartsAgainOnlyWhenTheLossIsAccepted(t *testing.T) {
 	defer group.Close()
 	depositOnFirstLedger(t, api, "first")
 	_, err := group.AcceptDataLoss(t.Context())
-	requireErrorContaining(t, err, "no member of ledger-1 reports a loss")
+	requireErrorContaining(t, err, "ledger-1: no replica reports a loss")
 
 	// No process is left that remembers the group.
 	release := killNodes(started, started.Config.Settings.ListNodeIDs())
@@ -178,11 +178,13 @@ func TestPeerWithAnOldClusterFileJoinsTheSuccessor(t *testing.T) {
 	require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(directory)))
 
 	killSecondHost()
-	waitForExclusion(t, &clustertest.Cluster{Local: &cluster.Local{Access: access}}, firstLedgerIDs[1])
 	killThirdHost()
 	require.NoError(t, errors.Join(access.ReplaceNodes(ctx, firstLedgerIDs[2:], network+"4"),
 		os.RemoveAll(filepath.Join(deployment.DataDirectory, firstLedgerIDs[2].String()))))
 	startHost(t, directory, network+"4")
+	clustertest.WaitUntil(t, func() error {
+		return dropResult(access.AcceptLoss(ctx, []string{"ledger-1"}, []string{network + "2"}))
+	})
 	require.NoError(t, access.WaitUntilReady(ctx, firstLedgerIDs[0], firstLedgerIDs[2]))
 
 	startHost(t, oldDirectory, network+"2")
@@ -191,14 +193,6 @@ func TestPeerWithAnOldClusterFileJoinsTheSuccessor(t *testing.T) {
 	require.NoError(t, access.WaitUntilReady(readyCtx, firstLedgerIDs...))
 	group := access.NewGroupClient(config.RoleLedger, 1)
 	defer group.Close()
-	clustertest.WaitUntil(t, func() error {
-		for _, member := range group.GetStatus(ctx) {
-			if len(member.BlockedMemberIds) > 0 {
-				return fmt.Errorf("member %d blocks %v, expected none", member.MemberId, member.BlockedMemberIds)
-			}
-		}
-		return nil
-	})
 	killFirstHost()
 	_, err = group.QueryLinearizable(ctx,
 		pb.Encode(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}}))

@@ -24,6 +24,9 @@ func (a *Access) ReplaceNodes(ctx context.Context, ids []config.NodeID, host str
 	for id := range a.GetNodeStatuses(ctx, ids) {
 		return fmt.Errorf("node %s still answers; stop it before replacing it", id)
 	}
+	if err := a.checkNotAwaited(ctx, ids); err != nil {
+		return err
+	}
 	cluster := *a.Config
 	cluster.Nodes = slices.Clone(cluster.Nodes)
 	for _, id := range ids {

@@ -179,11 +179,13 @@ func TestLedgerOneDayAheadIsRefused(t *testing.T) {
 	api := started.NewOperatorClient()
 	startLoad(t, api).stop()
 	started.InjectFault(fault.Fault{Action: fault.ActionClockSkew, Target: "ledger/3", ValueMS: 24 * 3_600_000})
-	// A group takes up so large a step only if it starts while no other node runs.
+	// A group takes up so large a step only if it starts after a reboot, while no other node runs.
 	aheadID := config.NodeID{Role: config.RoleLedger, Group: 3, Member: 1}
 	releaseOthers := killNodes(started, slices.DeleteFunc(started.Config.Settings.ListNodeIDs(),
 		func(id config.NodeID) bool { return id == aheadID }))
-	started.StopProcess(aheadID, false)()
+	release := started.StopProcess(aheadID, false)
+	removeVotingRecords(t, started, []config.NodeID{aheadID})
+	release()
 	clustertest.WaitUntil(t, func() error { return started.WaitUntilReady(t.Context(), aheadID) })
 	releaseOthers()
 	clustertest.WaitUntil(t, func() error {

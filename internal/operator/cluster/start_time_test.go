@@ -21,7 +21,9 @@ func TestRestartedLedgerTakesTheTimeOfTheRunningGroups(t *testing.T) {
 			started.RequireReady()
 		}
 	}
-	killNodes(started, firstLedgerIDs)()
+	release := killNodes(started, firstLedgerIDs)
+	removeVotingRecords(t, started, firstLedgerIDs)
+	release()
 	started.RequireReady()
 	timeMS := depositOnFirstLedger(t, started.NewOperatorClient(), "first").GetTimeMs()
 	if lead := time.Until(time.UnixMilli(timeMS)); lead > time.Hour {

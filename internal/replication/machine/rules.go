@@ -156,6 +156,10 @@ const (
 // The rules of version 7, which is not released yet, follow by subject.
 
 // Replication.
+const (
+	// VersionAcceptedLosses: a snapshot lists the losses that the operator has accepted.
+	VersionAcceptedLosses = 7
+)
 
 // Log archive and backups.
 

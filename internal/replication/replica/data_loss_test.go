@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
@@ -208,73 +207,6 @@ func (m *lateLossMember) AcceptDataLoss(
 	return m.GroupServiceClient.AcceptDataLoss(ctx, request, options...)
 }
 
-// scriptedLossGroup serves in acceptedTerm once two members have accepted its loss.
-type scriptedLossGroup struct {
-	acceptedTerm    uint64
-	acceptanceCount atomic.Int32
-}
-
-type scriptedLossMember struct {
-	pb.GroupServiceClient
-	group       *scriptedLossGroup
-	startsEpoch bool
-	// surveyPollCount is the number of statuses that precede the member's detection of the loss.
-	surveyPollCount, pollCount int
-}
-
-func (m *scriptedLossMember) GetStatus(context.Context, *pb.GroupEmpty, ...grpc.CallOption) (*pb.MemberStatus, error) {
-	status := &pb.MemberStatus{Role: pb.MemberRole_MEMBER_ROLE_FOLLOWER, Fenced: m.group.acceptanceCount.Load() < 2}
-	if m.pollCount++; !status.Fenced {
-		status.Term = m.group.acceptedTerm
-	} else if m.pollCount > m.surveyPollCount {
-		status.DataLoss = "3 of 3 members have no log"
-	}
-	return status, nil
-}
-
-func (m *scriptedLossMember) AcceptDataLoss(
-	_ context.Context, _ *pb.GroupEmpty, options ...grpc.CallOption,
-) (*pb.GroupEmpty, error) {
-	if m.pollCount <= m.surveyPollCount {
-		return &pb.GroupEmpty{}, nil
-	}
-	m.group.acceptanceCount.Add(1)
-	for _, option := range options {
-		if header, isHeader := option.(grpc.HeaderCallOption); isHeader && m.startsEpoch {
-			*header.HeaderAddr = map[string][]string{lossEpochHeader: {"true"}}
-		}
-	}
-	return &pb.GroupEmpty{}, nil
-}
-
-// acceptScriptedLoss accepts the loss of a group with two members of format 4 and third.
-func acceptScriptedLoss(t *testing.T, acceptedTerm uint64, third *scriptedLossMember) error {
-	third.group = &scriptedLossGroup{acceptedTerm: acceptedTerm}
-	admin := &Client{members: []pb.GroupServiceClient{
-		&scriptedLossMember{group: third.group}, &scriptedLossMember{group: third.group}, third,
-	}}
-	admin.config.SubmitTimeout = time.Minute
-	_, err := admin.AcceptDataLoss(t.Context())
-	return err
-}
-
-const termWithLossEpoch = 1_800_000_000_000_004
-
-func TestAcceptanceWaitsForTheMemberThatStartsALossEpoch(t *testing.T) {
-	requireNoError(t, acceptScriptedLoss(t, termWithLossEpoch, &scriptedLossMember{startsEpoch: true, surveyPollCount: 3}))
-}
-
-func TestAcceptanceByFormat4FailsUnlessTheTermRecordsIt(t *testing.T) {
-	seconds := uint64(time.Now().Unix())
-	for term, expected := range map[uint64]error{
-		termWithLossEpoch: errLossNotRecorded, seconds - 3600: errLossNotRecorded, seconds + 3600: nil,
-	} {
-		if err := acceptScriptedLoss(t, term, &scriptedLossMember{}); !errors.Is(err, expected) {
-			t.Errorf("term=%d: AcceptDataLoss = %v, expected %v", term, err, expected)
-		}
-	}
-}
-
 // concurrentLossMember precedes each acceptance with that of another command.
 type concurrentLossMember struct{ pb.GroupServiceClient }
 
@@ -297,20 +229,31 @@ func TestAcceptanceSucceedsAfterAConcurrentOne(t *testing.T) {
 }
 
 // divergedLossMember has a log, and proves nothing about it.
-type divergedLossMember struct{ pb.GroupServiceClient }
+type divergedLossMember struct {
+	pb.GroupServiceClient
+	acceptanceCount *atomic.Int32
+}
 
-func (divergedLossMember) GetStatus(context.Context, *pb.GroupEmpty, ...grpc.CallOption) (*pb.MemberStatus, error) {
-	return &pb.MemberStatus{Role: pb.MemberRole_MEMBER_ROLE_FOLLOWER, Fenced: true, DataLoss: core.ErrLostCommit.Error(), LastIndex: 1}, nil
+func (divergedLossMember) GetStatus(_ context.Context, _ *pb.GroupEmpty, options ...grpc.CallOption) (*pb.MemberStatus, error) {
+	for _, option := range options {
+		if header, isHeader := option.(grpc.HeaderCallOption); isHeader {
+			report := core.LogReport{Incarnation: 1, End: core.LogEnd{Term: 1, Index: 1}, IsFenced: true}
+			*header.HeaderAddr = map[string][]string{logReportHeader: {encodeHeader(report)}}
+		}
+	}
+	return &pb.MemberStatus{Role: pb.MemberRole_MEMBER_ROLE_FOLLOWER, Fenced: true, DataLoss: core.ErrLostCommit.Error()}, nil
+}
+
+func (m divergedLossMember) AcceptDataLoss(context.Context, *pb.GroupEmpty, ...grpc.CallOption) (*pb.GroupEmpty, error) {
+	m.acceptanceCount.Add(1)
+	return &pb.GroupEmpty{}, nil
 }
 
 func TestNoMemberAcceptsALossWithDivergedLogs(t *testing.T) {
-	group := &scriptedLossGroup{}
-	admin := &Client{members: []pb.GroupServiceClient{
-		&scriptedLossMember{group: group}, divergedLossMember{&scriptedLossMember{group: group}},
-		divergedLossMember{&scriptedLossMember{group: group}},
-	}}
+	member := divergedLossMember{acceptanceCount: new(atomic.Int32)}
+	admin := &Client{members: []pb.GroupServiceClient{member, member, member}}
 	_, err := admin.AcceptDataLoss(t.Context())
-	if count := group.acceptanceCount.Load(); !errors.Is(err, core.ErrDivergedLogs) || count != 0 {
+	if count := member.acceptanceCount.Load(); !errors.Is(err, core.ErrDivergedLogs) || count != 0 {
 		t.Errorf("AcceptDataLoss = %v with acceptance_count=%d, expected ErrDivergedLogs and 0", err, count)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -15,7 +16,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// These headers carry the values of core.CompareLogs as JSON. A build of format 4 ignores them.
+// These headers carry the values of core.CompareLogs as JSON.
 const (
 	// logEndsHeader, in a request for a status, asks for logReportHeader in the response.
 	logEndsHeader   = "cervane-log-ends"
@@ -62,16 +63,13 @@ func (n *Node) sendLogReport(ctx context.Context, _ Caller) error {
 }
 
 // convertComparisonError gives core.ErrStaleComparison the code after which Client.AcceptDataLoss repeats its attempt.
-func convertComparisonError(err error) error {
-	if errors.Is(err, core.ErrStaleComparison) {
-		return status.Error(codes.Unavailable, err.Error())
-	}
-	return status.Error(codes.FailedPrecondition, err.Error())
-}
+func convertComparisonError(err error) error { return status.Error(codes.Unavailable, err.Error()) }
 
 // compareLogs returns the value of incarnationsHeader. It changes nothing on any member.
-func (c *Client) compareLogs(ctx context.Context) (string, error) {
-	incarnations, err := core.CompareLogs(func(ends []core.LogEnd) ([]core.LogReport, error) { return c.fetchLogReports(ctx, ends) })
+func (c *Client) compareLogs(ctx context.Context, absentIDs []uint64) (string, error) {
+	incarnations, err := core.CompareLogs(func(ends []core.LogEnd) ([]core.LogReport, error) {
+		return c.fetchLogReports(ctx, ends, absentIDs)
+	})
 	switch {
 	case errors.Is(err, core.ErrDivergedLogs):
 		return "", fmt.Errorf("%s cannot continue, because %w. Select the log to keep. Stop all members whose logs differ from it or "+
@@ -85,15 +83,17 @@ func (c *Client) compareLogs(ctx context.Context) (string, error) {
 	}
 }
 
-func (c *Client) fetchLogReports(ctx context.Context, ends []core.LogEnd) ([]core.LogReport, error) {
+func (c *Client) fetchLogReports(ctx context.Context, ends []core.LogEnd, absentIDs []uint64) ([]core.LogReport, error) {
 	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, logEndsHeader, encodeHeader(ends)), c.config.SubmitTimeout)
 	defer cancel()
 	reports := make([]core.LogReport, len(c.members))
 	for index, member := range c.members {
+		if slices.Contains(absentIDs, uint64(index+1)) {
+			continue
+		}
 		var headers metadata.MD
-		memberStatus, err := member.GetStatus(ctx, &pb.GroupEmpty{}, grpc.Header(&headers))
+		_, err := member.GetStatus(ctx, &pb.GroupEmpty{}, grpc.Header(&headers))
 		if err == nil {
-			reports[index] = core.LogReport{End: core.LogEnd{Index: memberStatus.LastIndex}, IsFenced: memberStatus.Fenced}
 			err = decodeHeader(headers, logReportHeader, &reports[index])
 		}
 		if err != nil {

@@ -92,7 +92,7 @@ func TestAcceptanceIsRefusedUntilADivergedHistoryIsDiscarded(t *testing.T) {
 	var earlierComparison string
 	waitUntil(t, "a successful comparison of the logs of one history", func() bool {
 		var err error
-		earlierComparison, err = admin.compareLogs(t.Context())
+		earlierComparison, err = admin.compareLogs(t.Context(), nil)
 		return err == nil
 	})
 
@@ -103,8 +103,8 @@ func TestAcceptanceIsRefusedUntilADivergedHistoryIsDiscarded(t *testing.T) {
 	if err := acceptLossOnceReachable(t, admin); !errors.Is(err, core.ErrDivergedLogs) {
 		t.Fatalf("AcceptDataLoss = %v, expected ErrDivergedLogs", err)
 	}
-	// A member compares no logs itself. It refuses a command of format 4, and a comparison from before the disk's return.
-	expectMemberRefusals(t.Context(), t, admin, codes.FailedPrecondition, core.ErrMissingComparison)
+	// A member compares no logs itself. It refuses a call without a comparison, and a comparison from before the disk's return.
+	expectMemberRefusals(t.Context(), t, admin, codes.Unavailable, core.ErrStaleComparison)
 	staleCtx := metadata.AppendToOutgoingContext(t.Context(), incarnationsHeader, earlierComparison)
 	expectMemberRefusals(staleCtx, t, admin, codes.Unavailable, core.ErrStaleComparison)
 	g.expectLossReports(g.members...)

@@ -42,11 +42,13 @@ func (n *Node) readMarker() *pb.WitnessReport {
 	return report
 }
 
+// writeMarker records that the replica has caught up.
 func (n *Node) writeMarker() {
 	n.markerMutex.Lock()
 	defer n.markerMutex.Unlock()
-	if !n.hasMarker() {
-		n.replaceMarker(n.readMarker())
+	if marker := n.readMarker(); !n.hasMarker() || marker.IsUnservedSuccessor {
+		marker.IsUnservedSuccessor = false
+		n.replaceMarker(marker)
 	}
 }
 

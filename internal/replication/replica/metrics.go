@@ -27,8 +27,8 @@ var statusGauges = []struct {
 	{"is_fenced", "1 until the member has caught up after a start.", func(s *pb.MemberStatus) float64 {
 		return convertBool(s.GetFenced())
 	}},
-	{"blocked_members", "Members that the member's log keeps out of every quorum.", func(s *pb.MemberStatus) float64 {
-		return float64(len(s.GetBlockedMemberIds()))
+	{"accepted_losses", "Losses of data that the operator has accepted in the applied log.", func(s *pb.MemberStatus) float64 {
+		return float64(len(s.GetAcceptedLosses()))
 	}},
 	{"term", "Raft term.", func(s *pb.MemberStatus) float64 { return float64(s.GetTerm()) }},
 	{"commit_index", "Index of the last committed entry.", func(s *pb.MemberStatus) float64 {

@@ -32,6 +32,8 @@ type Node struct {
 	store     *storage.Store
 	metrics   *metrics
 	startedAt time.Time
+	// machineStart is the reading of the machine's clocks at startedAt.
+	machineStart machineClocks
 
 	// ctx ends, with the reason as its cause, when the member begins to stop.
 	ctx     context.Context
@@ -91,6 +93,7 @@ func Start(config Config) (*Node, error) {
 	n := &Node{
 		config:            config,
 		startedAt:         time.Now(),
+		machineStart:      readMachineClocks(),
 		done:              make(chan struct{}),
 		leadership:        &pb.GroupLeadership{},
 		leadershipChanged: make(chan struct{}),
@@ -167,13 +170,17 @@ func (n *Node) openStorage() (err error) {
 	if err == nil {
 		coreConfig := config.buildCoreConfig()
 		coreConfig.HasServedBefore = config.Permit != PermitGenesis
+		isUnservedSuccessor := n.markUnservedSuccessor()
 		marker := n.readMarker()
 		coreConfig.Committed, coreConfig.SavedCommit = core.GetCommitBound(marker), marker.SavedCommit
+		coreConfig.IsUnservedSuccessor = isUnservedSuccessor
+		now := n.readClocks()
 		if n.records != nil {
+			coreConfig.SteadyTime = n.records.clock.resumeAt(n.machineStart, now)
 			coreConfig.VotingRecord, n.generations = new(n.records.stored), n.records.stored.Generations
 			coreConfig.ServedTermStart = n.records.served
 		}
-		n.core, err = core.New(coreConfig, n.store, n.applier.GetPosition(), n.readClocks())
+		n.core, err = core.New(coreConfig, n.store, n.applier.GetPosition(), now)
 	}
 	if err != nil {
 		return errors.Join(err, n.store.Close())
@@ -190,7 +197,6 @@ func (c *Config) buildCoreConfig() core.Config {
 		CommitDelay:     c.CommitDelay,
 		BatchWindow:     c.BatchWindow,
 		ElectionTimeout: c.ElectionTimeout,
-		ExclusionDelay:  exclusionTimeouts * c.ElectionTimeout,
 		Retention:       c.Retention,
 		MinRetention:    c.MinRetention,
 		IDRetention:     c.IDRetention,

@@ -65,7 +65,7 @@ func (l *peerLink) sendSnapshot(ctx context.Context, term uint64) error {
 		isBlocked := true
 		l.node.driveCore(func(core.Instant) { isBlocked = l.node.core.IsBlocked(l.id) })
 		if isBlocked {
-			return errors.New("the member is excluded from its group")
+			return errors.New("the replica has yet to be readmitted to its group")
 		}
 		return stream.Send(&pb.SnapshotChunk{FromMemberId: l.node.config.MemberID, Term: term, Data: data})
 	})

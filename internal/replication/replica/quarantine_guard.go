@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -20,9 +21,10 @@ func (n *Node) mayQuarantine(err error) bool {
 	if hasOpened := n.ctx != nil; !hasOpened && !isDeviceError {
 		return true
 	}
-	missingIDs := listPeersWithoutData(n.config.MemberID, n.fetchPeerStatuses())
+	statuses := n.fetchPeerStatuses()
+	missingIDs := listPeersWithoutData(n.config.MemberID, statuses)
 	// A commit is in the logs of a majority, which then includes a peer with data.
-	if len(missingIDs) < len(n.config.Members)/2 {
+	if len(missingIDs) < len(n.config.Members)/2 || n.ctx != nil && hasServingCopy(n.GetStatus(), statuses) {
 		return true
 	}
 	n.config.Logger.Error("data directory is unreadable, and stays because it may hold the last copy of a commit",
@@ -48,16 +50,19 @@ func (n *Node) fetchPeerStatuses() []*pb.MemberStatus {
 	return statuses
 }
 
-// listPeersWithoutData returns the peers that are silent or empty, less the excluded ones, which are in no quorum.
+// listPeersWithoutData returns the peers that are silent or empty.
 func listPeersWithoutData(ownID uint64, statuses []*pb.MemberStatus) (memberIDs []uint64) {
 	for index, status := range statuses {
-		id := uint64(index + 1)
-		isExcluded := slices.ContainsFunc(statuses, func(reporter *pb.MemberStatus) bool {
-			return !reporter.GetFenced() && slices.Contains(reporter.GetExcludedMemberIds(), id)
-		})
-		if id != ownID && status.GetLastIndex() == 0 && !isExcluded {
+		if id := uint64(index + 1); id != ownID && status.GetLastIndex() == 0 {
 			memberIDs = append(memberIDs, id)
 		}
 	}
 	return memberIDs
+}
+
+// hasServingCopy reports whether an unfenced peer's log is at least as complete as that of own, in Raft's order.
+func hasServingCopy(own *pb.MemberStatus, peers []*pb.MemberStatus) bool {
+	return slices.ContainsFunc(peers, func(peer *pb.MemberStatus) bool {
+		return peer != nil && !peer.Fenced && cmp.Or(cmp.Compare(peer.LastTerm, own.LastTerm), cmp.Compare(peer.LastIndex, own.LastIndex)) >= 0
+	})
 }

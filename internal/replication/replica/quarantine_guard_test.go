@@ -75,21 +75,40 @@ func TestMemberThatCatchesUpKeepsEveryQuarantine(t *testing.T) {
 	requireNoError(t, err)
 }
 
-func TestPeersWithoutData(t *testing.T) {
-	withData, empty := &pb.MemberStatus{LastIndex: 7}, &pb.MemberStatus{Fenced: true}
-	excluding := &pb.MemberStatus{LastIndex: 7, ExcludedMemberIds: []uint64{3}}
-	fenced := &pb.MemberStatus{LastIndex: 7, ExcludedMemberIds: []uint64{3}, Fenced: true}
+func TestCorruptReplicaIsQuarantinedWhileAThirdIsDown(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t, nil)
+	g.addKey("first")
+	followers := slices.DeleteFunc(slices.Clone(g.members), func(member *testMember) bool {
+		return member.node.GetStatus().Role == pb.MemberRole_MEMBER_ROLE_LEADER
+	})
+	g.killMember(followers[0])
+	corrupt := followers[1].node
+	corrupt.stopIfCorrupt(storage.ErrCorrupt)
+	<-corrupt.Done()
+	followers[1].node = nil
+	followers[1].server.Stop()
+	if !storage.HasQuarantine(corrupt.config.getStorageOptions()) {
+		t.Error("the follower has kept its corrupt data, although the leader has every entry")
+	}
+}
+
+func TestOnlyACompleteUnfencedLogIsAServingCopy(t *testing.T) {
+	t.Parallel()
+	own := &pb.MemberStatus{LastTerm: 2, LastIndex: 7}
 	for name, testCase := range map[string]struct {
-		statuses []*pb.MemberStatus
-		expected []uint64
+		peer     *pb.MemberStatus
+		expected bool
 	}{
-		"all have data":               {[]*pb.MemberStatus{nil, withData, withData}, nil},
-		"empty and silent":            {[]*pb.MemberStatus{nil, empty, nil}, []uint64{2, 3}},
-		"excluded":                    {[]*pb.MemberStatus{nil, excluding, nil}, nil},
-		"excluded in an outdated log": {[]*pb.MemberStatus{nil, fenced, nil}, []uint64{3}},
+		"equal":        {&pb.MemberStatus{LastTerm: 2, LastIndex: 7}, true},
+		"later term":   {&pb.MemberStatus{LastTerm: 3, LastIndex: 6}, true},
+		"shorter":      {&pb.MemberStatus{LastTerm: 2, LastIndex: 6}, false},
+		"earlier term": {&pb.MemberStatus{LastTerm: 1, LastIndex: 9}, false},
+		"fenced":       {&pb.MemberStatus{LastTerm: 2, LastIndex: 7, Fenced: true}, false},
+		"silent":       {nil, false},
 	} {
-		if actual := listPeersWithoutData(1, testCase.statuses); !slices.Equal(actual, testCase.expected) {
-			t.Errorf("%s: member_ids=%v, expected %v", name, actual, testCase.expected)
+		if actual := hasServingCopy(own, []*pb.MemberStatus{nil, testCase.peer}); actual != testCase.expected {
+			t.Errorf("%s: hasServingCopy = %t, expected %t", name, actual, testCase.expected)
 		}
 	}
 }

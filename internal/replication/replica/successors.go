@@ -9,9 +9,9 @@ import (
 
 // Successors is what a process knows about the replacements in its group. It must be safe for concurrent use.
 //
-// A successor's survey skips an excluded peer, whose configuration may therefore still name the predecessor. Every
-// batch of messages lists the successors, so that peer learns of them from the first message that could bring it back
-// into a quorum. See journal/bugs/replication/replaced-member-votes.md.
+// A successor's survey can skip a peer, whose configuration may therefore still name the predecessor. Every batch of
+// messages lists the successors, so that peer learns of them from the first message that could bring it back into a
+// quorum. See journal/bugs/replication/replaced-member-votes.md.
 type Successors interface {
 	// ListSuccessors returns one element for each member that has been replaced. The caller does not modify them.
 	ListSuccessors() []*pb.MemberSuccessor
@@ -40,4 +40,18 @@ func (n *Node) admitSender(now core.Instant, senderID uint64, sender Caller, rep
 		return successor.MemberId == n.config.MemberID && successor.IsAdopted
 	})
 	return isCurrentPeer && (n.core.HasLog() || !mayForgetSuccessor)
+}
+
+// markUnservedSuccessor reports whether the replica has replaced another one and has never caught up. It stores that at
+// the first such start, because later ones may find a part of the log.
+func (n *Node) markUnservedSuccessor() bool {
+	if n.hasMarker() {
+		return n.readMarker().IsUnservedSuccessor
+	}
+	isOwn := func(successor *pb.MemberSuccessor) bool { return successor.MemberId == n.config.MemberID }
+	if n.config.Permit != PermitNone || !slices.ContainsFunc(n.config.Successors.ListSuccessors(), isOwn) {
+		return false
+	}
+	n.replaceMarker(&pb.WitnessReport{IsUnservedSuccessor: true})
+	return true
 }

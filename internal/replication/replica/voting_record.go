@@ -20,21 +20,19 @@ const (
 	RecordPrefix = "cervane-record-"
 	// A record whose data directory is gone is removed after abandonedRecordAge without a write.
 	abandonedRecordAge = time.Hour
-	// exclusionTimeouts is core.Config.ExclusionDelay in election timeouts. Until the exclusion, no other member can
-	// reboot or be replaced.
-	exclusionTimeouts = 5
 )
 
 // recordFile holds a core.VotingRecord, the absolute path of the member's data directory, optionally a zero byte and
-// a payload, and a CRC-32 of all these. A member's payload is its core.Config.ServedTermStart.
+// a payload, and a CRC-32 of all these. A replica's payload is its core.Config.ServedTermStart, and then its recordedClock.
 type recordFile struct {
 	file      *os.File
 	directory string
 	stored    core.VotingRecord
 	// initialCommit is stored.Committed at the start of a member.
 	initialCommit core.CommitBound
-	// served is the decoded payload of a member.
+	// served and clock are the decoded payload of a replica.
 	served  core.TermStart
+	clock   recordedClock
 	payload []byte
 	buffer  []byte
 }
@@ -74,13 +72,14 @@ func (c *Config) openRecordFile() *recordFile {
 	// A group with a permit is new or restored, and has none of the commits.
 	records, err := createRecordFile(c.RecordPath, c.Directory, nil, c.Permit != PermitNone)
 	if err != nil {
-		c.Logger.Warn("cannot keep a voting record, so a restart waits for every member that is not excluded",
+		c.Logger.Warn("cannot keep a voting record, so a restart waits for every other replica",
 			"path", c.RecordPath, "error", err)
 		return nil
 	}
 	records.initialCommit = records.stored.Committed
-	// Without a payload, served stays the zero value.
-	_, _ = binary.Decode(records.payload, binary.LittleEndian, &records.served)
+	// A part that the payload lacks stays the zero value.
+	servedBytes, _ := binary.Decode(records.payload, binary.LittleEndian, &records.served)
+	_, _ = binary.Decode(records.payload[servedBytes:], binary.LittleEndian, &records.clock)
 	return records
 }
 
@@ -139,12 +138,19 @@ func (n *Node) storeVotingRecord() error {
 		return nil
 	}
 	record, served := n.core.GetVotingRecord(), n.core.GetServedTermStart()
-	isNewTerm := served.ID != 0 && served.ID != n.records.served.ID
+	clock := n.machineStart.recordClock(n.core.GetSteadyOffset())
+	isNewTerm, isNewClock := served.ID != 0 && served.ID != n.records.served.ID, clock.supersedes(n.records.clock)
 	if isNewTerm {
 		n.records.served = served
-		n.records.payload, _ = binary.Append(nil, binary.LittleEndian, &n.records.served)
 	}
-	if record.Generations = n.generations; record != n.records.stored || isNewTerm {
+	if isNewClock {
+		n.records.clock = clock
+	}
+	if isNewTerm || isNewClock {
+		n.records.payload, _ = binary.Append(nil, binary.LittleEndian, &n.records.served)
+		n.records.payload, _ = binary.Append(n.records.payload, binary.LittleEndian, &n.records.clock)
+	}
+	if record.Generations = n.generations; record != n.records.stored || isNewTerm || isNewClock {
 		if err := n.records.writeRecord(record); err != nil {
 			return fmt.Errorf("write the voting record: %w", err)
 		}

@@ -47,17 +47,11 @@ func (e *Environment) getReadiness() error {
 		if err := e.permit.getRemovalError(); err != nil {
 			return err
 		}
-		switch status := e.replica.GetStatus(); {
-		case len(status.AwaitedMemberIds) > 0:
-			return fmt.Errorf("fenced until members %v answer", status.AwaitedMemberIds)
-		case status.IsRebuilding:
-			return errors.New("fenced while it rebuilds its data from the log archive")
-		case status.DataLoss != "":
-			return fmt.Errorf(`fenced because the group has lost data (%s); restore a backup, `+
-				`or run "cervane cluster accept-loss %s"`, status.DataLoss, e.ID.GetGroupName())
-		case status.Fenced:
-			return errors.New("fenced until it has caught up")
-		case status.LeaderId == 0:
+		status := e.replica.GetStatus()
+		if err := checkFence(e.ID, status); err != nil {
+			return err
+		}
+		if status.LeaderId == 0 {
 			return e.replica.ExplainMissingLeader()
 		}
 		if err := e.replica.CheckProgress(); err != nil {
@@ -103,7 +97,7 @@ func (s *adminServer) GetNodeStatus(ctx context.Context, _ *pb.GetNodeStatusRequ
 		status.Leader = member.Role == pb.MemberRole_MEMBER_ROLE_LEADER
 		status.AppliedVersion = member.Version
 		status.Term, status.CommitIndex, status.AppliedIndex = member.Term, member.CommitIndex, member.AppliedIndex
-		status.BlockedMemberIds = member.BlockedMemberIds
+		status.AwaitedMemberIds, status.AcceptedLosses = member.AwaitedMemberIds, member.AcceptedLosses
 	}
 	var usage syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {

@@ -192,7 +192,7 @@ func GetRecordPath(clusterID string, id config.NodeID, generation uint32) string
 // selectRecordPath returns "" unless path is on a tmpfs. A record on a disk could be rolled back with that disk.
 func selectRecordPath(path string, logger *slog.Logger) string {
 	if !isTmpfs(filepath.Dir(path)) {
-		logger.Warn("a voting record needs a tmpfs, so a restart waits for every member that is not excluded",
+		logger.Warn("a voting record needs a tmpfs, so a restart waits for every other replica",
 			"path", path)
 		return ""
 	}

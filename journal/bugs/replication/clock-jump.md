@@ -68,3 +68,15 @@ Snapshots of version 4 have 32 more bytes.
 `TestStartWithEveryClockWrongExpiresNothingEarly` and
 `TestGroupThatStartsWithoutTheDateTakesItAtOnce`. Two tests moved a
 ledger's time with one large step: one now takes steps of 25 s, and the other restarts the ledger alone.
+
+## The steady clock in the voting record
+
+The jump was later refused across restarts of processes too. The record, which ends with the machine's uptime, holds the steady clock's offset
+from the machine's monotonic clock. An operator adopts a true correction by deleting the records, which is the confirmation that was missing above.
+
+A first version took the offset alone. A laptop that had been suspended overnight would then have stayed behind after a restart, for ten nights.
+Adding the suspended time counts it twice if the steady clock has caught up meanwhile, and a lead cannot be undone. So a start takes the wall
+clock, limited to the range between those two values. Dropping the clock at a graceful stop was rejected: a service manager stops gracefully too.
+
+This also lets two restarted replicas with one wrong wall clock go on without the third. `TestStartWithEveryClockAheadKeepsTheTime` and
+`TestRestartOfEveryProcessAdoptsNoClockStep` check it, and `TestKnownIssueRebootWithEveryClockAheadKeepsTheTime` is what remains.

@@ -311,8 +311,9 @@ type NodeStatus struct {
 	ResidentBytes int64   `protobuf:"varint,11,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
 	// Identifies the certificate and the trusted authorities that the node has loaded.
 	CredentialsFingerprint string `protobuf:"bytes,12,opt,name=credentials_fingerprint,json=credentialsFingerprint,proto3" json:"credentials_fingerprint,omitempty"`
-	// The members of the node's group that its log keeps out of every quorum.
-	BlockedMemberIds []uint64 `protobuf:"varint,17,rep,packed,name=blocked_member_ids,json=blockedMemberIds,proto3" json:"blocked_member_ids,omitempty"`
+	// Those of the node's MemberStatus.
+	AwaitedMemberIds []uint64        `protobuf:"varint,18,rep,packed,name=awaited_member_ids,json=awaitedMemberIds,proto3" json:"awaited_member_ids,omitempty"`
+	AcceptedLosses   []*AcceptedLoss `protobuf:"bytes,19,rep,name=accepted_losses,json=acceptedLosses,proto3" json:"accepted_losses,omitempty"`
 	// The KEY=VALUE pairs that the node's cluster file has for the stored settings.
 	FileSettings []string `protobuf:"bytes,20,rep,name=file_settings,json=fileSettings,proto3" json:"file_settings,omitempty"`
 	// The newest state-machine version of the node's build. Release 0.4.0, whose newest is 6, omits it and applied_version.
@@ -439,9 +440,16 @@ func (x *NodeStatus) GetCredentialsFingerprint() string {
 	return ""
 }
 
-func (x *NodeStatus) GetBlockedMemberIds() []uint64 {
+func (x *NodeStatus) GetAwaitedMemberIds() []uint64 {
 	if x != nil {
-		return x.BlockedMemberIds
+		return x.AwaitedMemberIds
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetAcceptedLosses() []*AcceptedLoss {
+	if x != nil {
+		return x.AcceptedLosses
 	}
 	return nil
 }
@@ -899,7 +907,7 @@ var File_cervane_v1_admin_proto protoreflect.FileDescriptor
 const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16cervane/v1/admin.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/replica.proto\"\x16\n" +
+	"cervane.v1\x1a\x18cervane/v1/replica.proto\x1a\x16cervane/v1/types.proto\"\x16\n" +
 	"\x14GetNodeStatusRequest\"\x11\n" +
 	"\x0fStopNodeRequest\"\x12\n" +
 	"\x10StopNodeResponse\"L\n" +
@@ -908,7 +916,7 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\x06values\x18\x02 \x03(\tR\x06values\"\x19\n" +
 	"\x17ProposeSettingsResponse\"\x15\n" +
 	"\x13RaiseVersionRequest\"\x16\n" +
-	"\x14RaiseVersionResponse\"\xfa\x04\n" +
+	"\x14RaiseVersionResponse\"\xc3\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -926,11 +934,12 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"cpuSeconds\x12%\n" +
 	"\x0eresident_bytes\x18\v \x01(\x03R\rresidentBytes\x127\n" +
 	"\x17credentials_fingerprint\x18\f \x01(\tR\x16credentialsFingerprint\x12,\n" +
-	"\x12blocked_member_ids\x18\x11 \x03(\x04R\x10blockedMemberIds\x12#\n" +
+	"\x12awaited_member_ids\x18\x12 \x03(\x04R\x10awaitedMemberIds\x12A\n" +
+	"\x0faccepted_losses\x18\x13 \x03(\v2\x18.cervane.v1.AcceptedLossR\x0eacceptedLosses\x12#\n" +
 	"\rfile_settings\x18\x14 \x03(\tR\ffileSettings\x12+\n" +
 	"\x11supported_version\x18F \x01(\rR\x10supportedVersion\x12'\n" +
 	"\x0fapplied_version\x18G \x01(\rR\x0eappliedVersion\x123\n" +
-	"\aarchive\x18P \x01(\v2\x19.cervane.v1.ArchiveStatusR\aarchive\"\xbb\x02\n" +
+	"\aarchive\x18P \x01(\v2\x19.cervane.v1.ArchiveStatusR\aarchiveJ\x04\b\x11\x10\x12\"\xbb\x02\n" +
 	"\n" +
 	"FaultState\x126\n" +
 	"\vlink_blocks\x18\x01 \x03(\v2\x15.cervane.v1.LinkBlockR\n" +
@@ -1008,30 +1017,32 @@ var file_cervane_v1_admin_proto_goTypes = []any{
 	(*StartFaultResponse)(nil),      // 12: cervane.v1.StartFaultResponse
 	(*EndFaultRequest)(nil),         // 13: cervane.v1.EndFaultRequest
 	(*EndFaultResponse)(nil),        // 14: cervane.v1.EndFaultResponse
-	(*ArchiveStatus)(nil),           // 15: cervane.v1.ArchiveStatus
+	(*AcceptedLoss)(nil),            // 15: cervane.v1.AcceptedLoss
+	(*ArchiveStatus)(nil),           // 16: cervane.v1.ArchiveStatus
 }
 var file_cervane_v1_admin_proto_depIdxs = []int32{
-	15, // 0: cervane.v1.NodeStatus.archive:type_name -> cervane.v1.ArchiveStatus
-	9,  // 1: cervane.v1.FaultState.link_blocks:type_name -> cervane.v1.LinkBlock
-	0,  // 2: cervane.v1.AdminService.GetNodeStatus:input_type -> cervane.v1.GetNodeStatusRequest
-	1,  // 3: cervane.v1.AdminService.StopNode:input_type -> cervane.v1.StopNodeRequest
-	3,  // 4: cervane.v1.AdminService.ProposeSettings:input_type -> cervane.v1.ProposeSettingsRequest
-	5,  // 5: cervane.v1.AdminService.RaiseVersion:input_type -> cervane.v1.RaiseVersionRequest
-	8,  // 6: cervane.v1.FaultService.SetFaultState:input_type -> cervane.v1.FaultState
-	11, // 7: cervane.v1.SupervisorService.StartFault:input_type -> cervane.v1.StartFaultRequest
-	13, // 8: cervane.v1.SupervisorService.EndFault:input_type -> cervane.v1.EndFaultRequest
-	7,  // 9: cervane.v1.AdminService.GetNodeStatus:output_type -> cervane.v1.NodeStatus
-	2,  // 10: cervane.v1.AdminService.StopNode:output_type -> cervane.v1.StopNodeResponse
-	4,  // 11: cervane.v1.AdminService.ProposeSettings:output_type -> cervane.v1.ProposeSettingsResponse
-	6,  // 12: cervane.v1.AdminService.RaiseVersion:output_type -> cervane.v1.RaiseVersionResponse
-	10, // 13: cervane.v1.FaultService.SetFaultState:output_type -> cervane.v1.SetFaultStateResponse
-	12, // 14: cervane.v1.SupervisorService.StartFault:output_type -> cervane.v1.StartFaultResponse
-	14, // 15: cervane.v1.SupervisorService.EndFault:output_type -> cervane.v1.EndFaultResponse
-	9,  // [9:16] is the sub-list for method output_type
-	2,  // [2:9] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	15, // 0: cervane.v1.NodeStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
+	16, // 1: cervane.v1.NodeStatus.archive:type_name -> cervane.v1.ArchiveStatus
+	9,  // 2: cervane.v1.FaultState.link_blocks:type_name -> cervane.v1.LinkBlock
+	0,  // 3: cervane.v1.AdminService.GetNodeStatus:input_type -> cervane.v1.GetNodeStatusRequest
+	1,  // 4: cervane.v1.AdminService.StopNode:input_type -> cervane.v1.StopNodeRequest
+	3,  // 5: cervane.v1.AdminService.ProposeSettings:input_type -> cervane.v1.ProposeSettingsRequest
+	5,  // 6: cervane.v1.AdminService.RaiseVersion:input_type -> cervane.v1.RaiseVersionRequest
+	8,  // 7: cervane.v1.FaultService.SetFaultState:input_type -> cervane.v1.FaultState
+	11, // 8: cervane.v1.SupervisorService.StartFault:input_type -> cervane.v1.StartFaultRequest
+	13, // 9: cervane.v1.SupervisorService.EndFault:input_type -> cervane.v1.EndFaultRequest
+	7,  // 10: cervane.v1.AdminService.GetNodeStatus:output_type -> cervane.v1.NodeStatus
+	2,  // 11: cervane.v1.AdminService.StopNode:output_type -> cervane.v1.StopNodeResponse
+	4,  // 12: cervane.v1.AdminService.ProposeSettings:output_type -> cervane.v1.ProposeSettingsResponse
+	6,  // 13: cervane.v1.AdminService.RaiseVersion:output_type -> cervane.v1.RaiseVersionResponse
+	10, // 14: cervane.v1.FaultService.SetFaultState:output_type -> cervane.v1.SetFaultStateResponse
+	12, // 15: cervane.v1.SupervisorService.StartFault:output_type -> cervane.v1.StartFaultResponse
+	14, // 16: cervane.v1.SupervisorService.EndFault:output_type -> cervane.v1.EndFaultResponse
+	10, // [10:17] is the sub-list for method output_type
+	3,  // [3:10] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_admin_proto_init() }
@@ -1040,6 +1051,7 @@ func file_cervane_v1_admin_proto_init() {
 		return
 	}
 	file_cervane_v1_replica_proto_init()
+	file_cervane_v1_types_proto_init()
 	file_cervane_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

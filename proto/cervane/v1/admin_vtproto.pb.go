@@ -332,14 +332,28 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
-	if len(m.BlockedMemberIds) > 0 {
+	if len(m.AcceptedLosses) > 0 {
+		for iNdEx := len(m.AcceptedLosses) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.AcceptedLosses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
+	if len(m.AwaitedMemberIds) > 0 {
 		var pksize2 int
-		for _, num := range m.BlockedMemberIds {
+		for _, num := range m.AwaitedMemberIds {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.BlockedMemberIds {
+		for _, num := range m.AwaitedMemberIds {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -352,7 +366,7 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0x8a
+		dAtA[i] = 0x92
 	}
 	if len(m.CredentialsFingerprint) > 0 {
 		i -= len(m.CredentialsFingerprint)
@@ -923,12 +937,18 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.BlockedMemberIds) > 0 {
+	if len(m.AwaitedMemberIds) > 0 {
 		l = 0
-		for _, e := range m.BlockedMemberIds {
+		for _, e := range m.AwaitedMemberIds {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.AcceptedLosses) > 0 {
+		for _, e := range m.AcceptedLosses {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.FileSettings) > 0 {
 		for _, s := range m.FileSettings {
@@ -1802,7 +1822,7 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CredentialsFingerprint = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 17:
+		case 18:
 			if wireType == 0 {
 				var v uint64
 				for shift := uint(0); ; shift += 7 {
@@ -1819,7 +1839,7 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.BlockedMemberIds = append(m.BlockedMemberIds, v)
+				m.AwaitedMemberIds = append(m.AwaitedMemberIds, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -1854,8 +1874,8 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.BlockedMemberIds) == 0 {
-					m.BlockedMemberIds = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.AwaitedMemberIds) == 0 {
+					m.AwaitedMemberIds = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -1873,11 +1893,45 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.BlockedMemberIds = append(m.BlockedMemberIds, v)
+					m.AwaitedMemberIds = append(m.AwaitedMemberIds, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field BlockedMemberIds", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedMemberIds", wireType)
 			}
+		case 19:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptedLosses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AcceptedLosses = append(m.AcceptedLosses, &AcceptedLoss{})
+			if err := m.AcceptedLosses[len(m.AcceptedLosses)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FileSettings", wireType)

@@ -4142,6 +4142,8 @@ type ReplicaInfo struct {
 	CommitIndex  uint64 `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	AppliedIndex uint64 `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	TimeMs       int64  `protobuf:"varint,9,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The group's, up to applied_index, oldest first.
+	AcceptedLosses []*AcceptedLoss `protobuf:"bytes,10,rep,name=accepted_losses,json=acceptedLosses,proto3" json:"accepted_losses,omitempty"`
 	// Set on the leader of a group that has a log archive.
 	LogArchive *LogArchiveInfo `protobuf:"bytes,20,opt,name=log_archive,json=logArchive,proto3" json:"log_archive,omitempty"`
 	// True while the replica loads the log archive's copy, after its group has lost data.
@@ -4241,6 +4243,13 @@ func (x *ReplicaInfo) GetTimeMs() int64 {
 		return x.TimeMs
 	}
 	return 0
+}
+
+func (x *ReplicaInfo) GetAcceptedLosses() []*AcceptedLoss {
+	if x != nil {
+		return x.AcceptedLosses
+	}
+	return nil
 }
 
 func (x *ReplicaInfo) GetLogArchive() *LogArchiveInfo {
@@ -6334,7 +6343,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\frefund_guard\x18\x05 \x01(\bR\vrefundGuard\x12!\n" +
 	"\fretention_ms\x18\x06 \x01(\x03R\vretentionMs\x12'\n" +
 	"\x0ffault_injection\x18\a \x01(\bR\x0efaultInjection\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xdb\x02\n" +
+	"\x17GetClusterStatusRequest\"\x9e\x03\n" +
 	"\vReplicaInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -6344,7 +6353,9 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12!\n" +
 	"\fcommit_index\x18\a \x01(\x04R\vcommitIndex\x12#\n" +
 	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\x12\x17\n" +
-	"\atime_ms\x18\t \x01(\x03R\x06timeMs\x12;\n" +
+	"\atime_ms\x18\t \x01(\x03R\x06timeMs\x12A\n" +
+	"\x0faccepted_losses\x18\n" +
+	" \x03(\v2\x18.cervane.v1.AcceptedLossR\x0eacceptedLosses\x12;\n" +
 	"\vlog_archive\x18\x14 \x01(\v2\x1a.cervane.v1.LogArchiveInfoR\n" +
 	"logArchive\x12\x1e\n" +
 	"\n" +
@@ -6692,15 +6703,16 @@ var file_cervane_v1_api_proto_goTypes = []any{
 	(*SwapTerms)(nil),                      // 106: cervane.v1.SwapTerms
 	(*Leg)(nil),                            // 107: cervane.v1.Leg
 	(*LegStatus)(nil),                      // 108: cervane.v1.LegStatus
-	(*LedgerStatus)(nil),                   // 109: cervane.v1.LedgerStatus
-	(*CoordinatorStatus)(nil),              // 110: cervane.v1.CoordinatorStatus
-	(*FinderStatus)(nil),                   // 111: cervane.v1.FinderStatus
-	(*GetFundingAdviceRequest)(nil),        // 112: cervane.v1.GetFundingAdviceRequest
-	(*ListOperatorActionsRequest)(nil),     // 113: cervane.v1.ListOperatorActionsRequest
-	(*SetCloseScheduleRequest)(nil),        // 114: cervane.v1.SetCloseScheduleRequest
-	(*FundingAdvice)(nil),                  // 115: cervane.v1.FundingAdvice
-	(*ListOperatorActionsResponse)(nil),    // 116: cervane.v1.ListOperatorActionsResponse
-	(*LedgerEventBatch)(nil),               // 117: cervane.v1.LedgerEventBatch
+	(*AcceptedLoss)(nil),                   // 109: cervane.v1.AcceptedLoss
+	(*LedgerStatus)(nil),                   // 110: cervane.v1.LedgerStatus
+	(*CoordinatorStatus)(nil),              // 111: cervane.v1.CoordinatorStatus
+	(*FinderStatus)(nil),                   // 112: cervane.v1.FinderStatus
+	(*GetFundingAdviceRequest)(nil),        // 113: cervane.v1.GetFundingAdviceRequest
+	(*ListOperatorActionsRequest)(nil),     // 114: cervane.v1.ListOperatorActionsRequest
+	(*SetCloseScheduleRequest)(nil),        // 115: cervane.v1.SetCloseScheduleRequest
+	(*FundingAdvice)(nil),                  // 116: cervane.v1.FundingAdvice
+	(*ListOperatorActionsResponse)(nil),    // 117: cervane.v1.ListOperatorActionsResponse
+	(*LedgerEventBatch)(nil),               // 118: cervane.v1.LedgerEventBatch
 }
 var file_cervane_v1_api_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.PostObligationsRequest.obligations:type_name -> cervane.v1.PostObligationRequest
@@ -6747,141 +6759,142 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	95,  // 41: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
 	1,   // 42: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
 	56,  // 43: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
-	60,  // 44: cervane.v1.ReplicaInfo.log_archive:type_name -> cervane.v1.LogArchiveInfo
-	56,  // 45: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
-	59,  // 46: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	109, // 47: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
-	59,  // 48: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	110, // 49: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
-	111, // 50: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
-	61,  // 51: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
-	62,  // 52: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
-	63,  // 53: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
-	90,  // 54: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
-	68,  // 55: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
-	73,  // 56: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
-	92,  // 57: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
-	1,   // 58: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
-	54,  // 59: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
-	54,  // 60: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
-	83,  // 61: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
-	2,   // 62: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
-	3,   // 63: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
-	3,   // 64: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
-	4,   // 65: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
-	5,   // 66: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
-	6,   // 67: cervane.v1.ClearingService.PayObligation:input_type -> cervane.v1.PayObligationRequest
-	7,   // 68: cervane.v1.ClearingService.HoldObligation:input_type -> cervane.v1.HoldObligationRequest
-	8,   // 69: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
-	9,   // 70: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
-	9,   // 71: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
-	12,  // 72: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
-	12,  // 73: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
-	94,  // 74: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
-	14,  // 75: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
-	14,  // 76: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
-	17,  // 77: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
-	18,  // 78: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
-	17,  // 79: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
-	20,  // 80: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
-	21,  // 81: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
-	20,  // 82: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
-	23,  // 83: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
-	25,  // 84: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
-	112, // 85: cervane.v1.ClearingService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
-	20,  // 86: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
-	28,  // 87: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
-	29,  // 88: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
-	28,  // 89: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
-	31,  // 90: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
-	113, // 91: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
-	33,  // 92: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
-	114, // 93: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
-	35,  // 94: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
-	37,  // 95: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
-	39,  // 96: cervane.v1.ClearingService.GetArchiveSignature:input_type -> cervane.v1.GetArchiveSignatureRequest
-	41,  // 97: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
-	43,  // 98: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
-	46,  // 99: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
-	47,  // 100: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
-	49,  // 101: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
-	50,  // 102: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
-	51,  // 103: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
-	53,  // 104: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
-	55,  // 105: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
-	58,  // 106: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
-	65,  // 107: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
-	67,  // 108: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
-	70,  // 109: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
-	72,  // 110: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
-	75,  // 111: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
-	77,  // 112: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
-	79,  // 113: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
-	81,  // 114: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
-	82,  // 115: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
-	85,  // 116: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
-	87,  // 117: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
-	11,  // 118: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
-	13,  // 119: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 120: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
-	11,  // 121: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
-	11,  // 122: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
-	11,  // 123: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
-	11,  // 124: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
-	11,  // 125: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
-	11,  // 126: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
-	11,  // 127: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
-	13,  // 128: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 129: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
-	95,  // 130: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
-	16,  // 131: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
-	16,  // 132: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
-	95,  // 133: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
-	19,  // 134: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
-	95,  // 135: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
-	91,  // 136: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
-	22,  // 137: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
-	91,  // 138: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
-	24,  // 139: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
-	26,  // 140: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
-	115, // 141: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
-	27,  // 142: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
-	92,  // 143: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
-	30,  // 144: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
-	92,  // 145: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
-	32,  // 146: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
-	116, // 147: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
-	102, // 148: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
-	34,  // 149: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
-	36,  // 150: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
-	38,  // 151: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
-	40,  // 152: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
-	42,  // 153: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
-	45,  // 154: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
-	48,  // 155: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
-	48,  // 156: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
-	117, // 157: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
-	117, // 158: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
-	52,  // 159: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
-	54,  // 160: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
-	57,  // 161: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
-	64,  // 162: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
-	66,  // 163: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
-	69,  // 164: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
-	71,  // 165: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
-	74,  // 166: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
-	76,  // 167: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
-	78,  // 168: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
-	80,  // 169: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
-	80,  // 170: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
-	84,  // 171: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
-	86,  // 172: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
-	88,  // 173: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
-	118, // [118:174] is the sub-list for method output_type
-	62,  // [62:118] is the sub-list for method input_type
-	62,  // [62:62] is the sub-list for extension type_name
-	62,  // [62:62] is the sub-list for extension extendee
-	0,   // [0:62] is the sub-list for field type_name
+	109, // 44: cervane.v1.ReplicaInfo.accepted_losses:type_name -> cervane.v1.AcceptedLoss
+	60,  // 45: cervane.v1.ReplicaInfo.log_archive:type_name -> cervane.v1.LogArchiveInfo
+	56,  // 46: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
+	59,  // 47: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	110, // 48: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
+	59,  // 49: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	111, // 50: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
+	112, // 51: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
+	61,  // 52: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
+	62,  // 53: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
+	63,  // 54: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
+	90,  // 55: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
+	68,  // 56: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
+	73,  // 57: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
+	92,  // 58: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
+	1,   // 59: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
+	54,  // 60: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
+	54,  // 61: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
+	83,  // 62: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
+	2,   // 63: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
+	3,   // 64: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
+	3,   // 65: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
+	4,   // 66: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
+	5,   // 67: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
+	6,   // 68: cervane.v1.ClearingService.PayObligation:input_type -> cervane.v1.PayObligationRequest
+	7,   // 69: cervane.v1.ClearingService.HoldObligation:input_type -> cervane.v1.HoldObligationRequest
+	8,   // 70: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
+	9,   // 71: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
+	9,   // 72: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
+	12,  // 73: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
+	12,  // 74: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
+	94,  // 75: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
+	14,  // 76: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
+	14,  // 77: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
+	17,  // 78: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
+	18,  // 79: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
+	17,  // 80: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
+	20,  // 81: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
+	21,  // 82: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
+	20,  // 83: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
+	23,  // 84: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
+	25,  // 85: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
+	113, // 86: cervane.v1.ClearingService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
+	20,  // 87: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
+	28,  // 88: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
+	29,  // 89: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
+	28,  // 90: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
+	31,  // 91: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
+	114, // 92: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
+	33,  // 93: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
+	115, // 94: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
+	35,  // 95: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
+	37,  // 96: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
+	39,  // 97: cervane.v1.ClearingService.GetArchiveSignature:input_type -> cervane.v1.GetArchiveSignatureRequest
+	41,  // 98: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
+	43,  // 99: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
+	46,  // 100: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
+	47,  // 101: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
+	49,  // 102: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
+	50,  // 103: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
+	51,  // 104: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
+	53,  // 105: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
+	55,  // 106: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
+	58,  // 107: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
+	65,  // 108: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
+	67,  // 109: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
+	70,  // 110: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
+	72,  // 111: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
+	75,  // 112: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
+	77,  // 113: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
+	79,  // 114: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
+	81,  // 115: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
+	82,  // 116: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
+	85,  // 117: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
+	87,  // 118: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
+	11,  // 119: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
+	13,  // 120: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 121: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
+	11,  // 122: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
+	11,  // 123: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
+	11,  // 124: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
+	11,  // 125: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
+	11,  // 126: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
+	11,  // 127: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
+	11,  // 128: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
+	13,  // 129: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 130: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
+	95,  // 131: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
+	16,  // 132: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
+	16,  // 133: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
+	95,  // 134: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
+	19,  // 135: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
+	95,  // 136: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
+	91,  // 137: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
+	22,  // 138: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
+	91,  // 139: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
+	24,  // 140: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
+	26,  // 141: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
+	116, // 142: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
+	27,  // 143: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
+	92,  // 144: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
+	30,  // 145: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
+	92,  // 146: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
+	32,  // 147: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
+	117, // 148: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
+	102, // 149: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
+	34,  // 150: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
+	36,  // 151: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
+	38,  // 152: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
+	40,  // 153: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
+	42,  // 154: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
+	45,  // 155: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
+	48,  // 156: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
+	48,  // 157: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
+	118, // 158: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
+	118, // 159: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
+	52,  // 160: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
+	54,  // 161: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
+	57,  // 162: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
+	64,  // 163: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
+	66,  // 164: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
+	69,  // 165: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
+	71,  // 166: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
+	74,  // 167: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
+	76,  // 168: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
+	78,  // 169: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
+	80,  // 170: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
+	80,  // 171: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
+	84,  // 172: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
+	86,  // 173: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
+	88,  // 174: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
+	119, // [119:175] is the sub-list for method output_type
+	63,  // [63:119] is the sub-list for method input_type
+	63,  // [63:63] is the sub-list for extension type_name
+	63,  // [63:63] is the sub-list for extension extendee
+	0,   // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_api_proto_init() }

@@ -132,6 +132,63 @@ func (MemberRole) EnumDescriptor() ([]byte, []int) {
 	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{1}
 }
 
+// LogState is what a replica knows about the entries that it has acknowledged before its start.
+type LogState int32
+
+const (
+	// Its disk may have been rolled back.
+	LogState_LOG_STATE_UNVERIFIED LogState = 0
+	// Its log has every such entry that has committed.
+	LogState_LOG_STATE_VERIFIED LogState = 1
+	// Its log was empty, or behind its voting record.
+	LogState_LOG_STATE_INCOMPLETE LogState = 2
+	// It is a successor, and knows nothing about its predecessor's entries.
+	LogState_LOG_STATE_REPLACED LogState = 3
+)
+
+// Enum value maps for LogState.
+var (
+	LogState_name = map[int32]string{
+		0: "LOG_STATE_UNVERIFIED",
+		1: "LOG_STATE_VERIFIED",
+		2: "LOG_STATE_INCOMPLETE",
+		3: "LOG_STATE_REPLACED",
+	}
+	LogState_value = map[string]int32{
+		"LOG_STATE_UNVERIFIED": 0,
+		"LOG_STATE_VERIFIED":   1,
+		"LOG_STATE_INCOMPLETE": 2,
+		"LOG_STATE_REPLACED":   3,
+	}
+)
+
+func (x LogState) Enum() *LogState {
+	p := new(LogState)
+	*p = x
+	return p
+}
+
+func (x LogState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LogState) Descriptor() protoreflect.EnumDescriptor {
+	return file_cervane_v1_replica_proto_enumTypes[2].Descriptor()
+}
+
+func (LogState) Type() protoreflect.EnumType {
+	return &file_cervane_v1_replica_proto_enumTypes[2]
+}
+
+func (x LogState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LogState.Descriptor instead.
+func (LogState) EnumDescriptor() ([]byte, []int) {
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{2}
+}
+
 // WitnessQuery is empty, unless the group has gone on without an answer from the witness.
 type WitnessQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -205,9 +262,11 @@ type WitnessReport struct {
 	// The last commit that the node had saved when it started.
 	SavedCommit *SavedCommit `protobuf:"bytes,8,opt,name=saved_commit,json=savedCommit,proto3" json:"saved_commit,omitempty"`
 	// The last terms from which the node has had replies, also before it started.
-	Terms         []*WitnessedTerm `protobuf:"bytes,9,rep,name=terms,proto3" json:"terms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Terms []*WitnessedTerm `protobuf:"bytes,9,rep,name=terms,proto3" json:"terms,omitempty"`
+	// Set only in a replica's marker file: it has replaced another one, and has never caught up.
+	IsUnservedSuccessor bool `protobuf:"varint,10,opt,name=is_unserved_successor,json=isUnservedSuccessor,proto3" json:"is_unserved_successor,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *WitnessReport) Reset() {
@@ -301,6 +360,13 @@ func (x *WitnessReport) GetTerms() []*WitnessedTerm {
 		return x.Terms
 	}
 	return nil
+}
+
+func (x *WitnessReport) GetIsUnservedSuccessor() bool {
+	if x != nil {
+		return x.IsUnservedSuccessor
+	}
+	return false
 }
 
 // WitnessedTerm is a term in which a group has committed an entry. After a rollback, the same term has another ID.
@@ -1282,7 +1348,7 @@ type MemberStatus struct {
 	LeaderId uint64 `protobuf:"varint,4,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
 	// True from a start until the member has caught up.
 	Fenced bool `protobuf:"varint,5,opt,name=fenced,proto3" json:"fenced,omitempty"`
-	// The members that a fenced member has to hear before it can catch up.
+	// The replicas that are silent or have been replaced, and without which this one cannot catch up.
 	AwaitedMemberIds []uint64 `protobuf:"varint,6,rep,packed,name=awaited_member_ids,json=awaitedMemberIds,proto3" json:"awaited_member_ids,omitempty"`
 	LastIndex        uint64   `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	CommitIndex      uint64   `protobuf:"varint,8,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
@@ -1300,14 +1366,16 @@ type MemberStatus struct {
 	Version uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
 	// The comparisons with a peer's state digest that have failed since the process started.
 	DigestMismatchCount uint64 `protobuf:"varint,16,opt,name=digest_mismatch_count,json=digestMismatchCount,proto3" json:"digest_mismatch_count,omitempty"`
-	// The members that the group has excluded while they are down. A restarted member need not hear them.
-	ExcludedMemberIds []uint64 `protobuf:"varint,17,rep,packed,name=excluded_member_ids,json=excludedMemberIds,proto3" json:"excluded_member_ids,omitempty"`
-	// The members that take part in no quorum: those that are excluded, or one step from exclusion or readmission.
-	BlockedMemberIds []uint64 `protobuf:"varint,18,rep,packed,name=blocked_member_ids,json=blockedMemberIds,proto3" json:"blocked_member_ids,omitempty"`
 	// The group's settings at applied_index. Absent until the group has logged them.
 	Settings *GroupSettings `protobuf:"bytes,20,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The evidence that the group has lost committed entries, or empty. It keeps the member fenced.
 	DataLoss string `protobuf:"bytes,40,opt,name=data_loss,json=dataLoss,proto3" json:"data_loss,omitempty"`
+	// Present once the replica has found that it needs awaited_member_ids or a decision of the operator.
+	AwaitedWrites *AwaitedWrites `protobuf:"bytes,41,opt,name=awaited_writes,json=awaitedWrites,proto3" json:"awaited_writes,omitempty"`
+	// The operator's decisions up to applied_index, in log order.
+	AcceptedLosses []*AcceptedLoss `protobuf:"bytes,42,rep,name=accepted_losses,json=acceptedLosses,proto3" json:"accepted_losses,omitempty"`
+	// The term of the entry at last_index.
+	LastTerm uint64 `protobuf:"varint,43,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// Set by the leader of a group that has a log archive.
 	Archive *ArchiveStatus `protobuf:"bytes,80,opt,name=archive,proto3" json:"archive,omitempty"`
 	// The group has lost data, and the replica is loading the log archive's copy. data_loss is empty meanwhile.
@@ -1458,20 +1526,6 @@ func (x *MemberStatus) GetDigestMismatchCount() uint64 {
 	return 0
 }
 
-func (x *MemberStatus) GetExcludedMemberIds() []uint64 {
-	if x != nil {
-		return x.ExcludedMemberIds
-	}
-	return nil
-}
-
-func (x *MemberStatus) GetBlockedMemberIds() []uint64 {
-	if x != nil {
-		return x.BlockedMemberIds
-	}
-	return nil
-}
-
 func (x *MemberStatus) GetSettings() *GroupSettings {
 	if x != nil {
 		return x.Settings
@@ -1484,6 +1538,27 @@ func (x *MemberStatus) GetDataLoss() string {
 		return x.DataLoss
 	}
 	return ""
+}
+
+func (x *MemberStatus) GetAwaitedWrites() *AwaitedWrites {
+	if x != nil {
+		return x.AwaitedWrites
+	}
+	return nil
+}
+
+func (x *MemberStatus) GetAcceptedLosses() []*AcceptedLoss {
+	if x != nil {
+		return x.AcceptedLosses
+	}
+	return nil
+}
+
+func (x *MemberStatus) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
 }
 
 func (x *MemberStatus) GetArchive() *ArchiveStatus {
@@ -1555,6 +1630,61 @@ func (x *ArchiveStatus) GetLagMs() int64 {
 	return 0
 }
 
+// AwaitedWrites describes the writes that only the awaited replicas may hold, in the group's time.
+type AwaitedWrites struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest time in the other replicas' logs.
+	AfterMs int64 `protobuf:"varint,1,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
+	// The time of a later commit that a voting record or a witness knows, or 0.
+	ConfirmedUntilMs int64 `protobuf:"varint,2,opt,name=confirmed_until_ms,json=confirmedUntilMs,proto3" json:"confirmed_until_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *AwaitedWrites) Reset() {
+	*x = AwaitedWrites{}
+	mi := &file_cervane_v1_replica_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitedWrites) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitedWrites) ProtoMessage() {}
+
+func (x *AwaitedWrites) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_replica_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitedWrites.ProtoReflect.Descriptor instead.
+func (*AwaitedWrites) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *AwaitedWrites) GetAfterMs() int64 {
+	if x != nil {
+		return x.AfterMs
+	}
+	return 0
+}
+
+func (x *AwaitedWrites) GetConfirmedUntilMs() int64 {
+	if x != nil {
+		return x.ConfirmedUntilMs
+	}
+	return 0
+}
+
 // MemberReport asks for, or answers with, a member's log position and wall clock.
 type MemberReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1568,7 +1698,7 @@ type MemberReport struct {
 	LastTerm         uint64 `protobuf:"varint,6,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex        uint64 `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	WallTimeNs       int64  `protobuf:"varint,8,opt,name=wall_time_ns,json=wallTimeNs,proto3" json:"wall_time_ns,omitempty"`
-	// Set in a question by a fenced member: it can follow only a leader of this term or a later one.
+	// Set in a question: the sender can follow the receiver only in this term or a later one.
 	RequiredTerm uint64 `protobuf:"varint,9,opt,name=required_term,json=requiredTerm,proto3" json:"required_term,omitempty"`
 	// Set in an answer: the newest state-machine version that the sender supports, its latest digest, and the last
 	// index at which it knows a majority to have had its digest.
@@ -1576,18 +1706,14 @@ type MemberReport struct {
 	CheckpointIndex  uint64 `protobuf:"varint,11,opt,name=checkpoint_index,json=checkpointIndex,proto3" json:"checkpoint_index,omitempty"`
 	CheckpointDigest uint64 `protobuf:"fixed64,12,opt,name=checkpoint_digest,json=checkpointDigest,proto3" json:"checkpoint_digest,omitempty"`
 	ConfirmedIndex   uint64 `protobuf:"varint,13,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
-	// Set in an answer: the members that the sender's log excludes, as the bits 1 << (ID - 1).
-	ExcludedMembers uint32 `protobuf:"varint,14,opt,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"`
-	IsFenced        bool   `protobuf:"varint,15,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	IsFenced         bool   `protobuf:"varint,15,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	// The median of the members' wall clocks at wall_time_ns.
 	MedianWallTimeNs int64 `protobuf:"varint,16,opt,name=median_wall_time_ns,json=medianWallTimeNs,proto3" json:"median_wall_time_ns,omitempty"`
-	// Set in an answer: the members that the sender has not heard for their exclusion timeout, as in excluded_members.
-	AbsentMembers uint32 `protobuf:"varint,17,opt,name=absent_members,json=absentMembers,proto3" json:"absent_members,omitempty"`
 	// Set in a question by a follower that applies entries too slowly: the leader briefly refuses new work.
 	RequestsThrottling bool `protobuf:"varint,18,opt,name=requests_throttling,json=requestsThrottling,proto3" json:"requests_throttling,omitempty"`
 	// Set in an answer by a member that has applied no settings: those of its configuration.
 	InitialSettings *GroupSettings `protobuf:"bytes,20,opt,name=initial_settings,json=initialSettings,proto3" json:"initial_settings,omitempty"`
-	// Set in an answer: the latest time of an entry in the sender's log. Release 0.3.0 omits it.
+	// Set in an answer: the latest time of an entry in the sender's log. Release 0.4.0 needs a 0 to be present.
 	LoggedTimeMs *int64 `protobuf:"varint,40,opt,name=logged_time_ms,json=loggedTimeMs,proto3,oneof" json:"logged_time_ms,omitempty"`
 	// Set in an answer: the latest time that the sender knows the group to have committed.
 	CommittedTimeMs int64 `protobuf:"varint,41,opt,name=committed_time_ms,json=committedTimeMs,proto3" json:"committed_time_ms,omitempty"`
@@ -1595,8 +1721,6 @@ type MemberReport struct {
 	HasInitializedClock bool `protobuf:"varint,42,opt,name=has_initialized_clock,json=hasInitializedClock,proto3" json:"has_initialized_clock,omitempty"`
 	// Like committed_time_ms, for a term.
 	CommittedTerm uint64 `protobuf:"varint,43,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
-	// Set in an answer: the sender knows that its log has not been rolled back past the start of excluded_members.
-	HasCurrentExclusion bool `protobuf:"varint,44,opt,name=has_current_exclusion,json=hasCurrentExclusion,proto3" json:"has_current_exclusion,omitempty"`
 	// The ID of the sender's voting record, or 0 if it keeps none.
 	RecordId uint64 `protobuf:"fixed64,45,opt,name=record_id,json=recordId,proto3" json:"record_id,omitempty"`
 	// The sender has checked that record against its peers since it started.
@@ -1612,13 +1736,18 @@ type MemberReport struct {
 	ComparedIndex uint64 `protobuf:"varint,51,opt,name=compared_index,json=comparedIndex,proto3" json:"compared_index,omitempty"`
 	// Set in an answer: the sender's term ID at compared_index, or 0 if it is unknown.
 	ComparedTermId uint64 `protobuf:"fixed64,52,opt,name=compared_term_id,json=comparedTermId,proto3" json:"compared_term_id,omitempty"`
+	// Set in an answer.
+	LogState LogState `protobuf:"varint,53,opt,name=log_state,json=logState,proto3,enum=cervane.v1.LogState" json:"log_state,omitempty"`
+	// Set in a question: the silent replicas without which the sender would complete its survey, as the bits 1 << (ID - 1).
+	// The answer has those whose present terms its sender has closed.
+	SkippedMembers uint32 `protobuf:"varint,54,opt,name=skipped_members,json=skippedMembers,proto3" json:"skipped_members,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[20]
+	mi := &file_cervane_v1_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1759,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[20]
+	mi := &file_cervane_v1_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1772,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MemberReport) GetIsAnswer() bool {
@@ -1737,13 +1866,6 @@ func (x *MemberReport) GetConfirmedIndex() uint64 {
 	return 0
 }
 
-func (x *MemberReport) GetExcludedMembers() uint32 {
-	if x != nil {
-		return x.ExcludedMembers
-	}
-	return 0
-}
-
 func (x *MemberReport) GetIsFenced() bool {
 	if x != nil {
 		return x.IsFenced
@@ -1754,13 +1876,6 @@ func (x *MemberReport) GetIsFenced() bool {
 func (x *MemberReport) GetMedianWallTimeNs() int64 {
 	if x != nil {
 		return x.MedianWallTimeNs
-	}
-	return 0
-}
-
-func (x *MemberReport) GetAbsentMembers() uint32 {
-	if x != nil {
-		return x.AbsentMembers
 	}
 	return 0
 }
@@ -1805,13 +1920,6 @@ func (x *MemberReport) GetCommittedTerm() uint64 {
 		return x.CommittedTerm
 	}
 	return 0
-}
-
-func (x *MemberReport) GetHasCurrentExclusion() bool {
-	if x != nil {
-		return x.HasCurrentExclusion
-	}
-	return false
 }
 
 func (x *MemberReport) GetRecordId() uint64 {
@@ -1870,6 +1978,20 @@ func (x *MemberReport) GetComparedTermId() uint64 {
 	return 0
 }
 
+func (x *MemberReport) GetLogState() LogState {
+	if x != nil {
+		return x.LogState
+	}
+	return LogState_LOG_STATE_UNVERIFIED
+}
+
+func (x *MemberReport) GetSkippedMembers() uint32 {
+	if x != nil {
+		return x.SkippedMembers
+	}
+	return 0
+}
+
 type PeerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -1883,7 +2005,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[21]
+	mi := &file_cervane_v1_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +2017,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[21]
+	mi := &file_cervane_v1_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +2030,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PeerMessage) GetBody() isPeerMessage_Body {
@@ -1966,7 +2088,7 @@ type PeerMessageBatch struct {
 
 func (x *PeerMessageBatch) Reset() {
 	*x = PeerMessageBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[22]
+	mi := &file_cervane_v1_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2100,7 @@ func (x *PeerMessageBatch) String() string {
 func (*PeerMessageBatch) ProtoMessage() {}
 
 func (x *PeerMessageBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[22]
+	mi := &file_cervane_v1_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2113,7 @@ func (x *PeerMessageBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessageBatch.ProtoReflect.Descriptor instead.
 func (*PeerMessageBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PeerMessageBatch) GetFromMemberId() uint64 {
@@ -2036,7 +2158,7 @@ type MemberSuccessor struct {
 
 func (x *MemberSuccessor) Reset() {
 	*x = MemberSuccessor{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[23]
+	mi := &file_cervane_v1_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2170,7 @@ func (x *MemberSuccessor) String() string {
 func (*MemberSuccessor) ProtoMessage() {}
 
 func (x *MemberSuccessor) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[23]
+	mi := &file_cervane_v1_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2183,7 @@ func (x *MemberSuccessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberSuccessor.ProtoReflect.Descriptor instead.
 func (*MemberSuccessor) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MemberSuccessor) GetMemberId() uint64 {
@@ -2104,7 +2226,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[24]
+	mi := &file_cervane_v1_replica_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2238,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[24]
+	mi := &file_cervane_v1_replica_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2251,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SnapshotChunk) GetFromMemberId() uint64 {
@@ -2164,7 +2286,7 @@ type LoggedRequest struct {
 
 func (x *LoggedRequest) Reset() {
 	*x = LoggedRequest{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[25]
+	mi := &file_cervane_v1_replica_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2298,7 @@ func (x *LoggedRequest) String() string {
 func (*LoggedRequest) ProtoMessage() {}
 
 func (x *LoggedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[25]
+	mi := &file_cervane_v1_replica_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2311,7 @@ func (x *LoggedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoggedRequest.ProtoReflect.Descriptor instead.
 func (*LoggedRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LoggedRequest) GetCaller() uint32 {
@@ -2224,7 +2346,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[26]
+	mi := &file_cervane_v1_replica_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2358,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[26]
+	mi := &file_cervane_v1_replica_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2371,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LogEntry) GetTimeMs() int64 {
@@ -2324,7 +2446,7 @@ type GroupSettings struct {
 
 func (x *GroupSettings) Reset() {
 	*x = GroupSettings{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[27]
+	mi := &file_cervane_v1_replica_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2458,7 @@ func (x *GroupSettings) String() string {
 func (*GroupSettings) ProtoMessage() {}
 
 func (x *GroupSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[27]
+	mi := &file_cervane_v1_replica_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2471,7 @@ func (x *GroupSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSettings.ProtoReflect.Descriptor instead.
 func (*GroupSettings) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GroupSettings) GetRevision() uint64 {
@@ -2441,10 +2563,10 @@ var File_cervane_v1_replica_proto protoreflect.FileDescriptor
 const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x18cervane/v1/replica.proto\x12\n" +
-	"cervane.v1\"\\\n" +
+	"cervane.v1\x1a\x16cervane/v1/types.proto\"\\\n" +
 	"\fWitnessQuery\x12&\n" +
 	"\x0frestart_time_ms\x18\x01 \x01(\x03R\rrestartTimeMs\x12$\n" +
-	"\x0erestart_age_ms\x18\x02 \x01(\x03R\frestartAgeMs\"\xa3\x03\n" +
+	"\x0erestart_age_ms\x18\x02 \x01(\x03R\frestartAgeMs\"\xd7\x03\n" +
 	"\rWitnessReport\x12*\n" +
 	"\x11committed_time_ms\x18\x01 \x01(\x03R\x0fcommittedTimeMs\x12$\n" +
 	"\x0esteady_time_ns\x18\x02 \x01(\x03R\fsteadyTimeNs\x12%\n" +
@@ -2454,7 +2576,9 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x0fearlier_time_ms\x18\x06 \x01(\x03R\rearlierTimeMs\x12=\n" +
 	"\x0eunchecked_gaps\x18\a \x03(\v2\x16.cervane.v1.RestartGapR\runcheckedGaps\x12:\n" +
 	"\fsaved_commit\x18\b \x01(\v2\x17.cervane.v1.SavedCommitR\vsavedCommit\x12/\n" +
-	"\x05terms\x18\t \x03(\v2\x19.cervane.v1.WitnessedTermR\x05terms\"^\n" +
+	"\x05terms\x18\t \x03(\v2\x19.cervane.v1.WitnessedTermR\x05terms\x122\n" +
+	"\x15is_unserved_successor\x18\n" +
+	" \x01(\bR\x13isUnservedSuccessor\"^\n" +
 	"\rWitnessedTerm\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12 \n" +
@@ -2535,7 +2659,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\aversion\x18\n" +
 	" \x01(\rH\x00R\aversion\x88\x01\x01B\n" +
 	"\n" +
-	"\b_version\"\xb0\x06\n" +
+	"\b_version\"\x80\a\n" +
 	"\fMemberStatus\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.cervane.v1.MemberRoleR\x04role\x12\x12\n" +
@@ -2554,16 +2678,20 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\rpending_bytes\x18\r \x01(\x04R\fpendingBytes\x12\x14\n" +
 	"\x05error\x18\x0e \x01(\tR\x05error\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x122\n" +
-	"\x15digest_mismatch_count\x18\x10 \x01(\x04R\x13digestMismatchCount\x12.\n" +
-	"\x13excluded_member_ids\x18\x11 \x03(\x04R\x11excludedMemberIds\x12,\n" +
-	"\x12blocked_member_ids\x18\x12 \x03(\x04R\x10blockedMemberIds\x125\n" +
+	"\x15digest_mismatch_count\x18\x10 \x01(\x04R\x13digestMismatchCount\x125\n" +
 	"\bsettings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\x12\x1b\n" +
-	"\tdata_loss\x18( \x01(\tR\bdataLoss\x123\n" +
+	"\tdata_loss\x18( \x01(\tR\bdataLoss\x12@\n" +
+	"\x0eawaited_writes\x18) \x01(\v2\x19.cervane.v1.AwaitedWritesR\rawaitedWrites\x12A\n" +
+	"\x0faccepted_losses\x18* \x03(\v2\x18.cervane.v1.AcceptedLossR\x0eacceptedLosses\x12\x1b\n" +
+	"\tlast_term\x18+ \x01(\x04R\blastTerm\x123\n" +
 	"\aarchive\x18P \x01(\v2\x19.cervane.v1.ArchiveStatusR\aarchive\x12#\n" +
-	"\ris_rebuilding\x18Q \x01(\bR\fisRebuilding\"S\n" +
+	"\ris_rebuilding\x18Q \x01(\bR\fisRebuildingJ\x04\b\x11\x10\x12J\x04\b\x12\x10\x13\"S\n" +
 	"\rArchiveStatus\x12+\n" +
 	"\x11detachment_reason\x18\x01 \x01(\tR\x10detachmentReason\x12\x15\n" +
-	"\x06lag_ms\x18\x02 \x01(\x03R\x05lagMs\"\xc3\n" +
+	"\x06lag_ms\x18\x02 \x01(\x03R\x05lagMs\"X\n" +
+	"\rAwaitedWrites\x12\x19\n" +
+	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12,\n" +
+	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\xab\n" +
 	"\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
@@ -2582,18 +2710,15 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"maxVersion\x12)\n" +
 	"\x10checkpoint_index\x18\v \x01(\x04R\x0fcheckpointIndex\x12+\n" +
 	"\x11checkpoint_digest\x18\f \x01(\x06R\x10checkpointDigest\x12'\n" +
-	"\x0fconfirmed_index\x18\r \x01(\x04R\x0econfirmedIndex\x12)\n" +
-	"\x10excluded_members\x18\x0e \x01(\rR\x0fexcludedMembers\x12\x1b\n" +
+	"\x0fconfirmed_index\x18\r \x01(\x04R\x0econfirmedIndex\x12\x1b\n" +
 	"\tis_fenced\x18\x0f \x01(\bR\bisFenced\x12-\n" +
-	"\x13median_wall_time_ns\x18\x10 \x01(\x03R\x10medianWallTimeNs\x12%\n" +
-	"\x0eabsent_members\x18\x11 \x01(\rR\rabsentMembers\x12/\n" +
+	"\x13median_wall_time_ns\x18\x10 \x01(\x03R\x10medianWallTimeNs\x12/\n" +
 	"\x13requests_throttling\x18\x12 \x01(\bR\x12requestsThrottling\x12D\n" +
 	"\x10initial_settings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\x0finitialSettings\x12)\n" +
 	"\x0elogged_time_ms\x18( \x01(\x03H\x00R\floggedTimeMs\x88\x01\x01\x12*\n" +
 	"\x11committed_time_ms\x18) \x01(\x03R\x0fcommittedTimeMs\x122\n" +
 	"\x15has_initialized_clock\x18* \x01(\bR\x13hasInitializedClock\x12%\n" +
-	"\x0ecommitted_term\x18+ \x01(\x04R\rcommittedTerm\x122\n" +
-	"\x15has_current_exclusion\x18, \x01(\bR\x13hasCurrentExclusion\x12\x1b\n" +
+	"\x0ecommitted_term\x18+ \x01(\x04R\rcommittedTerm\x12\x1b\n" +
 	"\trecord_id\x18- \x01(\x06R\brecordId\x12*\n" +
 	"\x11is_record_current\x18. \x01(\bR\x0fisRecordCurrent\x12'\n" +
 	"\x0fconfirms_record\x18/ \x01(\bR\x0econfirmsRecord\x12(\n" +
@@ -2601,9 +2726,11 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x0eretained_index\x181 \x01(\x04R\rretainedIndex\x12:\n" +
 	"\fsaved_commit\x182 \x01(\v2\x17.cervane.v1.SavedCommitR\vsavedCommit\x12%\n" +
 	"\x0ecompared_index\x183 \x01(\x04R\rcomparedIndex\x12(\n" +
-	"\x10compared_term_id\x184 \x01(\x06R\x0ecomparedTermIdB\x11\n" +
+	"\x10compared_term_id\x184 \x01(\x06R\x0ecomparedTermId\x121\n" +
+	"\tlog_state\x185 \x01(\x0e2\x14.cervane.v1.LogStateR\blogState\x12'\n" +
+	"\x0fskipped_members\x186 \x01(\rR\x0eskippedMembersB\x11\n" +
 	"\x0f_logged_time_msB\x10\n" +
-	"\x0e_retained_term\"_\n" +
+	"\x0e_retained_termJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b,\x10-\"_\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x122\n" +
 	"\x06report\x18\x02 \x01(\v2\x18.cervane.v1.MemberReportH\x00R\x06reportB\x06\n" +
@@ -2663,7 +2790,12 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x14MEMBER_ROLE_FOLLOWER\x10\x01\x12\x19\n" +
 	"\x15MEMBER_ROLE_CANDIDATE\x10\x02\x12\x1c\n" +
 	"\x18MEMBER_ROLE_LEADER_ELECT\x10\x03\x12\x16\n" +
-	"\x12MEMBER_ROLE_LEADER\x10\x042\xfa\x04\n" +
+	"\x12MEMBER_ROLE_LEADER\x10\x04*n\n" +
+	"\bLogState\x12\x18\n" +
+	"\x14LOG_STATE_UNVERIFIED\x10\x00\x12\x16\n" +
+	"\x12LOG_STATE_VERIFIED\x10\x01\x12\x18\n" +
+	"\x14LOG_STATE_INCOMPLETE\x10\x02\x12\x16\n" +
+	"\x12LOG_STATE_REPLACED\x10\x032\xfa\x04\n" +
 	"\fGroupService\x12H\n" +
 	"\x06Submit\x12\x1d.cervane.v1.GroupCommandBatch\x1a\x1b.cervane.v1.GroupReplyBatch(\x010\x01\x129\n" +
 	"\x05Query\x12\x16.cervane.v1.GroupQuery\x1a\x16.cervane.v1.GroupChunk0\x01\x12J\n" +
@@ -2692,90 +2824,96 @@ func file_cervane_v1_replica_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_replica_proto_rawDescData
 }
 
-var file_cervane_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_cervane_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_cervane_v1_replica_proto_goTypes = []any{
 	(GroupReplyCode)(0),          // 0: cervane.v1.GroupReplyCode
 	(MemberRole)(0),              // 1: cervane.v1.MemberRole
-	(*WitnessQuery)(nil),         // 2: cervane.v1.WitnessQuery
-	(*WitnessReport)(nil),        // 3: cervane.v1.WitnessReport
-	(*WitnessedTerm)(nil),        // 4: cervane.v1.WitnessedTerm
-	(*WitnessedTerms)(nil),       // 5: cervane.v1.WitnessedTerms
-	(*SavedCommit)(nil),          // 6: cervane.v1.SavedCommit
-	(*StoredWitnessCommits)(nil), // 7: cervane.v1.StoredWitnessCommits
-	(*RestartGap)(nil),           // 8: cervane.v1.RestartGap
-	(*GroupEmpty)(nil),           // 9: cervane.v1.GroupEmpty
-	(*GroupChunk)(nil),           // 10: cervane.v1.GroupChunk
-	(*GroupCommand)(nil),         // 11: cervane.v1.GroupCommand
-	(*GroupCommandBatch)(nil),    // 12: cervane.v1.GroupCommandBatch
-	(*GroupReply)(nil),           // 13: cervane.v1.GroupReply
-	(*GroupReplyBatch)(nil),      // 14: cervane.v1.GroupReplyBatch
-	(*GroupQuery)(nil),           // 15: cervane.v1.GroupQuery
-	(*GroupSubscription)(nil),    // 16: cervane.v1.GroupSubscription
-	(*GroupRecord)(nil),          // 17: cervane.v1.GroupRecord
-	(*GroupRecordBatch)(nil),     // 18: cervane.v1.GroupRecordBatch
-	(*GroupLeadership)(nil),      // 19: cervane.v1.GroupLeadership
-	(*MemberStatus)(nil),         // 20: cervane.v1.MemberStatus
-	(*ArchiveStatus)(nil),        // 21: cervane.v1.ArchiveStatus
-	(*MemberReport)(nil),         // 22: cervane.v1.MemberReport
-	(*PeerMessage)(nil),          // 23: cervane.v1.PeerMessage
-	(*PeerMessageBatch)(nil),     // 24: cervane.v1.PeerMessageBatch
-	(*MemberSuccessor)(nil),      // 25: cervane.v1.MemberSuccessor
-	(*SnapshotChunk)(nil),        // 26: cervane.v1.SnapshotChunk
-	(*LoggedRequest)(nil),        // 27: cervane.v1.LoggedRequest
-	(*LogEntry)(nil),             // 28: cervane.v1.LogEntry
-	(*GroupSettings)(nil),        // 29: cervane.v1.GroupSettings
-	nil,                          // 30: cervane.v1.StoredWitnessCommits.CommitsEntry
-	nil,                          // 31: cervane.v1.StoredWitnessCommits.TermsEntry
+	(LogState)(0),                // 2: cervane.v1.LogState
+	(*WitnessQuery)(nil),         // 3: cervane.v1.WitnessQuery
+	(*WitnessReport)(nil),        // 4: cervane.v1.WitnessReport
+	(*WitnessedTerm)(nil),        // 5: cervane.v1.WitnessedTerm
+	(*WitnessedTerms)(nil),       // 6: cervane.v1.WitnessedTerms
+	(*SavedCommit)(nil),          // 7: cervane.v1.SavedCommit
+	(*StoredWitnessCommits)(nil), // 8: cervane.v1.StoredWitnessCommits
+	(*RestartGap)(nil),           // 9: cervane.v1.RestartGap
+	(*GroupEmpty)(nil),           // 10: cervane.v1.GroupEmpty
+	(*GroupChunk)(nil),           // 11: cervane.v1.GroupChunk
+	(*GroupCommand)(nil),         // 12: cervane.v1.GroupCommand
+	(*GroupCommandBatch)(nil),    // 13: cervane.v1.GroupCommandBatch
+	(*GroupReply)(nil),           // 14: cervane.v1.GroupReply
+	(*GroupReplyBatch)(nil),      // 15: cervane.v1.GroupReplyBatch
+	(*GroupQuery)(nil),           // 16: cervane.v1.GroupQuery
+	(*GroupSubscription)(nil),    // 17: cervane.v1.GroupSubscription
+	(*GroupRecord)(nil),          // 18: cervane.v1.GroupRecord
+	(*GroupRecordBatch)(nil),     // 19: cervane.v1.GroupRecordBatch
+	(*GroupLeadership)(nil),      // 20: cervane.v1.GroupLeadership
+	(*MemberStatus)(nil),         // 21: cervane.v1.MemberStatus
+	(*ArchiveStatus)(nil),        // 22: cervane.v1.ArchiveStatus
+	(*AwaitedWrites)(nil),        // 23: cervane.v1.AwaitedWrites
+	(*MemberReport)(nil),         // 24: cervane.v1.MemberReport
+	(*PeerMessage)(nil),          // 25: cervane.v1.PeerMessage
+	(*PeerMessageBatch)(nil),     // 26: cervane.v1.PeerMessageBatch
+	(*MemberSuccessor)(nil),      // 27: cervane.v1.MemberSuccessor
+	(*SnapshotChunk)(nil),        // 28: cervane.v1.SnapshotChunk
+	(*LoggedRequest)(nil),        // 29: cervane.v1.LoggedRequest
+	(*LogEntry)(nil),             // 30: cervane.v1.LogEntry
+	(*GroupSettings)(nil),        // 31: cervane.v1.GroupSettings
+	nil,                          // 32: cervane.v1.StoredWitnessCommits.CommitsEntry
+	nil,                          // 33: cervane.v1.StoredWitnessCommits.TermsEntry
+	(*AcceptedLoss)(nil),         // 34: cervane.v1.AcceptedLoss
 }
 var file_cervane_v1_replica_proto_depIdxs = []int32{
-	8,  // 0: cervane.v1.WitnessReport.unchecked_gaps:type_name -> cervane.v1.RestartGap
-	6,  // 1: cervane.v1.WitnessReport.saved_commit:type_name -> cervane.v1.SavedCommit
-	4,  // 2: cervane.v1.WitnessReport.terms:type_name -> cervane.v1.WitnessedTerm
-	4,  // 3: cervane.v1.WitnessedTerms.terms:type_name -> cervane.v1.WitnessedTerm
-	30, // 4: cervane.v1.StoredWitnessCommits.commits:type_name -> cervane.v1.StoredWitnessCommits.CommitsEntry
-	31, // 5: cervane.v1.StoredWitnessCommits.terms:type_name -> cervane.v1.StoredWitnessCommits.TermsEntry
-	11, // 6: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
+	9,  // 0: cervane.v1.WitnessReport.unchecked_gaps:type_name -> cervane.v1.RestartGap
+	7,  // 1: cervane.v1.WitnessReport.saved_commit:type_name -> cervane.v1.SavedCommit
+	5,  // 2: cervane.v1.WitnessReport.terms:type_name -> cervane.v1.WitnessedTerm
+	5,  // 3: cervane.v1.WitnessedTerms.terms:type_name -> cervane.v1.WitnessedTerm
+	32, // 4: cervane.v1.StoredWitnessCommits.commits:type_name -> cervane.v1.StoredWitnessCommits.CommitsEntry
+	33, // 5: cervane.v1.StoredWitnessCommits.terms:type_name -> cervane.v1.StoredWitnessCommits.TermsEntry
+	12, // 6: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
 	0,  // 7: cervane.v1.GroupReply.code:type_name -> cervane.v1.GroupReplyCode
-	13, // 8: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
-	17, // 9: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
+	14, // 8: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
+	18, // 9: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
 	1,  // 10: cervane.v1.MemberStatus.role:type_name -> cervane.v1.MemberRole
-	29, // 11: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
-	21, // 12: cervane.v1.MemberStatus.archive:type_name -> cervane.v1.ArchiveStatus
-	29, // 13: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
-	6,  // 14: cervane.v1.MemberReport.saved_commit:type_name -> cervane.v1.SavedCommit
-	22, // 15: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
-	23, // 16: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
-	25, // 17: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
-	27, // 18: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
-	29, // 19: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
-	6,  // 20: cervane.v1.StoredWitnessCommits.CommitsEntry.value:type_name -> cervane.v1.SavedCommit
-	5,  // 21: cervane.v1.StoredWitnessCommits.TermsEntry.value:type_name -> cervane.v1.WitnessedTerms
-	12, // 22: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
-	15, // 23: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
-	16, // 24: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
-	9,  // 25: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
-	9,  // 26: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
-	9,  // 27: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
-	9,  // 28: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
-	24, // 29: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
-	26, // 30: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
-	2,  // 31: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
-	14, // 32: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
-	10, // 33: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
-	18, // 34: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
-	19, // 35: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
-	20, // 36: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
-	10, // 37: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
-	9,  // 38: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
-	9,  // 39: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
-	9,  // 40: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
-	3,  // 41: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
-	32, // [32:42] is the sub-list for method output_type
-	22, // [22:32] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	31, // 11: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
+	23, // 12: cervane.v1.MemberStatus.awaited_writes:type_name -> cervane.v1.AwaitedWrites
+	34, // 13: cervane.v1.MemberStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
+	22, // 14: cervane.v1.MemberStatus.archive:type_name -> cervane.v1.ArchiveStatus
+	31, // 15: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
+	7,  // 16: cervane.v1.MemberReport.saved_commit:type_name -> cervane.v1.SavedCommit
+	2,  // 17: cervane.v1.MemberReport.log_state:type_name -> cervane.v1.LogState
+	24, // 18: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
+	25, // 19: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
+	27, // 20: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
+	29, // 21: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
+	31, // 22: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
+	7,  // 23: cervane.v1.StoredWitnessCommits.CommitsEntry.value:type_name -> cervane.v1.SavedCommit
+	6,  // 24: cervane.v1.StoredWitnessCommits.TermsEntry.value:type_name -> cervane.v1.WitnessedTerms
+	13, // 25: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
+	16, // 26: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
+	17, // 27: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
+	10, // 28: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
+	10, // 29: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
+	10, // 30: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
+	10, // 31: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
+	26, // 32: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
+	28, // 33: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
+	3,  // 34: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
+	15, // 35: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
+	11, // 36: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
+	19, // 37: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
+	20, // 38: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
+	21, // 39: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
+	11, // 40: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
+	10, // 41: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
+	10, // 42: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
+	10, // 43: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
+	4,  // 44: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
+	35, // [35:45] is the sub-list for method output_type
+	25, // [25:35] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_replica_proto_init() }
@@ -2783,9 +2921,10 @@ func file_cervane_v1_replica_proto_init() {
 	if File_cervane_v1_replica_proto != nil {
 		return
 	}
+	file_cervane_v1_types_proto_init()
 	file_cervane_v1_replica_proto_msgTypes[17].OneofWrappers = []any{}
-	file_cervane_v1_replica_proto_msgTypes[20].OneofWrappers = []any{}
-	file_cervane_v1_replica_proto_msgTypes[21].OneofWrappers = []any{
+	file_cervane_v1_replica_proto_msgTypes[21].OneofWrappers = []any{}
+	file_cervane_v1_replica_proto_msgTypes[22].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_Report)(nil),
 	}
@@ -2794,8 +2933,8 @@ func file_cervane_v1_replica_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_replica_proto_rawDesc), len(file_cervane_v1_replica_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   30,
+			NumEnums:      3,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -601,6 +601,60 @@ func (x *Error) GetNextAttempt() uint32 {
 	return 0
 }
 
+// AcceptedLoss is an operator's decision to let a ledger or a shard continue although it may have lost confirmed writes.
+type AcceptedLoss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Any write that the group confirmed between these two of its times is lost. start_ms is 0 if it kept nothing.
+	StartMs       int64 `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
+	EndMs         int64 `protobuf:"varint,2,opt,name=end_ms,json=endMs,proto3" json:"end_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptedLoss) Reset() {
+	*x = AcceptedLoss{}
+	mi := &file_cervane_v1_types_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptedLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptedLoss) ProtoMessage() {}
+
+func (x *AcceptedLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_types_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptedLoss.ProtoReflect.Descriptor instead.
+func (*AcceptedLoss) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AcceptedLoss) GetStartMs() int64 {
+	if x != nil {
+		return x.StartMs
+	}
+	return 0
+}
+
+func (x *AcceptedLoss) GetEndMs() int64 {
+	if x != nil {
+		return x.EndMs
+	}
+	return 0
+}
+
 // Obligation is a debt, identified by (ledger, debtor, id). Its remainder is amount - pending - settled.
 type Obligation struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -641,7 +695,7 @@ type Obligation struct {
 
 func (x *Obligation) Reset() {
 	*x = Obligation{}
-	mi := &file_cervane_v1_types_proto_msgTypes[1]
+	mi := &file_cervane_v1_types_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +707,7 @@ func (x *Obligation) String() string {
 func (*Obligation) ProtoMessage() {}
 
 func (x *Obligation) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[1]
+	mi := &file_cervane_v1_types_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +720,7 @@ func (x *Obligation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Obligation.ProtoReflect.Descriptor instead.
 func (*Obligation) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{1}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Obligation) GetLedger() uint32 {
@@ -827,7 +881,7 @@ type DebtTotals struct {
 
 func (x *DebtTotals) Reset() {
 	*x = DebtTotals{}
-	mi := &file_cervane_v1_types_proto_msgTypes[2]
+	mi := &file_cervane_v1_types_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +893,7 @@ func (x *DebtTotals) String() string {
 func (*DebtTotals) ProtoMessage() {}
 
 func (x *DebtTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[2]
+	mi := &file_cervane_v1_types_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +906,7 @@ func (x *DebtTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DebtTotals.ProtoReflect.Descriptor instead.
 func (*DebtTotals) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{2}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DebtTotals) GetDue() int64 {
@@ -917,7 +971,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_cervane_v1_types_proto_msgTypes[3]
+	mi := &file_cervane_v1_types_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +983,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[3]
+	mi := &file_cervane_v1_types_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +996,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Position) GetLedger() uint32 {
@@ -1006,7 +1060,7 @@ type ExactPosition struct {
 
 func (x *ExactPosition) Reset() {
 	*x = ExactPosition{}
-	mi := &file_cervane_v1_types_proto_msgTypes[4]
+	mi := &file_cervane_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1072,7 @@ func (x *ExactPosition) String() string {
 func (*ExactPosition) ProtoMessage() {}
 
 func (x *ExactPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[4]
+	mi := &file_cervane_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1085,7 @@ func (x *ExactPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExactPosition.ProtoReflect.Descriptor instead.
 func (*ExactPosition) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ExactPosition) GetPayable() *ExactDebtTotals {
@@ -1068,7 +1122,7 @@ type ExactDebtTotals struct {
 
 func (x *ExactDebtTotals) Reset() {
 	*x = ExactDebtTotals{}
-	mi := &file_cervane_v1_types_proto_msgTypes[5]
+	mi := &file_cervane_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1134,7 @@ func (x *ExactDebtTotals) String() string {
 func (*ExactDebtTotals) ProtoMessage() {}
 
 func (x *ExactDebtTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[5]
+	mi := &file_cervane_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1147,7 @@ func (x *ExactDebtTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExactDebtTotals.ProtoReflect.Descriptor instead.
 func (*ExactDebtTotals) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExactDebtTotals) GetDue() string {
@@ -1157,7 +1211,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_cervane_v1_types_proto_msgTypes[6]
+	mi := &file_cervane_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1223,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[6]
+	mi := &file_cervane_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1236,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Account) GetLedger() uint32 {
@@ -1287,7 +1341,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_cervane_v1_types_proto_msgTypes[7]
+	mi := &file_cervane_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1353,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[7]
+	mi := &file_cervane_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1366,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LockRecord) GetMissCount() uint32 {
@@ -1354,7 +1408,7 @@ type Allocation struct {
 
 func (x *Allocation) Reset() {
 	*x = Allocation{}
-	mi := &file_cervane_v1_types_proto_msgTypes[8]
+	mi := &file_cervane_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1420,7 @@ func (x *Allocation) String() string {
 func (*Allocation) ProtoMessage() {}
 
 func (x *Allocation) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[8]
+	mi := &file_cervane_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1433,7 @@ func (x *Allocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allocation.ProtoReflect.Descriptor instead.
 func (*Allocation) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Allocation) GetObligationId() string {
@@ -1412,7 +1466,7 @@ type Leg struct {
 
 func (x *Leg) Reset() {
 	*x = Leg{}
-	mi := &file_cervane_v1_types_proto_msgTypes[9]
+	mi := &file_cervane_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1478,7 @@ func (x *Leg) String() string {
 func (*Leg) ProtoMessage() {}
 
 func (x *Leg) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[9]
+	mi := &file_cervane_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1491,7 @@ func (x *Leg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leg.ProtoReflect.Descriptor instead.
 func (*Leg) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Leg) GetLedger() uint32 {
@@ -1502,7 +1556,7 @@ type SwapTerms struct {
 
 func (x *SwapTerms) Reset() {
 	*x = SwapTerms{}
-	mi := &file_cervane_v1_types_proto_msgTypes[10]
+	mi := &file_cervane_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1568,7 @@ func (x *SwapTerms) String() string {
 func (*SwapTerms) ProtoMessage() {}
 
 func (x *SwapTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[10]
+	mi := &file_cervane_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1581,7 @@ func (x *SwapTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapTerms.ProtoReflect.Descriptor instead.
 func (*SwapTerms) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SwapTerms) GetHashlock() []byte {
@@ -1622,7 +1676,7 @@ type LegStatus struct {
 
 func (x *LegStatus) Reset() {
 	*x = LegStatus{}
-	mi := &file_cervane_v1_types_proto_msgTypes[11]
+	mi := &file_cervane_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1688,7 @@ func (x *LegStatus) String() string {
 func (*LegStatus) ProtoMessage() {}
 
 func (x *LegStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[11]
+	mi := &file_cervane_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1701,7 @@ func (x *LegStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegStatus.ProtoReflect.Descriptor instead.
 func (*LegStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LegStatus) GetLegIndex() uint32 {
@@ -1732,7 +1786,7 @@ type CycleSubmission struct {
 
 func (x *CycleSubmission) Reset() {
 	*x = CycleSubmission{}
-	mi := &file_cervane_v1_types_proto_msgTypes[12]
+	mi := &file_cervane_v1_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1798,7 @@ func (x *CycleSubmission) String() string {
 func (*CycleSubmission) ProtoMessage() {}
 
 func (x *CycleSubmission) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[12]
+	mi := &file_cervane_v1_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1811,7 @@ func (x *CycleSubmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleSubmission.ProtoReflect.Descriptor instead.
 func (*CycleSubmission) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CycleSubmission) GetSubmissionId() string {
@@ -1851,7 +1905,7 @@ type Cycle struct {
 
 func (x *Cycle) Reset() {
 	*x = Cycle{}
-	mi := &file_cervane_v1_types_proto_msgTypes[13]
+	mi := &file_cervane_v1_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1917,7 @@ func (x *Cycle) String() string {
 func (*Cycle) ProtoMessage() {}
 
 func (x *Cycle) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[13]
+	mi := &file_cervane_v1_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1930,7 @@ func (x *Cycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cycle.ProtoReflect.Descriptor instead.
 func (*Cycle) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Cycle) GetSubmissionId() string {
@@ -2039,7 +2093,7 @@ type Actor struct {
 
 func (x *Actor) Reset() {
 	*x = Actor{}
-	mi := &file_cervane_v1_types_proto_msgTypes[14]
+	mi := &file_cervane_v1_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2105,7 @@ func (x *Actor) String() string {
 func (*Actor) ProtoMessage() {}
 
 func (x *Actor) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[14]
+	mi := &file_cervane_v1_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2118,7 @@ func (x *Actor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Actor.ProtoReflect.Descriptor instead.
 func (*Actor) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Actor) GetSubject() string {
@@ -2100,7 +2154,10 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\tretryable\x18\x03 \x01(\bR\tretryable\x12#\n" +
 	"\rbackup_cursor\x18\x04 \x01(\x04R\fbackupCursor\x12!\n" +
 	"\fnext_attempt\x18\n" +
-	" \x01(\rR\vnextAttempt\"\x87\x05\n" +
+	" \x01(\rR\vnextAttempt\"@\n" +
+	"\fAcceptedLoss\x12\x19\n" +
+	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x15\n" +
+	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\"\x87\x05\n" +
 	"\n" +
 	"Obligation\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
@@ -2344,7 +2401,7 @@ func file_cervane_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_cervane_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_cervane_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_cervane_v1_types_proto_goTypes = []any{
 	(ErrorCode)(0),             // 0: cervane.v1.ErrorCode
 	(ObligationState)(0),       // 1: cervane.v1.ObligationState
@@ -2354,40 +2411,41 @@ var file_cervane_v1_types_proto_goTypes = []any{
 	(CycleStatus)(0),           // 5: cervane.v1.CycleStatus
 	(ActorRole)(0),             // 6: cervane.v1.ActorRole
 	(*Error)(nil),              // 7: cervane.v1.Error
-	(*Obligation)(nil),         // 8: cervane.v1.Obligation
-	(*DebtTotals)(nil),         // 9: cervane.v1.DebtTotals
-	(*Position)(nil),           // 10: cervane.v1.Position
-	(*ExactPosition)(nil),      // 11: cervane.v1.ExactPosition
-	(*ExactDebtTotals)(nil),    // 12: cervane.v1.ExactDebtTotals
-	(*Account)(nil),            // 13: cervane.v1.Account
-	(*LockRecord)(nil),         // 14: cervane.v1.LockRecord
-	(*Allocation)(nil),         // 15: cervane.v1.Allocation
-	(*Leg)(nil),                // 16: cervane.v1.Leg
-	(*SwapTerms)(nil),          // 17: cervane.v1.SwapTerms
-	(*LegStatus)(nil),          // 18: cervane.v1.LegStatus
-	(*CycleSubmission)(nil),    // 19: cervane.v1.CycleSubmission
-	(*Cycle)(nil),              // 20: cervane.v1.Cycle
-	(*Actor)(nil),              // 21: cervane.v1.Actor
+	(*AcceptedLoss)(nil),       // 8: cervane.v1.AcceptedLoss
+	(*Obligation)(nil),         // 9: cervane.v1.Obligation
+	(*DebtTotals)(nil),         // 10: cervane.v1.DebtTotals
+	(*Position)(nil),           // 11: cervane.v1.Position
+	(*ExactPosition)(nil),      // 12: cervane.v1.ExactPosition
+	(*ExactDebtTotals)(nil),    // 13: cervane.v1.ExactDebtTotals
+	(*Account)(nil),            // 14: cervane.v1.Account
+	(*LockRecord)(nil),         // 15: cervane.v1.LockRecord
+	(*Allocation)(nil),         // 16: cervane.v1.Allocation
+	(*Leg)(nil),                // 17: cervane.v1.Leg
+	(*SwapTerms)(nil),          // 18: cervane.v1.SwapTerms
+	(*LegStatus)(nil),          // 19: cervane.v1.LegStatus
+	(*CycleSubmission)(nil),    // 20: cervane.v1.CycleSubmission
+	(*Cycle)(nil),              // 21: cervane.v1.Cycle
+	(*Actor)(nil),              // 22: cervane.v1.Actor
 }
 var file_cervane_v1_types_proto_depIdxs = []int32{
 	0,  // 0: cervane.v1.Error.code:type_name -> cervane.v1.ErrorCode
 	1,  // 1: cervane.v1.Obligation.state:type_name -> cervane.v1.ObligationState
-	9,  // 2: cervane.v1.Position.payable:type_name -> cervane.v1.DebtTotals
-	9,  // 3: cervane.v1.Position.receivable:type_name -> cervane.v1.DebtTotals
-	11, // 4: cervane.v1.Position.exact:type_name -> cervane.v1.ExactPosition
-	12, // 5: cervane.v1.ExactPosition.payable:type_name -> cervane.v1.ExactDebtTotals
-	12, // 6: cervane.v1.ExactPosition.receivable:type_name -> cervane.v1.ExactDebtTotals
-	14, // 7: cervane.v1.Account.lock_record:type_name -> cervane.v1.LockRecord
-	15, // 8: cervane.v1.Leg.allocations:type_name -> cervane.v1.Allocation
+	10, // 2: cervane.v1.Position.payable:type_name -> cervane.v1.DebtTotals
+	10, // 3: cervane.v1.Position.receivable:type_name -> cervane.v1.DebtTotals
+	12, // 4: cervane.v1.Position.exact:type_name -> cervane.v1.ExactPosition
+	13, // 5: cervane.v1.ExactPosition.payable:type_name -> cervane.v1.ExactDebtTotals
+	13, // 6: cervane.v1.ExactPosition.receivable:type_name -> cervane.v1.ExactDebtTotals
+	15, // 7: cervane.v1.Account.lock_record:type_name -> cervane.v1.LockRecord
+	16, // 8: cervane.v1.Leg.allocations:type_name -> cervane.v1.Allocation
 	3,  // 9: cervane.v1.LegStatus.state:type_name -> cervane.v1.LegState
 	4,  // 10: cervane.v1.LegStatus.reason:type_name -> cervane.v1.RefusalReason
-	16, // 11: cervane.v1.CycleSubmission.legs:type_name -> cervane.v1.Leg
+	17, // 11: cervane.v1.CycleSubmission.legs:type_name -> cervane.v1.Leg
 	5,  // 12: cervane.v1.Cycle.status:type_name -> cervane.v1.CycleStatus
 	4,  // 13: cervane.v1.Cycle.reason:type_name -> cervane.v1.RefusalReason
-	16, // 14: cervane.v1.Cycle.legs:type_name -> cervane.v1.Leg
-	18, // 15: cervane.v1.Cycle.leg_statuses:type_name -> cervane.v1.LegStatus
-	8,  // 16: cervane.v1.Cycle.candidate_debts:type_name -> cervane.v1.Obligation
-	21, // 17: cervane.v1.Cycle.actor:type_name -> cervane.v1.Actor
+	17, // 14: cervane.v1.Cycle.legs:type_name -> cervane.v1.Leg
+	19, // 15: cervane.v1.Cycle.leg_statuses:type_name -> cervane.v1.LegStatus
+	9,  // 16: cervane.v1.Cycle.candidate_debts:type_name -> cervane.v1.Obligation
+	22, // 17: cervane.v1.Cycle.actor:type_name -> cervane.v1.Actor
 	6,  // 18: cervane.v1.Actor.role:type_name -> cervane.v1.ActorRole
 	19, // [19:19] is the sub-list for method output_type
 	19, // [19:19] is the sub-list for method input_type
@@ -2401,14 +2459,14 @@ func file_cervane_v1_types_proto_init() {
 	if File_cervane_v1_types_proto != nil {
 		return
 	}
-	file_cervane_v1_types_proto_msgTypes[13].OneofWrappers = []any{}
+	file_cervane_v1_types_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_types_proto_rawDesc), len(file_cervane_v1_types_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,6 +53,7 @@ func (f *Follower) readToEnd(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	f.observeAcceptedLosses(finalStatus)
 	partition := f.auditor.GetConfig().Partition
 	for index, ledger := range finalStatus.Ledgers {
 		if !partition.HasLedger(uint32(index + 1)) {
@@ -82,6 +83,19 @@ func (f *Follower) readToEnd(ctx context.Context) (*Result, error) {
 	}
 	report, err := f.buildReport(ctx, endMS)
 	return &Result{Report: report, Accounts: slices.Concat(accounts...)}, err
+}
+
+// observeAcceptedLosses concerns only a detached audit. Any other knows the writes that were confirmed in its period.
+func (f *Follower) observeAcceptedLosses(status *pb.ClusterStatus) {
+	if !f.auditor.GetConfig().Detached {
+		return
+	}
+	for index, ledger := range status.Ledgers {
+		f.auditor.ObserveAcceptedLosses(fmt.Sprint("ledger-", index+1), ledger.Replicas)
+	}
+	for _, shard := range status.Shards {
+		f.auditor.ObserveAcceptedLosses(fmt.Sprint("coordinator-", shard.Shard), shard.Replicas)
+	}
 }
 
 // readLastOutcomes stops the shards' streams, and reports which ledgers can be read.

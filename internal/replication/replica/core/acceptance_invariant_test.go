@@ -45,7 +45,7 @@ func (a *acceptanceTrial) recordHistories() {
 			// An isolated leader keeps uncommitted entries.
 			isolatedID := a.drawMember().getID()
 			a.observe = func(message Message) bool { return message.From != isolatedID && message.To != isolatedID }
-			a.runFor(time.Duration(1+a.random.IntN(4)) * testExclusionDelay / 2)
+			a.runFor(time.Duration(1+a.random.IntN(4)) * 3 * time.Second / 2)
 			a.observe = func(Message) bool { return true }
 		default:
 			a.runFor(time.Second)

@@ -27,7 +27,7 @@ func (p *peer) observeWallTime(answer *pb.MemberReport, now time.Duration) {
 // observePeerClock ignores the unchecked wall clock of a starting peer once this member has a better source. That
 // includes an answer that was overtaken by one with the peer's steady clock, from which initializeClock takes its offset.
 func (c *Core) observePeerClock(sender *peer, answer *pb.MemberReport) {
-	isInitialized := hasInitializedClock(answer)
+	isInitialized := answer.GetHasInitializedClock()
 	isOutdated := sender.hasInitializedClock && answer.GetIncarnation() == sender.incarnation
 	if isInitialized || !c.isClockInitialized && !isOutdated {
 		sender.observeWallTime(answer, c.now.Monotonic)
@@ -35,17 +35,12 @@ func (c *Core) observePeerClock(sender *peer, answer *pb.MemberReport) {
 	}
 }
 
-// hasInitializedClock covers an unfenced member of release 0.3.0, which does not set the field.
-func hasInitializedClock(answer *pb.MemberReport) bool {
-	return answer.GetHasInitializedClock() || !answer.GetIsFenced()
-}
-
 // initializeClock starts the member's steady clock at the end of its first survey, so that a restart during a step of
 // the wall clocks does not adopt the step. The same value stands in for each peer that has no steady clock yet.
 func (c *Core) initializeClock() {
 	var offsets []time.Duration
 	for _, source := range c.peers {
-		if answer := source.answer; answer != nil && hasInitializedClock(answer) {
+		if answer := source.answer; answer.GetHasInitializedClock() {
 			offsets = append(offsets, source.wallOffset+time.Duration(answer.MedianWallTimeNs-answer.WallTimeNs))
 		}
 	}
@@ -67,7 +62,7 @@ func (c *Core) initializeClock() {
 func (c *Core) chooseStartTime() time.Duration {
 	median, witnessed := c.getMedianWallTime(), c.now.Monotonic+c.loss.witnessClockOffset
 	if wallTimes := c.appendWallTimes(nil); len(wallTimes)%2 == 0 && c.isBehindLog(median) {
-		// Without an excluded member's clock, the median is the earlier of the two middle ones.
+		// Without a silent replica's clock, the median is the earlier of the two middle ones.
 		median = wallTimes[len(wallTimes)/2]
 	}
 	switch {
@@ -81,11 +76,10 @@ func (c *Core) chooseStartTime() time.Duration {
 }
 
 // needsAnotherClock reports whether a start must wait for a silent member's clock, because no peer has a steady clock
-// and the wall clocks that are known have no majority. An excluded member is not awaited.
+// and the wall clocks that are known have no majority.
 func (c *Core) needsAnotherClock() bool {
 	hasSteadyClock := c.selectPeers(func(other *peer) bool { return other.answer != nil && other.hasInitializedClock }) != 0
-	silent := c.selectPeers(func(other *peer) bool { return other.answer == nil }) &^ c.exclusions.getLast().excluded
-	if hasSteadyClock || silent == 0 {
+	if hasSteadyClock || c.selectSilent() == 0 {
 		return false
 	}
 	wallTimes, span := c.appendWallTimes(nil), c.config.MemberCount/2
@@ -118,9 +112,17 @@ func (c *Core) updateClock() {
 	}
 }
 
+// GetSteadyOffset returns the replica's steady clock less its monotonic clock, or 0 before its first survey has ended.
+func (c *Core) GetSteadyOffset() time.Duration {
+	if !c.isClockInitialized {
+		return 0
+	}
+	return c.clock.offset
+}
+
 // getSteadyTime returns the reading of this member's clock that enters the median.
 func (c *Core) getSteadyTime() time.Duration {
-	if !c.isClockInitialized {
+	if !c.isClockInitialized && c.config.SteadyTime == 0 {
 		return c.now.Wall
 	}
 	clock := c.clock

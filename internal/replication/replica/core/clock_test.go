@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -63,7 +64,7 @@ func TestLastingStepOfEveryClockIsFollowedInTheEnd(t *testing.T) {
 func TestGroupThatStartsWithoutTheDateTakesItAtOnce(t *testing.T) {
 	g := startGroup(t, Config{})
 	g.wallErrors = [3]time.Duration{-testEpoch, -testEpoch, -testEpoch}
-	g.restartMembers(1, 2, 3)
+	g.rebootMembers(1, 2, 3)
 	g.runFor(5 * time.Second)
 	g.wallErrors = [3]time.Duration{}
 	g.runFor(3 * time.Second)
@@ -93,7 +94,7 @@ func TestOneStaleClockDoesNotShortenALongOutage(t *testing.T) {
 	g := startGroup(t, Config{})
 	g.now += outage
 	g.wallErrors[0] = -outage
-	g.restartMembers(1, 2, 3)
+	g.rebootMembers(1, 2, 3)
 	g.runFor(3 * time.Second)
 	g.expectTimeError(time.Second)
 }
@@ -102,7 +103,7 @@ func TestWitnessesCorrectAStartBehindTheLog(t *testing.T) {
 	g := startGroup(t, Config{})
 	g.config.HasWitnesses = true
 	g.wallErrors = [3]time.Duration{-time.Hour, -time.Hour, -time.Hour}
-	g.restartMembers(1, 2, 3)
+	g.rebootMembers(1, 2, 3)
 	g.runWithWitnesses(0)
 	g.expectTimeError(time.Second)
 }
@@ -127,7 +128,7 @@ func TestStartWithEveryClockWrongExpiresNothingEarly(t *testing.T) {
 	g := startGroup(t, Config{Retention: retention, IDRetention: idRetention})
 	var state *usedIDMachine
 	restartGroup := func() {
-		g.restartMembers(1, 2, 3)
+		g.rebootMembers(1, 2, 3)
 		for _, m := range g.members {
 			state = &usedIDMachine{}
 			m.applier.config.StateMachine = state
@@ -161,7 +162,7 @@ func TestStartWithEveryClockWrongExpiresNothingEarly(t *testing.T) {
 
 func TestOneSlowClockAfterSequentialRestartsWhileAMemberIsDown(t *testing.T) {
 	for _, clockError := range []time.Duration{-time.Hour, -10 * time.Second} {
-		g := startGroup(t, Config{})
+		g := startGroup(t, Config{MaxVersion: machine.VersionVotingRecords})
 		g.crashMember(g.members[2])
 		g.runFor(10 * time.Second)
 		g.restartMembers(1)
@@ -171,5 +172,28 @@ func TestOneSlowClockAfterSequentialRestartsWhileAMemberIsDown(t *testing.T) {
 		g.wallErrors[0] = clockError
 		g.runFor(5 * time.Second)
 		g.expectTimeError(idleInterval + 10*testStep)
+	}
+}
+
+// checkTimeAfterStart returns an error if the group has adopted a wall clock that is over a minute ahead.
+func (g *testGroup) checkTimeAfterStart() error {
+	g.runFor(3 * time.Second)
+	leader, _ := g.getRoles()
+	if lead := time.Duration(leader.applier.GetPosition().TimeMS)*time.Millisecond - testEpoch - g.now; lead > time.Minute {
+		return fmt.Errorf("the group's time is ahead by %s", lead)
+	}
+	return nil
+}
+
+func TestStartWithEveryClockAheadKeepsTheTime(t *testing.T) {
+	t.Parallel()
+	for name, rebootedIDs := range map[string][]uint64{"no reboot": nil, "one reboot": {1}} {
+		t.Run(name, func(t *testing.T) {
+			g := startRecordingGroup(t)
+			g.wallErrors = [3]time.Duration{wrongClockError, wrongClockError, wrongClockError}
+			g.restartMembers(1, 2, 3)
+			g.rebootMembers(rebootedIDs...)
+			g.requireNoError(g.checkTimeAfterStart())
+		})
 	}
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -110,13 +111,24 @@ type peer struct {
 	// confirmedAt is the time of the last question that the peer has answered after its survey, in this member's term.
 	confirmedAt time.Duration
 
-	contact
+	// answeredAt is the time of the peer's last answer, or of the replica's start.
+	answeredAt time.Duration
+	skipState
 
 	lastHeardAt  time.Duration
 	lastAppendAt time.Duration
 	// offeredCommit is the highest commit index of an append that Raft has
 	// addressed to the peer.
 	offeredCommit uint64
+}
+
+func newPeer(id uint64, memberCount int, now time.Duration) *peer {
+	other := &peer{id: id, answeredAt: now}
+	if memberCount >= minSkippingMemberCount {
+		// An earlier process may have been skipping it. Every question of this one counts.
+		other.startSkipping(now - 1)
+	}
+	return other
 }
 
 // New returns a fenced member. applied is the position of a new Applier on store.
@@ -145,6 +157,7 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 		loss:      lossEvidence{committed: config.Committed, saved: config.SavedCommit},
 
 		witnessedTerms: map[uint64]CommitBound{},
+		clock:          NewSteadyClock(Instant{now.Monotonic, cmp.Or(config.SteadyTime, now.Wall)}),
 	}
 	c.loss.committed = c.loss.committed.dropIfSuperseded(last.term)
 	c.restartGap = restartGap{
@@ -152,7 +165,7 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 	}
 	for id := uint64(1); id <= uint64(config.MemberCount); id++ {
 		if id != config.MemberID {
-			c.peers = append(c.peers, &peer{id: id, contact: newContact(now.Monotonic)})
+			c.peers = append(c.peers, newPeer(id, config.MemberCount, now.Monotonic))
 		}
 	}
 	if err := c.loadExclusions(); err != nil {
@@ -193,7 +206,6 @@ func (c *Core) Receive(now Instant, message Message) {
 	if sender == nil {
 		return
 	}
-	c.observeContact(sender, message)
 	switch {
 	case message.Report != nil:
 		c.receiveReport(sender, message.Report)
@@ -215,14 +227,11 @@ func isPeerMessageType(messageType raftpb.MessageType) bool {
 }
 
 func (c *Core) receiveRaft(sender *peer, message *raftpb.Message) {
-	if !c.passesFence(message) || c.detectReplacedCommit(message) || c.detectLogConflict(sender, message) ||
-		c.isAcknowledgementBeyondLog(message) {
+	if !c.passesFence(message) || c.detectClosedTerm(sender, message) || c.detectReplacedCommit(message) ||
+		c.detectLogConflict(sender, message) || c.isAcknowledgementBeyondLog(message) {
 		return
 	}
 	sender.lastHeardAt = c.now.Monotonic
-	if message.GetType() == raftpb.MsgAppResp && !message.GetReject() {
-		sender.lastAcknowledgedAt = c.now.Monotonic
-	}
 	if message.GetType() == raftpb.MsgApp {
 		c.backlog.observeAppend(c.now.Monotonic, message)
 	}
@@ -249,7 +258,7 @@ func (c *Core) Advance(now Instant) (Output, error) {
 	c.askPeers()
 	c.runElectionTimer()
 	c.drainRaft()
-	c.proposeExclusion()
+	c.proposeReadmission()
 	c.observeLag()
 	c.proposeBatches()
 	// An idle entry that is due with the tick makes its heartbeats redundant.
@@ -289,9 +298,9 @@ func (c *Core) GetStatus(now Instant) *pb.MemberStatus {
 		Term:                c.hardState.GetTerm(),
 		LeaderId:            c.state.Lead,
 		Fenced:              c.IsFenced(),
-		AwaitedMemberIds:    c.getAwaitedMemberIDs(),
-		ExcludedMemberIds:   c.exclusions.getLast().excluded.listIDs(),
-		BlockedMemberIds:    c.exclusions.getLast().blocked.listIDs(),
+		AwaitedMemberIds:    c.selectAwaited().listIDs(),
+		AwaitedWrites:       c.getAwaitedWrites(),
+		LastTerm:            c.last.term,
 		LastIndex:           c.last.index,
 		CommitIndex:         c.hardState.GetCommit(),
 		AppliedIndex:        c.applied.Index,
@@ -304,6 +313,7 @@ func (c *Core) GetStatus(now Instant) *pb.MemberStatus {
 		DigestMismatchCount: c.digests.mismatchCount,
 		DataLoss:            c.getDataLoss(),
 		Archive:             c.getArchiveStatus(),
+		AcceptedLosses:      c.listAcceptedLosses(),
 	}
 }
 

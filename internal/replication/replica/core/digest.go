@@ -138,7 +138,7 @@ func (c *Core) compareDigests(sender *peer, answer *pb.MemberReport) {
 	}
 	// This member may hold the only copy of the commit that the majority has lost. A peer sets its clock once its survey
 	// shows no loss.
-	if answer.GetCommittedTimeMs() == LostCommitBound.TimeMS || !hasInitializedClock(answer) || c.getDataLoss() != "" {
+	if answer.GetCommittedTimeMs() == LostCommitBound.TimeMS || !answer.GetHasInitializedClock() || c.getDataLoss() != "" {
 		return
 	}
 	if c.digests.hasRestarted && state.mismatchedIndex != 0 && answer.GetConfirmedIndex() >= state.mismatchedIndex {

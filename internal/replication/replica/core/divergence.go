@@ -17,8 +17,6 @@ var (
 	ErrDivergedLogs = errors.New("its members may hold different histories")
 	// ErrStaleComparison reports that the logs must be compared again.
 	ErrStaleComparison = errors.New("a member has restarted, written its log or not answered a peer since the comparison of the logs")
-	// ErrMissingComparison refuses the acceptance of a command of format 4, which compares no logs.
-	ErrMissingComparison = errors.New("the command has not compared the members' logs; use that of the member's build")
 )
 
 // LogEnd identifies a log. A rolled-back group uses terms and indexes again, so they alone do not.
@@ -35,7 +33,7 @@ const maxTruncationCount = 16
 
 func (e LogEnd) getPosition() logPosition { return logPosition{term: e.Term, index: e.Index} }
 
-// LogReport is one member's part in CompareLogs. For a build that sends none, only End.Index and IsFenced are known.
+// LogReport is one member's part in CompareLogs. That of an absent replica is the zero value.
 type LogReport struct {
 	Incarnation         uint64
 	End                 LogEnd
@@ -146,11 +144,8 @@ func CompareLogs(fetchReports func(ends []LogEnd) ([]LogReport, error)) (incarna
 	if err != nil {
 		return nil, err
 	}
-	var changed, unreported memberSet
+	var changed memberSet
 	for index, report := range reports {
-		if report.Incarnation == 0 && report.End.Index != 0 {
-			unreported |= selectMember(uint64(index + 1))
-		}
 		if report.IsWriting || report.Incarnation != incarnations[index] || report.End.getPosition() != ends[index].getPosition() {
 			changed |= selectMember(uint64(index + 1))
 		}
@@ -160,9 +155,6 @@ func CompareLogs(fetchReports func(ends []LogEnd) ([]LogReport, error)) (incarna
 		return incarnations, nil
 	case changed != 0:
 		return nil, ErrStaleComparison
-	case unreported != 0:
-		// Without their last terms, electedID need not have the latest log.
-		return nil, fmt.Errorf("%w: the builds of members %v cannot compare logs (%s)", ErrDivergedLogs, unreported.listIDs(), describeLogs(reports))
 	default:
 		return nil, fmt.Errorf("%w: the logs of members %v are not proved to be prefixes of that of member %d (%s)",
 			ErrDivergedLogs, unproved.listIDs(), electedID, describeLogs(reports))
@@ -201,45 +193,32 @@ func selectUnprovedLogs(reports []LogReport, changed memberSet) (electedID uint6
 func describeLogs(reports []LogReport) string {
 	var descriptions []string
 	for index, report := range reports {
-		detail := fmt.Sprintf("term=%d and time=%s", report.End.Term, time.UnixMilli(report.TimeMS).UTC().Format(time.RFC3339))
-		if report.Incarnation == 0 {
-			detail = "and must be upgraded to compare its log"
-		}
 		if report.End.Index != 0 {
-			descriptions = append(descriptions, fmt.Sprintf("member %d ends at index=%d, %s", index+1, report.End.Index, detail))
+			descriptions = append(descriptions, fmt.Sprintf("member %d ends at index=%d, term=%d and time=%s",
+				index+1, report.End.Index, report.End.Term, time.UnixMilli(report.TimeMS).UTC().Format(time.RFC3339)))
 		}
 	}
 	return strings.Join(descriptions, "; ")
 }
 
-// AcceptComparedLoss calls AcceptDataLoss if incarnations is a current result of CompareLogs. It is empty if the command
-// has compared nothing.
+// AcceptComparedLoss calls AcceptDataLoss if incarnations is a current result of CompareLogs, in which an absent replica
+// has 0. It requires an answer from each compared process, so that the survey requires the latest compared log.
 func (c *Core) AcceptComparedLoss(now Instant, incarnations []uint64) (isAccepted bool, err error) {
 	c.now = now
-	if err := c.checkComparison(incarnations); err != nil {
-		// A peer of format 4 takes the same call without a check.
-		c.startLossEpochForOlderPeers()
-		return false, err
+	if c.getDataLoss() == "" && c.selectAwaited() == 0 {
+		return false, nil
 	}
-	return c.AcceptDataLoss(now), nil
-}
-
-// checkComparison requires an answer from each compared process, so that the survey requires the latest compared log.
-func (c *Core) checkComparison(incarnations []uint64) error {
-	if c.getDataLoss() == "" {
-		return nil
+	if len(incarnations) != c.config.MemberCount {
+		return false, ErrStaleComparison
 	}
-	isCompared, logCount := len(incarnations) == c.config.MemberCount, 0
+	var absentIDs []uint64
 	for index, log := range c.listSurveyedLogs() {
-		if log == nil || isCompared && incarnations[index] != 0 && incarnations[index] != log.Incarnation {
-			return ErrStaleComparison
-		}
-		if log.LastTerm != 0 {
-			logCount++
+		switch id := uint64(index + 1); {
+		case incarnations[index] == 0 && id != c.config.MemberID:
+			absentIDs = append(absentIDs, id)
+		case log == nil || log.Incarnation != incarnations[index]:
+			return false, ErrStaleComparison
 		}
 	}
-	if !isCompared && logCount > 1 {
-		return ErrMissingComparison
-	}
-	return nil
+	return c.AcceptDataLoss(now, absentIDs...), nil
 }

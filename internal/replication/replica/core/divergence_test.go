@@ -3,7 +3,6 @@ package core
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -93,49 +92,20 @@ func TestAcceptanceNeedsAComparisonOfTheRunningProcesses(t *testing.T) {
 	expectCheck := func(incarnations []uint64, expected error) {
 		t.Helper()
 		for _, m := range g.members {
-			if err := m.core.checkComparison(incarnations); !errors.Is(err, expected) {
-				t.Fatalf("checkComparison(%v) on member %d = %v, expected %v", incarnations, m.getID(), err, expected)
+			if _, err := m.core.AcceptComparedLoss(g.getInstant(), incarnations); !errors.Is(err, expected) {
+				t.Fatalf("AcceptComparedLoss(%v) on member %d = %v, expected %v", incarnations, m.getID(), err, expected)
 			}
 		}
 	}
 	incarnations, err := g.compareLogs()
 	g.requireNoError(err)
-	expectCheck(incarnations, nil)
-	expectCheck(nil, ErrMissingComparison)
+	expectCheck(nil, ErrStaleComparison)
 	g.members[1].disk, g.members[2].disk = vfs.NewMem(), vfs.NewMem()
 	g.restartAfterLostCommit(2, 3)
 	expectCheck(incarnations, ErrStaleComparison)
-	expectCheck(nil, nil)
-}
-
-func TestLogOfAFormat4MemberIsAcceptedOnlyAsTheOnlyLog(t *testing.T) {
-	g := startRecordingGroup(t)
-	for _, expected := range []error{ErrDivergedLogs, nil} {
-		g.restartAfterLostCommit(1, 2, 3)
-		_, err := CompareLogs(func(ends []LogEnd) ([]LogReport, error) {
-			reports, err := g.fetchLogReports(ends)
-			reports[2] = LogReport{End: LogEnd{Index: reports[2].End.Index}, IsFenced: true}
-			return reports, err
-		})
-		if !errors.Is(err, expected) {
-			t.Fatalf("CompareLogs = %v, expected %v", err, expected)
-		}
-		g.members[0].disk, g.members[1].disk = vfs.NewMem(), vfs.NewMem()
-	}
-}
-
-func TestRefusalNamesNoReferenceLogIfATermIsUnknown(t *testing.T) {
-	_, err := CompareLogs(func([]LogEnd) ([]LogReport, error) {
-		return []LogReport{
-			{Incarnation: 1, End: LogEnd{Term: 2, Index: 10}, IsFenced: true},
-			{End: LogEnd{Index: 20}, IsFenced: true},
-			{IsFenced: true},
-		}, nil
-	})
-	const expected = "the builds of members [2] cannot compare logs (member 1 ends at index=10"
-	if !errors.Is(err, ErrDivergedLogs) || !strings.Contains(err.Error(), expected) {
-		t.Errorf("CompareLogs = %v, expected ErrDivergedLogs with %q", err, expected)
-	}
+	incarnations, err = g.compareLogs()
+	g.requireNoError(err)
+	expectCheck(incarnations, nil)
 }
 
 func TestFenceLiftsAfterAnAcceptanceOnlyWithATimedEntry(t *testing.T) {

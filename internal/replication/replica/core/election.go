@@ -85,9 +85,6 @@ func (c *Core) scheduleEarlyElection() {
 // crash of the leader's process this comes long before the election timeout.
 func (c *Core) ReportDisconnect(now Instant, peerID uint64) {
 	c.now = now
-	if other := c.getPeer(peerID); other != nil && !other.isDisconnected {
-		other.isDisconnected, other.disconnectedAt = true, now.Monotonic
-	}
 	if peerID == c.state.Lead {
 		c.scheduleEarlyElection()
 	}

@@ -2,7 +2,6 @@ package core
 
 import (
 	"fmt"
-	"math/bits"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -10,37 +9,15 @@ import (
 // exclusionEntryTag is the first byte of an entry that holds an Exclusion. No state-machine version is 0.
 const exclusionEntryTag = 0
 
-// memberSet has the bit 1 << (ID - 1) for each member.
-type memberSet uint8
-
-func selectMember(id uint64) memberSet { return 1 << (id - 1) }
-
-func (s memberSet) hasMember(id uint64) bool { return s&selectMember(id) != 0 }
-
-func (s memberSet) listIDs() (ids []uint64) {
-	for ; s != 0; s &= s - 1 {
-		ids = append(ids, uint64(bits.TrailingZeros8(uint8(s)))+1)
-	}
-	return ids
-}
-
-func newMemberSet(ids []uint64) (set memberSet) {
-	for _, id := range ids {
-		set |= selectMember(id)
-	}
-	return set
-}
-
-// Exclusion names the members that take part in no quorum. The one in force on a member is the last in its log,
-// committed or not.
+// Exclusion names the replicas that release 0.4.0 keeps out of every quorum. The one in force on a replica is the last
+// in its log, committed or not. This release adds none, and ends each that it finds.
 //
-// A member moves between included and excluded only through a committed entry in which it is suspended: blocked, but
-// not excluded. So while the most complete log of the others excludes it, it has won no election, and has completed no
-// quorum that they do not know of. See journal/decisions/exclusion.md and spec/fence.pml.
+// A replica of 0.4.0 skips an excluded peer in its survey. That is safe only if the peer is sent nothing, and returns
+// through a committed entry in which it is blocked but not excluded. See journal/decisions/exclusion.md and spec/fence.pml.
 type Exclusion struct {
 	// blocked members are sent no entry, snapshot or vote request.
 	blocked memberSet
-	// excluded is the subset of blocked that a fenced member need not hear.
+	// excluded is the subset of blocked that a fenced replica of 0.4.0 need not hear.
 	excluded memberSet
 }
 
@@ -121,23 +98,13 @@ func (c *Core) isWithheld(message *raftpb.Message) bool {
 	}
 }
 
-// proposeExclusion moves each absent member one step towards excluded, and each other one step towards included.
-func (c *Core) proposeExclusion() {
+// proposeReadmission moves each blocked replica one step towards included, whether or not it is running.
+func (c *Core) proposeReadmission() {
 	current := c.exclusions.getLast()
-	if !c.leadership.isLeading || current.index > c.hardState.GetCommit() {
+	if current.blocked == 0 || current.index > c.hardState.GetCommit() || !c.canPropose() {
 		return
 	}
-	// A suspension is in force before it commits and cannot be withdrawn, so it needs more than this member's view.
-	outOfContact := c.selectPeers(c.isOutOfContact) & current.blocked
-	next := Exclusion{
-		blocked:  c.selectPeers(c.isAbsenceConfirmed) | outOfContact | current.excluded,
-		excluded: outOfContact,
-	}
-	if next == current.Exclusion || !c.canPropose() {
-		return
-	}
-	c.config.Logger.Info("changing the excluded members",
-		"blocked_member_ids", next.blocked.listIDs(), "excluded_member_ids", next.excluded.listIDs())
-	c.callRaft(func() { _ = c.raft.Propose(next.encodeEntry()) })
+	c.config.Logger.Info("readmitting the excluded replicas", "member_ids", current.blocked.listIDs())
+	c.callRaft(func() { _ = c.raft.Propose(Exclusion{blocked: current.excluded}.encodeEntry()) })
 	c.drainRaft()
 }

@@ -52,7 +52,8 @@ func decodeEntryTimeMS(data []byte) int64 {
 }
 
 // snapshotHeader precedes the state machine's bytes in a snapshot. After version 1,
-// the digest, from version 4 the time gaps, from version 6 the term starts, and the group's settings follow it.
+// the digest, from version 4 the time gaps, from version 6 the term starts, from version 7 the accepted losses,
+// and the group's settings follow it.
 type snapshotHeader struct {
 	Version          uint8
 	TimeMS, OriginMS int64
@@ -75,6 +76,9 @@ func writeSnapshotHeader(writer io.Writer, position Position) error {
 		if err := writeTermStarts(writer, position.TermStarts); err != nil {
 			return err
 		}
+	}
+	if err := writeAcceptedLosses(writer, position); err != nil {
+		return err
 	}
 	return writeSettings(writer, position.Settings)
 }
@@ -102,6 +106,9 @@ func (a *Applier) restoreHeader(reader io.Reader) error {
 		if a.position.TermStarts, err = readTermStarts(reader); err != nil {
 			return fmt.Errorf("read snapshot's term starts: %w", err)
 		}
+	}
+	if err := a.position.readAcceptedLosses(reader); err != nil {
+		return fmt.Errorf("read snapshot's accepted losses: %w", err)
 	}
 	return a.restoreSettings(reader)
 }

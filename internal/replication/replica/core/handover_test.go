@@ -3,6 +3,8 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/cervane/cervane/internal/replication/machine"
 )
 
 func (g *testGroup) hasLeaderAmong(members []*testMember) bool {
@@ -28,13 +30,12 @@ func TestLeaderThatReceivesNothingIsReplacedInTime(t *testing.T) {
 	}
 }
 
-func TestMemberThatReceivesNothingIsExcluded(t *testing.T) {
-	g := startGroup(t, Config{})
+func TestMemberThatReceivesNothingDelaysNoRestart(t *testing.T) {
+	g := startGroup(t, Config{MaxVersion: machine.VersionVotingRecords})
 	_, followers := g.getRoles()
 	unreachableID := followers[0].getID()
 	g.observe = func(message Message) bool { return message.To != unreachableID }
-	g.runFor(exclusionTimeouts*testElectionTimeout + time.Second)
-	// Its own restart does not readmit it.
+	g.runFor(longAbsence)
 	g.restartMembers(unreachableID)
 	g.runFor(time.Second)
 	restarted := g.startMember(followers[1].getID(), followers[1].disk)

@@ -3,8 +3,10 @@ package core
 import (
 	"bytes"
 	"cmp"
+	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,9 +58,10 @@ type testMember struct {
 	pending Output
 	inbox   []Message
 
-	// record and served are what the next process of the member finds in memory.
-	record VotingRecord
-	served TermStart
+	// record, served and steadyOffset are what the next process of the member finds in memory.
+	record       VotingRecord
+	served       TermStart
+	steadyOffset time.Duration
 
 	leadershipCalls []bool
 	// err is the failure that stopped the member, if the group allows failures.
@@ -69,7 +72,7 @@ type testMember struct {
 	applyBytesPerStep, applyCreditBytes int
 }
 
-// testGroup runs three members in lockstep, without goroutines.
+// testGroup runs its members in lockstep, without goroutines.
 type testGroup struct {
 	t              *testing.T
 	config         Config
@@ -78,7 +81,7 @@ type testGroup struct {
 	allowsFailures bool
 	// transfersSnapshots makes the group carry out Output.Transfers.
 	transfersSnapshots bool
-	// wallErrors holds the error of each member's wall clock, by member ID - 1.
+	// wallErrors holds the errors of the first three members' wall clocks.
 	wallErrors [3]time.Duration
 	// witnessedTerm is the committed term that runWithWitnesses reports.
 	witnessedTerm uint64
@@ -87,11 +90,11 @@ type testGroup struct {
 }
 
 func startGroup(t *testing.T, config Config) *testGroup {
-	config.MemberCount, config.BatchWindow, config.ElectionTimeout = 3, testBatchWindow, testElectionTimeout
+	config.MemberCount, config.BatchWindow, config.ElectionTimeout = cmp.Or(config.MemberCount, 3), testBatchWindow, testElectionTimeout
 	config.MaxVersion = max(config.MaxVersion, machine.OldestVersion)
 	config.Entropy, config.Logger = rand.NewChaCha8([32]byte{}), slog.New(slog.DiscardHandler)
-	g := &testGroup{t: t, config: config, members: make([]*testMember, 3), observe: func(Message) bool { return true }}
-	for id := range uint64(3) {
+	g := &testGroup{t: t, config: config, members: make([]*testMember, config.MemberCount), observe: func(Message) bool { return true }}
+	for id := range uint64(config.MemberCount) {
 		g.startMember(id+1, vfs.NewMem())
 	}
 	g.runFor(2 * time.Second)
@@ -100,13 +103,20 @@ func startGroup(t *testing.T, config Config) *testGroup {
 
 func (g *testGroup) getInstant() Instant { return Instant{Monotonic: g.now, Wall: testEpoch + g.now} }
 
+func (g *testGroup) getWallError(m *testMember) time.Duration {
+	if id := m.getID(); id <= uint64(len(g.wallErrors)) {
+		return g.wallErrors[id-1]
+	}
+	return 0
+}
+
 // startMember replaces the member's process.
 func (g *testGroup) startMember(id uint64, disk vfs.FS) *testMember {
 	m := &testMember{disk: disk, state: &recordingMachine{group: g}}
 	if previous := g.members[id-1]; previous != nil {
 		g.requireNoError(previous.store.Close())
 		if m.record = previous.record; m.record.ID != 0 {
-			m.served = previous.served
+			m.served, m.steadyOffset = previous.served, previous.steadyOffset
 		}
 	}
 	var err error
@@ -122,6 +132,9 @@ func (g *testGroup) startMember(id uint64, disk vfs.FS) *testMember {
 	g.requireNoError(err)
 	config := g.config
 	config.MemberID, config.VotingRecord, config.ServedTermStart = id, new(m.record), m.served
+	if m.steadyOffset != 0 {
+		config.SteadyTime = g.now + m.steadyOffset
+	}
 	m.core, err = New(config, m.store, m.applier.GetPosition(), g.getInstant())
 	g.requireNoError(err)
 	g.members[id-1] = m
@@ -147,7 +160,7 @@ func (g *testGroup) runFor(duration time.Duration) {
 
 func (g *testGroup) stepMember(m *testMember) []Message {
 	now := g.getInstant()
-	now.Wall += g.wallErrors[m.getID()-1]
+	now.Wall += g.getWallError(m)
 	for _, message := range m.inbox {
 		m.core.Receive(now, message)
 	}
@@ -162,6 +175,7 @@ func (g *testGroup) stepMember(m *testMember) []Message {
 		return nil
 	}
 	m.record, m.served = m.core.GetVotingRecord(), cmp.Or(m.core.GetServedTermStart(), m.served)
+	m.steadyOffset = cmp.Or(m.core.GetSteadyOffset(), m.steadyOffset)
 	if g.transfersSnapshots {
 		g.transferSnapshots(m, output.Transfers)
 	}
@@ -238,8 +252,8 @@ func (g *testGroup) getRoles() (leader *testMember, followers []*testMember) {
 			followers = append(followers, m)
 		}
 	}
-	if len(followers) != 2 {
-		g.t.Fatalf("the group has %d leaders, expected 1", 3-len(followers))
+	if len(followers) != len(g.members)-1 {
+		g.t.Fatalf("the group has %d leaders, expected 1", len(g.members)-len(followers))
 	}
 	return leader, followers
 }
@@ -259,3 +273,42 @@ func (g *testGroup) requireNoError(err error) {
 		g.t.Fatal(err)
 	}
 }
+
+func (m *testMember) getID() uint64 { return m.core.config.MemberID }
+
+// crashMember stops m, and ends its streams.
+func (g *testGroup) crashMember(m *testMember) {
+	m.isPaused = true
+	g.runFor(2 * testStep)
+	for _, other := range g.members {
+		other.core.ReportDisconnect(g.getInstant(), m.getID())
+	}
+}
+
+// commitCommand submits one command to the leader, and waits for its commit.
+func (g *testGroup) commitCommand() {
+	g.t.Helper()
+	leader, _ := g.getRoles()
+	g.requireNoError(g.submitCommand(leader, []byte("command"), false))
+	g.runFor(time.Second)
+}
+
+// expectServing requires that each member is unfenced and has applied requestCount requests.
+func (g *testGroup) expectServing(requestCount int, members ...*testMember) {
+	g.t.Helper()
+	for _, m := range members {
+		if m.core.IsFenced() || len(m.state.requests) != requestCount {
+			g.t.Fatalf("member %d has is_fenced=%t and %d requests, expected false and %d",
+				m.getID(), m.core.IsFenced(), len(m.state.requests), requestCount)
+		}
+	}
+}
+
+func (g *testGroup) expectAwaited(m *testMember, expectedID uint64) {
+	g.t.Helper()
+	if ids := m.core.GetStatus(g.getInstant()).GetAwaitedMemberIds(); !slices.Equal(ids, []uint64{expectedID}) {
+		g.t.Fatalf("member %d awaits members %v, expected [%d]", m.getID(), ids, expectedID)
+	}
+}
+
+func (m *recordingMachine) Restore(io.Reader) error { return nil }

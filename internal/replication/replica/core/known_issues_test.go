@@ -10,32 +10,13 @@ import (
 	"github.com/cervane/cervane/test/knownissue"
 )
 
-// journal/bugs/replication/two-members-stop.md shows that the first case cannot pass, and that the others would cost another promise.
-func TestKnownIssueTwoRunningMembersCommitAfterARebootOrAnExclusion(t *testing.T) {
-	// Each function leaves members 1 and 2 running, and member 3 down.
-	for name, injectFaults := range map[string]func(g *testGroup){
-		"one reboots before the exclusion": func(g *testGroup) {
-			g.crashMember(g.members[2])
-			g.rebootMembers(2)
-		},
-		"both reboot after the exclusion": func(g *testGroup) {
-			g.crashMember(g.members[2])
-			g.runFor(testExclusionDelay + 2*time.Second)
-			g.rebootMembers(1, 2)
-		},
-		"an excluded member returns as another fails": func(g *testGroup) {
-			g.crashMember(g.members[1])
-			g.runFor(testExclusionDelay + 2*time.Second)
-			g.crashMember(g.members[2])
-			g.restartMembers(2)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			g := startRecordingGroup(t)
-			injectFaults(g)
-			knownissue.ExpectFailure(t, "have committed nothing", g.checkCommit(g.members[:2]...))
-		})
-	}
+// journal/decisions/fence-without-exclusions.md shows that this cannot pass in a group that survives moving partitions.
+func TestKnownIssueTwoRunningMembersCommitAfterAReboot(t *testing.T) {
+	g := startRecordingGroup(t)
+	g.crashMember(g.members[2])
+	g.runFor(longAbsence)
+	g.rebootMembers(2)
+	knownissue.ExpectFailure(t, "have committed nothing", g.checkCommit(g.members[:2]...))
 }
 
 func TestKnownIssueRollbackWithoutARecordOrAWitnessIsNoticed(t *testing.T) {
@@ -55,17 +36,11 @@ func TestKnownIssueRollbackWithoutARecordOrAWitnessIsNoticed(t *testing.T) {
 	knownissue.ExpectFailure(t, "the group serves with 1 of 2", err)
 }
 
-func TestKnownIssueStartWithEveryClockAheadKeepsTheTime(t *testing.T) {
+func TestKnownIssueRebootWithEveryClockAheadKeepsTheTime(t *testing.T) {
 	g := startRecordingGroup(t)
 	g.wallErrors = [3]time.Duration{wrongClockError, wrongClockError, wrongClockError}
-	g.restartMembers(1, 2, 3)
-	g.runFor(3 * time.Second)
-	leader, _ := g.getRoles()
-	var err error
-	if lead := time.Duration(leader.applier.GetPosition().TimeMS)*time.Millisecond - testEpoch - g.now; lead > time.Minute {
-		err = fmt.Errorf("the group's time is ahead by %s", lead)
-	}
-	knownissue.ExpectFailure(t, "is ahead by", err)
+	g.rebootMembers(1, 2, 3)
+	knownissue.ExpectFailure(t, "is ahead by", g.checkTimeAfterStart())
 }
 
 func TestKnownIssueVerySlowFollowerKeepsUp(t *testing.T) {

@@ -157,12 +157,11 @@ func (l *lateCommit) isReachedBy(lastTerm uint64, loggedTimeMS int64) bool {
 }
 
 func (c *Core) compareLateCommits(sender *peer, answer *pb.MemberReport) {
-	// Release 0.3.0 reports no time.
-	if answer.GetIsFenced() || answer.LoggedTimeMs == nil {
+	if answer.GetIsFenced() {
 		return
 	}
 	for _, late := range c.lateCommits {
-		if time.Duration(answer.AskedAtNs) > late.lastQuestionAt && !late.isReachedBy(answer.LastTerm, *answer.LoggedTimeMs) {
+		if time.Duration(answer.AskedAtNs) > late.lastQuestionAt && !late.isReachedBy(answer.LastTerm, answer.GetLoggedTimeMs()) {
 			late.lacking |= selectMember(sender.id)
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -71,6 +70,8 @@ type lossEvidence struct {
 	description string
 	// wasReported is true once description has been set, and isAccepted once the operator has accepted a loss.
 	wasReported, isAccepted bool
+	// absent holds the peers without which the operator has let the group continue.
+	absent memberSet
 
 	isWitnessReportPending, hasWitnessReport bool
 	// witnessClockOffset is the witnesses' clock less the member's monotonic clock, or 0 if none has answered.
@@ -138,7 +139,7 @@ func (c *Core) ReceiveWitnessReport(now Instant, report *pb.WitnessReport) {
 func (c *Core) detectDataLoss() bool {
 	l, description, required := &c.loss, "", c.getRequiredCommit()
 	if !l.isAccepted {
-		description = c.describeDataLoss()
+		description = cmp.Or(c.describeDataLoss(), c.describeReplacedLogs())
 	}
 	switch {
 	case description == "":
@@ -161,30 +162,12 @@ func (c *Core) listSurveyedLogs() []*pb.MemberReport {
 	logs := make([]*pb.MemberReport, c.config.MemberCount)
 	logs[c.config.MemberID-1] = &pb.MemberReport{
 		LastTerm: c.last.term, LastIndex: c.last.index, LoggedTimeMs: new(c.getLoggedTimeMS()),
-		Incarnation:         c.fence.incarnation,
-		ExcludedMembers:     uint32(c.exclusions.getLast().excluded),
-		HasCurrentExclusion: c.hasCurrentExclusion(),
+		Incarnation: c.fence.incarnation, IsFenced: c.IsFenced(), LogState: c.getLogState(),
 	}
 	for _, other := range c.peers {
 		logs[other.id-1] = other.answer
 	}
 	return logs
-}
-
-// selectCurrentlyExcluded returns the members that the most complete log excludes, if it is not rolled back. The
-// first commit beyond that log had a quorum of the other members.
-func selectCurrentlyExcluded(logs []*pb.MemberReport) (excluded memberSet) {
-	var best logPosition
-	for _, log := range logs {
-		position := getAnsweredLog(log)
-		if !best.coversLog(position) {
-			best, excluded = position, 0
-		}
-		if position == best && log.GetHasCurrentExclusion() {
-			excluded = memberSet(log.GetExcludedMembers())
-		}
-	}
-	return excluded
 }
 
 // getRequiredCommit returns the bound that a surveyed log must reach. A log with a later term than a saved commit either
@@ -201,27 +184,24 @@ func (c *Core) describeDataLoss() string {
 	committed := c.getRequiredCommit()
 	hasServed := c.config.HasServedBefore || committed.TimeMS != 0
 	logs := c.listSurveyedLogs()
-	excluded := selectCurrentlyExcluded(logs)
 	var latest, latestWithCommit logPosition
 	emptyCount, latestID := 0, 0
 	for index, log := range logs {
 		if log.GetLastTerm() == 0 {
-			// An excluded member has no commit of its own to lose.
-			if log != nil && !excluded.hasMember(uint64(index+1)) {
+			if log != nil {
 				emptyCount++
 			}
 			// This is a peer's getMinimumLog.
 			hasServed = hasServed || log.GetLastIndex() != 0
 			continue
 		}
-		// An entry with a time follows a commit, so a majority has had a log. Release 0.3.0 reports no time.
-		isUnknown := log.LoggedTimeMs == nil
-		hasServed = hasServed || isUnknown || log.GetLoggedTimeMs() != 0
+		// An entry with a time follows a commit, so a majority has had a log.
+		hasServed = hasServed || log.GetLoggedTimeMs() != 0
 		position := getAnsweredLog(log)
 		if !latest.coversLog(position) {
 			latest, latestID = position, index+1
 		}
-		if isUnknown && log.LastTerm >= committed.Term || committed.isReachedBy(log.LastTerm, log.GetLoggedTimeMs()) {
+		if committed.isReachedBy(log.LastTerm, log.GetLoggedTimeMs()) {
 			latestWithCommit = selectLaterLog(latestWithCommit, position)
 		}
 	}
@@ -305,49 +285,3 @@ func (c *Core) getDataLoss() string {
 	}
 	return cmp.Or(c.loss.description, c.describeUnresolvedConflict())
 }
-
-// HasAcceptedDataLoss reports whether AcceptDataLoss has returned true. The member then reports no loss until it restarts.
-func (c *Core) HasAcceptedDataLoss() bool { return c.loss.isAccepted }
-
-// awaitsTimedEntry reports whether the member has accepted a loss, and has applied no later entry with a time. A witness
-// keeps the time of the lost commit, so a restart before that entry would report the loss again.
-func (c *Core) awaitsTimedEntry() bool {
-	gap := c.restartGap
-	return c.loss.isAccepted && !gap.isUnknown && c.applied.Index <= gap.index
-}
-
-// AcceptDataLoss lets a member that has detected a loss support the most complete log that is left, in a new loss epoch.
-// It returns false unless the member's current survey shows a loss. The acceptance ends with the member's process.
-func (c *Core) AcceptDataLoss(now Instant) bool {
-	c.now = now
-	if c.getDataLoss() == "" || c.selectAwaited() != 0 {
-		c.startLossEpochForOlderPeers()
-		return false
-	}
-	c.config.Logger.Warn("the operator has accepted the loss of data", "evidence", c.loss.description)
-	c.loss.isAccepted, c.loss.description = true, ""
-	c.evaluateSurvey()
-	// This is the group's clock, because one fast clock would put the epoch above that of the next acceptance.
-	c.requireTermAbove(getAcceptanceTerm(c.getHighestKnownTerm(), c.getMedianWallTime()))
-	return true
-}
-
-func (c *Core) getHighestKnownTerm() uint64 {
-	return max(c.getSurveyedTerm(), c.loss.committed.Term, c.loss.saved.GetTerm())
-}
-
-// startLossEpochForOlderPeers records an acceptance that perhaps only peers before machine.VersionLossEpochs apply. Within an
-// epoch, theirs raises the term like an election. This member accepts no loss by it, and ignores it while it serves.
-func (c *Core) startLossEpochForOlderPeers() {
-	isOlder := func(other *peer) bool { return other.maxVersion != 0 && other.maxVersion < machine.VersionLossEpochs }
-	knownTerm := c.getHighestKnownTerm()
-	// An epoch without an election is that of this acceptance.
-	hasEarlierEpoch := getLossEpoch(knownTerm) >= minLossEpoch && knownTerm%termsPerLossEpoch != 0
-	if hasEarlierEpoch && c.selectPeers(isOlder) != 0 && (c.IsFenced() || c.state.Lead == raft.None) {
-		c.raiseTerm(getAcceptanceTerm(knownTerm, c.getMedianWallTime()))
-	}
-}
-
-// GetAcceptanceBound returns the Config.Committed that replaces the stored evidence after AcceptDataLoss. Until a log
-// has an entry of the new loss epoch, a restarted member therefore reports a loss again.
-func (c *Core) GetAcceptanceBound() CommitBound { return CommitBound{Term: c.fence.requiredTerm} }

@@ -48,11 +48,6 @@ func getLossAcceptedBeforeMS(term uint64) int64 {
 	return int64(seconds) * time.Second.Milliseconds()
 }
 
-// HasFormat4AcceptanceAfter reports whether term dates an acceptance by a build of format 4 after the wall time timeMS.
-func HasFormat4AcceptanceAfter(term uint64, timeMS int64) bool {
-	return getLossEpoch(term) == format4LossEpoch && getLossAcceptedBeforeMS(term) > timeMS
-}
-
 // HasAcceptedLossSince reports whether a group that has term now has accepted a loss of data since it had earlierTerm,
 // at the wall time earlierTimeMS. That time matters only within format4LossEpoch, where the result is an estimate.
 func HasAcceptedLossSince(term, earlierTerm uint64, earlierTimeMS int64) bool {

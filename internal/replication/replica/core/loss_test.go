@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -36,7 +35,7 @@ func (g *testGroup) runWithWitnesses(committedTimeMS int64) {
 	g.runFor(time.Second)
 	for _, m := range g.members {
 		if m.core.loss.isWitnessReportPending {
-			now := Instant{Monotonic: g.now, Wall: testEpoch + g.now + g.wallErrors[m.getID()-1]}
+			now := Instant{Monotonic: g.now, Wall: testEpoch + g.now + g.getWallError(m)}
 			m.core.ReceiveWitnessReport(now, &pb.WitnessReport{
 				CommittedTimeMs: committedTimeMS, CommittedTerm: g.witnessedTerm,
 				SteadyTimeNs: int64(testEpoch + g.now),
@@ -47,11 +46,6 @@ func (g *testGroup) runWithWitnesses(committedTimeMS int64) {
 }
 
 func TestTwoRolledBackLogsDoNotSkipTheMemberWithACommit(t *testing.T) {
-	t.Run("after a readmission", func(t *testing.T) { rollBackIntoExclusion(t, false) })
-	t.Run("after a second exclusion", func(t *testing.T) { rollBackIntoExclusion(t, true) })
-}
-
-func rollBackIntoExclusion(t *testing.T, isExcludedAgain bool) {
 	g := startGroup(t, Config{})
 	leader, followers := g.getRoles()
 	holder, other := followers[0], followers[1]
@@ -63,9 +57,6 @@ func rollBackIntoExclusion(t *testing.T, isExcludedAgain bool) {
 	g.commitCommand()
 
 	holder.isPaused = true
-	if isExcludedAgain {
-		g.runFor(exclusionTimeouts*testElectionTimeout + time.Second)
-	}
 	leader.record, other.record = VotingRecord{}, VotingRecord{}
 	leader, other = g.startMember(leader.getID(), leaderDisk), g.startMember(other.getID(), otherDisk)
 	g.runFor(2 * time.Second)
@@ -205,18 +196,6 @@ func TestWitnessThatMissedAnAcceptedLossDoesNotFenceTheGroup(t *testing.T) {
 	g.witnessedTerm = 11
 	g.restartMembers(1, 2, 3)
 	g.runWithWitnesses(testEpoch.Milliseconds())
-	g.expectServing(1, g.members...)
-}
-
-func TestExcludedMemberThatReturnsEmptyIsNoSecondLostDisk(t *testing.T) {
-	g := startGroup(t, Config{MaxVersion: machine.VersionVotingRecords})
-	g.crashMember(g.members[2])
-	g.runFor(time.Second)
-	g.commitCommand()
-	g.restartMembers(1)
-	g.startMember(2, vfs.NewMem())
-	g.startMember(3, vfs.NewMem())
-	g.runFor(3 * time.Second)
 	g.expectServing(1, g.members...)
 }
 

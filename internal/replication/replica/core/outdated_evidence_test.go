@@ -19,7 +19,7 @@ func TestKnownIssueGroupFromFilesBeforeItsFirstStartStaysFenced(t *testing.T) {
 func TestKnownIssueTwoMembersFromMemoryImagesAwaitTheThird(t *testing.T) {
 	g := startRecordingGroup(t)
 	g.crashMember(g.members[2])
-	g.runFor(testExclusionDelay + 2*time.Second)
+	g.runFor(5 * time.Second)
 	disks, records := g.copyDisks(), []VotingRecord{g.members[0].record, g.members[1].record}
 	g.restartMembers(3)
 	g.runFor(5 * time.Second)

@@ -61,8 +61,10 @@ type Config struct {
 	VotingRecord *VotingRecord
 	// ServedTermStart is the last result of GetServedTermStart that the driver has kept with VotingRecord.
 	ServedTermStart TermStart
-	// ExclusionDelay is the time for which a member stays included after its last message, if the others keep records.
-	ExclusionDelay time.Duration
+	// SteadyTime continues the GetSteadyOffset of an earlier run at the time of New. If it is 0, the wall clock does.
+	SteadyTime time.Duration
+	// IsUnservedSuccessor is true if the replica has replaced another one, and has never caught up.
+	IsUnservedSuccessor bool
 	// HasWitnesses is true if the driver answers Output.NeedsWitnessReport.
 	HasWitnesses bool
 	// HasArchive is true if the driver carries out Output.ArchiveRequests and Output.NeedsArchiveSnapshot.
@@ -148,6 +150,8 @@ type Position struct {
 	Gaps       TimeGaps
 	// TermStarts holds the latest ones, in log order. It is never modified, only replaced.
 	TermStarts []TermStart
+	// AcceptedLosses holds the first TermStart of each loss epoch, in the same way.
+	AcceptedLosses []TermStart
 	// Settings is nil until the group has logged its settings. It is never modified, only replaced.
 	Settings *pb.GroupSettings
 }

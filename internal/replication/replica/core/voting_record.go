@@ -42,12 +42,14 @@ type votingState struct {
 	// acknowledged and committed concern the time since the start.
 	acknowledged logPosition
 	committed    CommitBound
+	// hasLostEntries is true if the log at the start was empty, or behind the record.
+	hasLostEntries bool
 	// durable is the end of the log on disk.
 	durable logPosition
 }
 
 func (c *Core) restoreVotingRecord(newID uint64) {
-	c.voting.durable = c.last
+	c.voting.durable, c.voting.hasLostEntries = c.last, !c.HasLog()
 	record := c.config.VotingRecord
 	if record == nil {
 		return
@@ -56,6 +58,7 @@ func (c *Core) restoreVotingRecord(newID uint64) {
 		c.voting.id = newID
 	}
 	c.voting.earlierTerm, c.voting.earlierLog = record.Term, logPosition{term: record.LogTerm, index: record.LogIndex}
+	c.voting.hasLostEntries = c.voting.hasLostEntries || !c.last.coversLog(c.voting.earlierLog)
 	c.loss.committed = c.loss.committed.Merge(record.Committed)
 	for _, other := range c.peers {
 		other.recordID = record.PeerRecordIDs[other.id-1]
@@ -148,36 +151,4 @@ func (c *Core) getRecordedLog() (required logPosition, isConfirmed bool) {
 		}
 	}
 	return required, confirming != 0 && c.isQuorumWith(confirming)
-}
-
-// maySkipSilentPeers reports whether the record completes the first survey. The peers that have answered must be able
-// to go on, so that the status of a member that waits names the others.
-func (c *Core) maySkipSilentPeers() bool {
-	required, isConfirmed := c.getRecordedLog()
-	if !isConfirmed || c.fence.requiredTerm != 0 ||
-		c.now.Monotonic-c.fence.surveyStartedAt < c.config.ElectionTimeout/reconnectTimeoutDivisor {
-		return false
-	}
-	best := c.last
-	for _, other := range c.peers {
-		best = selectLaterLog(best, getAnsweredLog(other.answer))
-	}
-	return best.coversLog(required) && c.describeDataLoss() == "" && !c.needsAnotherClock() && !c.lacksServedHistory()
-}
-
-// defersExclusion reports whether subject has been absent only briefly, and every member in contact can restart
-// without it. An exclusion would keep subject from replacing another member when it returns.
-func (c *Core) defersExclusion(subject *peer) bool {
-	if c.now.Monotonic >= subject.lastContactAt+c.config.ExclusionDelay {
-		return false
-	}
-	unrecorded := c.selectPeers(func(other *peer) bool { return other.recordID == 0 && !c.isOutOfContact(other) })
-	return c.isRecordCurrent() && unrecorded == 0
-}
-
-// hasCurrentExclusion reports whether the member's log excludes a peer, and has not been rolled back to that state.
-func (c *Core) hasCurrentExclusion() bool {
-	isIntact := c.fence.isLifted || c.voting.earlierLog.term != 0 && c.last.coversLog(c.voting.earlierLog) &&
-		c.applied.Version >= machine.VersionVotingRecords
-	return isIntact && c.exclusions.getLast().excluded != 0
 }

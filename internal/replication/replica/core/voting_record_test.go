@@ -11,14 +11,15 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 )
 
-const testExclusionDelay = exclusionTimeouts * testElectionTimeout
+// longAbsence exceeds the silence after which release 0.4.0 excluded a replica.
+const longAbsence = 10 * time.Second
 
 func startRecordingGroup(t *testing.T) *testGroup {
 	return startRecordingGroupAtVersion(t, machine.VersionTermIDs)
 }
 
 func startRecordingGroupAtVersion(t *testing.T, version uint8) *testGroup {
-	g := startGroup(t, Config{MaxVersion: version, ExclusionDelay: testExclusionDelay})
+	g := startGroup(t, Config{MaxVersion: version})
 	g.commitCommand()
 	return g
 }
@@ -45,7 +46,7 @@ func (g *testGroup) checkCommit(members ...*testMember) error {
 			return nil
 		}
 	}
-	return errors.New("two connected members with intact disks have committed nothing")
+	return errors.New("the connected members with intact disks have committed nothing")
 }
 
 func TestTwoRunningMembersCommit(t *testing.T) {
@@ -66,13 +67,13 @@ func TestTwoRunningMembersCommit(t *testing.T) {
 		},
 		"one returns as another fails": func(g *testGroup, first, _, down *testMember) {
 			g.crashMember(first)
-			g.runFor(testExclusionDelay / 2)
+			g.runFor(longAbsence)
 			g.crashMember(down)
 			g.restartMembers(first.getID())
 		},
 		"one resumes as another fails": func(g *testGroup, first, _, down *testMember) {
 			first.isPaused = true
-			g.runFor(testExclusionDelay / 2)
+			g.runFor(longAbsence)
 			g.crashMember(down)
 			first.isPaused = false
 		},
@@ -83,11 +84,6 @@ func TestTwoRunningMembersCommit(t *testing.T) {
 			g.runFor(idleInterval)
 			g.crashMember(down)
 			g.observe = func(Message) bool { return true }
-		},
-		"one reboots after the exclusion": func(g *testGroup, first, _, down *testMember) {
-			g.crashMember(down)
-			g.runFor(testExclusionDelay + 2*time.Second)
-			g.rebootMembers(first.getID())
 		},
 	} {
 		for index := range 3 {
@@ -186,6 +182,8 @@ func TestStartWithTwoDifferentClocksAwaitsTheThird(t *testing.T) {
 	g := startRecordingGroup(t)
 	g.now += outage
 	g.wallErrors[0], g.members[2].isPaused = -outage, true
+	// Release 0.4.0 has recorded no steady clock.
+	g.members[0].steadyOffset, g.members[1].steadyOffset = 0, 0
 	g.restartMembers(1, 2)
 	g.runFor(2 * time.Second)
 	g.restartMembers(3)

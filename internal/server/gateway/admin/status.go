@@ -91,6 +91,8 @@ func (s *Service) describeReplicas(ctx context.Context, role config.Role, target
 			TimeMs:       member.TimeMs,
 			LogArchive:   describeLogArchive(s.config.GetCluster(), nodes[index].ID, member.Archive),
 			Rebuilding:   member.IsRebuilding,
+
+			AcceptedLosses: member.AcceptedLosses,
 		}
 	}
 	return replicas

@@ -39,9 +39,35 @@ func (w *world) restartWithOneDown() (end func()) {
 	return func() {}
 }
 
-// rollBackToExclusion is the case in which an exclusion is out of date. A member is excluded and returns, another one
-// is cut off during its readmission, and a third goes back to its earlier disk just as the first vanishes again.
-func (w *world) rollBackToExclusion() (end func()) {
+// movePartition isolates a minority of a group, and then at once another, for long enough to check the liveness of the
+// majority that includes the first. A process of that majority may restart at the same moment.
+func (w *world) movePartition() (end func()) {
+	members := w.drawMemberOrder()
+	count := len(members) / 2
+	isolate := func(isolated []*member) fault {
+		return func() func() {
+			w.recordFault("moving partition", formatMembers(isolated))
+			inside := listProcesses(isolated)
+			outside := w.listOthers(inside)
+			removeOutgoing := w.addLinkFault(&linkFault{sources: inside, destinations: outside, lossPercent: 100})
+			removeIncoming := w.addLinkFault(&linkFault{sources: outside, destinations: inside, lossPercent: 100})
+			return func() { removeOutgoing(); removeIncoming() }
+		}
+	}
+	firstDuration := w.drawDuration(time.Second, 5*time.Second)
+	w.startTimedFault(isolate(members[:count]), firstDuration)
+	w.scheduleEvent(firstDuration, func() {
+		w.startTimedFault(isolate(members[count:2*count]), commitTimeout+time.Second)
+		if w.drawPercent(30) {
+			w.injectFault(func() func() { return w.killMembers(members[:1], false) }, 50*time.Millisecond)
+		}
+	})
+	return func() {}
+}
+
+// rollBackAfterReturn hides the commits of a member that has returned. Another member is cut off during that return, and
+// a third goes back to its earlier disk just as the first vanishes again.
+func (w *world) rollBackAfterReturn() (end func()) {
 	members := w.drawMemberOrder()
 	if len(members) == 1 {
 		return func() {}
@@ -85,8 +111,8 @@ func (w *world) resetStreamsWithOneSilent() (end func()) {
 	return func() {}
 }
 
-// cutLinkToLeader leaves the followers connected: the leader does not hear one of them for longer than the exclusion
-// timeout, and then falls silent.
+// cutLinkToLeader leaves the followers connected: the leader does not hear one of them for seconds, and then
+// falls silent.
 func (w *world) cutLinkToLeader() (end func()) {
 	members := w.drawMemberOrder()
 	leader := members[0].group.drawLeader()

@@ -1,0 +1,130 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/config"
+)
+
+// LossDecision is the result of AcceptLoss for one group.
+type LossDecision struct {
+	Group string `json:"group"`
+	// Evidence describes the writes that the group has lost or may have lost.
+	Evidence string `json:"evidence"`
+}
+
+// AcceptLoss lets groups that are fenced continue from the most complete log that is left, and logs that decision in
+// each. absentNames holds replicas and hosts that do not answer, and that the groups shall not await. Without
+// groupNames, it concerns each group that awaits one of those. The decisions are valid even after an error.
+func (a *Access) AcceptLoss(ctx context.Context, groupNames, absentNames []string) ([]LossDecision, error) {
+	absentIDs, err := a.resolveReplicas(absentNames)
+	if err != nil {
+		return nil, err
+	}
+	for id := range a.GetNodeStatuses(ctx, absentIDs) {
+		return nil, fmt.Errorf("node %s still answers; repair its network, or stop it before continuing without it", id)
+	}
+	groups, err := a.resolveGroups(groupNames, absentIDs)
+	if err != nil {
+		return nil, err
+	}
+	decisions, groupErrors := make([]LossDecision, len(groups)), make([]error, len(groups))
+	var calls sync.WaitGroup
+	for index, group := range groups {
+		calls.Go(func() {
+			evidence, err := a.acceptGroupLoss(ctx, group, absentIDs)
+			if err == nil {
+				decisions[index] = LossDecision{Group: group.GetGroupName(), Evidence: evidence}
+			} else if len(groupNames) > 0 || !errors.Is(err, replica.ErrNoLoss) {
+				groupErrors[index] = err
+			}
+		})
+	}
+	calls.Wait()
+	return slices.DeleteFunc(decisions, func(decision LossDecision) bool { return decision.Group == "" }), errors.Join(groupErrors...)
+}
+
+func (a *Access) acceptGroupLoss(ctx context.Context, group config.NodeID, absentIDs []config.NodeID) (evidence string, err error) {
+	var memberIDs []uint64
+	for _, id := range absentIDs {
+		if getGroupID(id) == group {
+			memberIDs = append(memberIDs, uint64(id.Member))
+		}
+	}
+	client := a.NewGroupClient(group.Role, group.Group)
+	defer client.Close()
+	return client.AcceptDataLoss(ctx, memberIDs...)
+}
+
+func getGroupID(id config.NodeID) config.NodeID { return config.NodeID{Role: id.Role, Group: id.Group} }
+
+// resolveReplicas returns, once each, the replicas that have one of names or run on a host with one.
+func (a *Access) resolveReplicas(names []string) (ids []config.NodeID, err error) {
+	for _, name := range names {
+		// An invalid host matches no node.
+		host, _ := normalizeHost(name)
+		isFound := false
+		for _, node := range a.Config.Nodes {
+			if !node.ID.Role.IsReplicated() || node.ID.String() != name && node.GetHost() != host {
+				continue
+			}
+			if isFound = true; !slices.Contains(ids, node.ID) {
+				ids = append(ids, node.ID)
+			}
+		}
+		if !isFound {
+			return nil, fmt.Errorf("--without %q: expected a replica of a ledger or shard of this cluster, or the host of one", name)
+		}
+	}
+	return ids, nil
+}
+
+// resolveGroups returns the groups called names or, if there is none, those of replicaIDs.
+func (a *Access) resolveGroups(names []string, replicaIDs []config.NodeID) (groups []config.NodeID, err error) {
+	if len(names) > 0 {
+		replicaIDs = nil
+	}
+	allIDs := a.Config.Settings.ListNodeIDs()
+	for _, name := range names {
+		index := slices.IndexFunc(allIDs, func(id config.NodeID) bool { return id.Role.IsReplicated() && id.GetGroupName() == name })
+		if index < 0 {
+			return nil, fmt.Errorf("group %q: expected a ledger-N or coordinator-N of this cluster", name)
+		}
+		replicaIDs = append(replicaIDs, allIDs[index])
+	}
+	for _, id := range replicaIDs {
+		if !slices.Contains(groups, getGroupID(id)) {
+			groups = append(groups, getGroupID(id))
+		}
+	}
+	return groups, nil
+}
+
+// checkNotAwaited refuses the replacement of a replica whose log a running majority of its group awaits. Without such a
+// majority no decision is possible yet, and the replicas demand it once the successors run.
+func (a *Access) checkNotAwaited(ctx context.Context, ids []config.NodeID) error {
+	statuses := a.GetNodeStatuses(ctx, a.Config.Settings.ListNodeIDs())
+	for _, id := range ids {
+		runningCount, reason := 0, ""
+		for peerID, status := range statuses {
+			if getGroupID(peerID) != getGroupID(id) {
+				continue
+			}
+			// A replica without a term belongs to a new group, or reports a loss by itself.
+			if runningCount++; status.Term > 0 && slices.Contains(status.AwaitedMemberIds, uint64(id.Member)) {
+				reason = max(reason, fmt.Sprintf("%s is %s", peerID, status.NotReadyReason))
+			}
+		}
+		if node, err := a.Config.GetNode(id); err == nil && reason != "" && 2*runningCount > a.Config.Settings.ReplicaCount {
+			return fmt.Errorf("%s awaits %s, so replacing it can lose confirmed writes (%s). If its disk is lost for good, "+
+				`run "cervane cluster accept-loss --without %s", which covers its whole host, and then repeat this command`,
+				id.GetGroupName(), id, reason, node.GetHost())
+		}
+	}
+	return nil
+}

@@ -1,0 +1,186 @@
+package cluster_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/operator/audit"
+	"github.com/cervane/cervane/internal/operator/audit/live"
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/node"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
+)
+
+// awaitedHostFixture is a cluster on three hosts in which only the third, which is down, has the second deposit. The first
+// two have rebooted, and the second with an older disk.
+type awaitedHostFixture struct {
+	t                                 *testing.T
+	ctx                               context.Context
+	directory, dataDirectory, network string
+	access                            *cluster.Access
+	api                               *client.Client
+	// lostIDs are the nodes of the third host.
+	lostIDs []config.NodeID
+	// lostDeposit is the result of the second deposit.
+	lostDeposit *pb.WriteResult
+}
+
+func createAwaitedHostFixture(t *testing.T) *awaitedHostFixture {
+	t.Parallel()
+	longtest.AcquireClusterSlot(t)
+	f := &awaitedHostFixture{t: t, directory: t.TempDir(), dataDirectory: t.TempDir(), network: drawLoopbackNetwork(t)}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*clustertest.WaitTimeout)
+	t.Cleanup(cancel)
+	f.ctx = ctx
+	deployment := createDeployment(f.network+"1", f.network+"2", f.network+"3")
+	deployment.DataDirectory = f.dataDirectory
+	_, err := cluster.Initialize(f.directory, deployment, []string{"finder_count=0", "ledger_count=1", "gateway_count=3", "archive_count=0"})
+	require.NoError(t, err)
+	killFirst, killSecond, killThird := f.startHost("1"), f.startHost("2"), f.startHost("3")
+	f.access, f.api = connectWhenReady(ctx, t, f.directory)
+	depositOnFirstLedger(t, f.api, "first")
+
+	// The first host misses the second deposit, and so does the copy of the second one's disk.
+	killFirst()
+	killSecond()
+	oldDisks := t.TempDir()
+	for _, id := range f.listNodeIDs("2") {
+		if source := filepath.Join(f.dataDirectory, id.String()); id.Role.IsReplicated() {
+			require.NoError(t, os.CopyFS(filepath.Join(oldDisks, id.String()), os.DirFS(source)))
+		}
+	}
+	killSecond = f.startHost("2")
+	f.lostDeposit = depositOnFirstLedger(t, f.api, "second")
+	killSecond()
+	killThird()
+	f.lostIDs = f.listNodeIDs("3")
+	for _, id := range append(f.listNodeIDs("2"), f.lostIDs...) {
+		require.NoError(t, os.RemoveAll(filepath.Join(f.dataDirectory, id.String())))
+	}
+	require.NoError(t, os.CopyFS(f.dataDirectory, os.DirFS(oldDisks)))
+	for _, member := range f.access.Config.Nodes {
+		for _, prefix := range []string{"", "witness"} {
+			// Not every node has both files.
+			_ = os.Remove(node.GetRecordPath(prefix+f.access.Config.ID, member.ID, 0))
+		}
+	}
+	return f
+}
+
+func (f *awaitedHostFixture) startHost(suffix string) (kill func()) {
+	return startHost(f.t, f.directory, f.network+suffix)
+}
+
+func (f *awaitedHostFixture) listNodeIDs(suffix string) (ids []config.NodeID) {
+	for _, member := range f.access.Config.Nodes {
+		if member.GetHost() == f.network+suffix {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
+}
+
+// waitForReason returns when the replicas of the first two hosts are fenced for a reason that contains expected.
+func (f *awaitedHostFixture) waitForReason(expected string) {
+	f.t.Helper()
+	ids := append(f.listNodeIDs("1"), f.listNodeIDs("2")...)
+	clustertest.WaitUntil(f.t, func() error {
+		statuses := f.access.GetNodeStatuses(f.ctx, ids)
+		for _, id := range ids {
+			if reason := statuses[id].GetNotReadyReason(); id.Role.IsReplicated() && !strings.Contains(reason, expected) {
+				return fmt.Errorf("%s has not_ready_reason=%q, expected %q", id, reason, expected)
+			}
+		}
+		return nil
+	})
+}
+
+// expectRecordedLoss requires that the status and the audit report the interval of the lost deposit.
+func (f *awaitedHostFixture) expectRecordedLoss() {
+	t := f.t
+	require.NoError(t, f.access.WaitUntilReady(f.ctx))
+	var endMS int64
+	for id, status := range f.access.GetNodeStatuses(f.ctx, firstLedgerIDs) {
+		losses, lostMS := status.AcceptedLosses, f.lostDeposit.TimeMs
+		if len(losses) != 1 || losses[0].StartMs >= lostMS || losses[0].EndMs <= lostMS {
+			t.Fatalf("%s has accepted_losses=%v, expected one around time_ms=%d", id, losses, lostMS)
+		}
+		endMS = losses[0].EndMs
+	}
+	if balance := depositOnFirstLedger(t, f.api, "third").GetAccount().GetBalance(); balance != 200 {
+		t.Errorf("balance = %d, expected 200", balance)
+	}
+	auditSince := func(sinceMS int64) error {
+		auditor := audit.New(audit.Config{LedgerCount: 1, Detached: true, SinceMS: sinceMS})
+		result, err := live.Follow(f.ctx, f.api, auditor, live.Options{}).Finish(f.ctx)
+		require.NoError(t, err)
+		return result.Report.GetError()
+	}
+	requireErrorContaining(t, auditSince(0), "accepted_loss: ledger-1: an operator has accepted the loss")
+	laterMS := time.Now().UnixMilli()
+	if err := auditSince(max(laterMS, endMS+1)); err != nil && strings.Contains(err.Error(), "ledger-1: an operator") {
+		t.Errorf("an audit of a later period reports the loss: %v", err)
+	}
+}
+
+func TestAwaitedHostIsReplacedOnlyAfterADecision(t *testing.T) {
+	f := createAwaitedHostFixture(t)
+	f.startHost("1")
+	f.startHost("2")
+	f.waitForReason("may hold the only copy of writes after")
+	requireErrorContaining(t, f.access.ReplaceNodes(f.ctx, f.lostIDs, f.network+"4"), "accept-loss --without "+f.network+"3")
+	requireErrorContaining(t, dropResult(f.access.AcceptLoss(f.ctx, nil, []string{f.network + "2"})), "still answers")
+	requireErrorContaining(t, dropResult(f.access.AcceptLoss(f.ctx, nil, []string{"ledger-9-1"})), `--without "ledger-9-1"`)
+	requireErrorContaining(t, dropResult(f.access.AcceptLoss(f.ctx, []string{"ledger-1"}, nil)), "name it in --without")
+
+	decisions, err := f.access.AcceptLoss(f.ctx, nil, []string{f.network + "3"})
+	if err != nil || len(decisions) != 2 {
+		t.Fatalf("AcceptLoss = %v, %v, expected a decision for the ledger and one for the shard", decisions, err)
+	}
+	if decisions, err = f.access.AcceptLoss(f.ctx, nil, []string{f.network + "3"}); err != nil || len(decisions) > 0 {
+		t.Fatalf("a repeated AcceptLoss = %v, %v, expected no decision", decisions, err)
+	}
+	require.NoError(t, f.access.ReplaceNodes(f.ctx, f.lostIDs, f.network+"4"))
+	f.startHost("4")
+	f.expectRecordedLoss()
+}
+
+// No replica runs during the replacement, so the command cannot know that the host is awaited.
+func TestReplicasDemandADecisionAfterAnUncheckedReplacement(t *testing.T) {
+	f := createAwaitedHostFixture(t)
+	require.NoError(t, f.access.ReplaceNodes(f.ctx, f.lostIDs, f.network+"4"))
+	f.startHost("1")
+	f.startHost("2")
+	killSuccessors := f.startHost("4")
+	const expected = "may have held the only copy of writes after"
+	f.waitForReason(expected)
+	killSuccessors()
+	f.startHost("4")
+	require.NoError(t, errors.Join(
+		waitForAcceptance(f, "ledger-1", expected), waitForAcceptance(f, "coordinator-1", expected)))
+	f.expectRecordedLoss()
+}
+
+// waitForAcceptance repeats the command while a replica is starting.
+func waitForAcceptance(f *awaitedHostFixture, group, expectedEvidence string) error {
+	var decisions []cluster.LossDecision
+	clustertest.WaitUntil(f.t, func() (err error) {
+		decisions, err = f.access.AcceptLoss(f.ctx, []string{group}, nil)
+		return err
+	})
+	if !strings.Contains(decisions[0].Evidence, expectedEvidence) {
+		return fmt.Errorf("%s has evidence=%q, expected %q", group, decisions[0].Evidence, expectedEvidence)
+	}
+	return nil
+}

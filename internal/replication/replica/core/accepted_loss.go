@@ -1,0 +1,100 @@
+package core
+
+import (
+	"io"
+	"slices"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// maxAcceptedLossCount bounds Position.AcceptedLosses. It is part of the snapshot format.
+const maxAcceptedLossCount = 256
+
+// isLossEpochStart reports whether start is the first TermStart of a loss epoch. earlier holds those that precede it.
+func isLossEpochStart(earlier []TermStart, start TermStart) bool {
+	// A log from before machine.VersionTermIDs has terms without a TermStart.
+	isPreviousTermKnown := len(earlier) > 0 || start.PreviousTimeMS == 0
+	return isPreviousTermKnown && hasLaterLossEpoch(start.Term, getLastTermStart(earlier).Term)
+}
+
+func (p *Position) recordAcceptedLoss(earlier []TermStart, start TermStart) {
+	if isLossEpochStart(earlier, start) {
+		p.AcceptedLosses = slices.Concat(p.AcceptedLosses[max(len(p.AcceptedLosses)+1-maxAcceptedLossCount, 0):], []TermStart{start})
+	}
+}
+
+func writeAcceptedLosses(writer io.Writer, position Position) error {
+	if position.Version < machine.VersionAcceptedLosses {
+		return nil
+	}
+	return writeTermStarts(writer, position.AcceptedLosses)
+}
+
+// readAcceptedLosses follows the restoration of p.TermStarts, from which it derives the losses of an earlier version.
+func (p *Position) readAcceptedLosses(reader io.Reader) (err error) {
+	if p.Version >= machine.VersionAcceptedLosses {
+		p.AcceptedLosses, err = readTermStarts(reader)
+		return err
+	}
+	for index, start := range p.TermStarts {
+		p.recordAcceptedLoss(p.TermStarts[:index], start)
+	}
+	return nil
+}
+
+// listAcceptedLosses returns the operator's decisions in the applied log, in log order.
+func (c *Core) listAcceptedLosses() (losses []*pb.AcceptedLoss) {
+	for _, start := range c.applied.AcceptedLosses {
+		losses = append(losses, &pb.AcceptedLoss{StartMs: start.PreviousTimeMS, EndMs: start.TimeMS})
+	}
+	return losses
+}
+
+// HasAcceptedDataLoss reports whether AcceptDataLoss has returned true. The replica then reports no loss until it restarts.
+func (c *Core) HasAcceptedDataLoss() bool { return c.loss.isAccepted }
+
+// awaitsTimedEntry reports whether the replica has accepted a loss, and has applied no later entry with a time. A witness
+// keeps the time of the lost commit, so a restart before that entry would report the loss again.
+func (c *Core) awaitsTimedEntry() bool {
+	gap := c.restartGap
+	return c.loss.isAccepted && !gap.isUnknown && c.applied.Index <= gap.index
+}
+
+// needsAcceptance reports whether the replica cannot catch up without the operator, and has the answer of every peer
+// but those in absent.
+func (c *Core) needsAcceptance(absent memberSet) bool {
+	return (c.getDataLoss() != "" || c.isSurveyStalled() && c.selectAwaited()&absent != 0) && c.selectSilent()&^absent == 0
+}
+
+// AcceptDataLoss lets a replica that has detected a loss, or that awaits one of absentIDs, support the most complete log
+// of the others, in a new loss epoch. Otherwise it returns false. The acceptance ends with the replica's process.
+func (c *Core) AcceptDataLoss(now Instant, absentIDs ...uint64) bool {
+	c.now = now
+	absent := newMemberSet(absentIDs)
+	if !c.needsAcceptance(absent) {
+		return false
+	}
+	c.config.Logger.Warn("the operator has accepted the loss of data", "evidence", c.loss.description, "absent_member_ids", absentIDs)
+	c.loss.isAccepted, c.loss.wasReported, c.loss.description = true, true, ""
+	// The term of an absent peer's earlier answer still bounds the epoch.
+	knownTerm := c.getHighestKnownTerm()
+	c.loss.absent |= absent
+	for _, other := range c.peers {
+		if absent.hasMember(other.id) {
+			other.answer, c.fence.isSurveyComplete = nil, false
+		}
+	}
+	c.evaluateSurvey()
+	// This is the group's clock, because one fast clock would put the epoch above that of the next acceptance.
+	c.requireTermAbove(getAcceptanceTerm(knownTerm, c.getMedianWallTime()))
+	return true
+}
+
+func (c *Core) getHighestKnownTerm() uint64 {
+	return max(c.getSurveyedTerm(), c.loss.committed.Term, c.loss.saved.GetTerm())
+}
+
+// GetAcceptanceBound returns the Config.Committed that replaces the stored evidence after AcceptDataLoss. Until a log
+// has an entry of the new loss epoch, a restarted replica therefore reports a loss again.
+func (c *Core) GetAcceptanceBound() CommitBound { return CommitBound{Term: c.fence.requiredTerm} }

@@ -1,0 +1,94 @@
+# The fence without exclusions
+
+## The problem
+
+Three measurements of release 0.4.0 in three sites, under load:
+
+1. A partition that moved from one site to another stopped every group, without any restart. The first site was
+   [excluded](exclusion.md), and its readmission needed the second. After 120 s, 65 escrows and 66 outcomes had missed their bounds.
+2. After a power cut, five replicas with four running stayed down.
+3. One site was cut off, the two others lost power, and one of those booted from a disk image that was 4 s old. The runbook said to
+   replace the site that the groups awaited. That lost about 1,500 confirmed obligations, and the audit passed.
+
+## Partitions against reboots
+
+Call the replicas A, B and C. [The earlier proof](../bugs/replication/two-members-stop.md) shows that a group has only one of two properties.
+**P:** A and B go on without C, whatever happened before. **R:** A reboots and goes on with C, while B has long been silent.
+It assumed that only the three replicas remember anything, so the first attempt was an arbiter.
+
+| Option | Verdict |
+|---|---|
+| Another machine, or the log archive, holds the exclusion as a register | Refuted below |
+| The 14 other groups hold it | They share the three sites, so the same partition splits them the same way |
+| A lease: A avoids B for T after it last heard C | P costs a gap of T, and R holds only for a reboot shorter than T. No T gives 2 s for one and a minute for the other |
+| Trust a disk that has all that C knows it to have acknowledged | Has both, and would have caught the image of measurement 3. It loses a commit with one disk that returns to the last 200 ms before a partition, as a lying write cache can. A wrong answer by default |
+| A stopping replica hands its record to its one reachable peer | Safe on paper, and gives R for a planned reboot. It adds a second kind of record, for a case in which an operator is present anyway. Not built |
+| Exclude after a longer absence | Moves the border; P still fails |
+| **No exclusions** | Chosen |
+
+**No arbiter helps.** P lets A and B commit while they are cut off from every other process, arbiters included. Let them do so, let B then
+fall silent, and let A reboot with its disk from before. No reachable process has a trace of the commit, so this equals the run in which A merely
+crashed when the partition began. A must wait in the first run, so it waits in the second. An arbiter gives R only by weakening P to "a majority that
+also reaches the arbiter", and a mandatory arbiter in one of three sites stops the group with that site. The requirements promise P.
+
+[Voting records](../bugs/replication/two-members-stop.md) already covered every restart of a process, so exclusions bought only R. Deleting them removed
+the absence detector, the delay of 3 s, two special cases of the loss detection and one of the clock, an alert and a metric.
+
+**The price.** In a group of three, a reboot or replacement while another replica is down now needs that replica or one command. It resumed in 1 to 2 s
+before, if the first failure was over 3 s old. Five replicas avoid it.
+
+**What stays.** A 0.4.0 replica skips a peer that its log excludes. If a new replica ignored that entry, it could commit with the excluded one behind
+the old replica's back. So a new replica still sends nothing to a blocked one, and as leader readmits it at once, in the same two steps. It reports no
+absence and no exclusion. Spin loses a commit without either rule, after 5.8 and 6.4 million states.
+
+## Four of five
+
+Any commit is on two of any four replicas, so four answers cover it with one bad disk. [The first design](restart-fence.md) stopped at the trap: the
+silent replica may lead or campaign, and hold a vote or an acknowledgement that the restarted one has forgotten. It then needs only one more peer.
+
+| Option | Verdict |
+|---|---|
+| A second round, after the peers have raised their terms | Closes the silent leader's term. A silent candidate can be in any term, which no answer shows |
+| Jump 100 terms | No proof, and 10,000 such starts would enter a loss epoch |
+| A vector of incarnations in every message, as in diskless crash recovery | Right, but changes the hot path and every message |
+| **Each surveyed peer takes over the duty to hear the silent one** | Chosen. It ignores that replica's requests until it has an answer, and then requires a later term. The existing question already makes a leader start one |
+
+Without that rule, Spin finds two leaders in one term after 72,000 states, and a lost commit after 334,000. With it, searches of 0.5 and 2.9 million states pass.
+A replica of a group of five starts in that state towards every peer, so nothing has to be stored.
+
+This assumes one bad disk among the rebooted replicas, unless empty logs or records show more. With all five answering, two are still tolerated.
+
+## Successors
+
+The survey took an empty successor's answer for its predecessor's. With one bad disk that is right, since the lost machine is that disk. But the group
+was waiting precisely because it could not trust the rebooted disk, and a replacement removed that protection silently. A successor now counts as a
+missing replica until it has caught up, in the same inequality as above. If both peers are unfenced or have records, nothing changes.
+
+A wiped or quarantined replica of the same generation still counts as the one bad disk. Treating it like a successor would make a power cut that
+damages one disk wait for an operator, who is present at a replacement but not at a quarantine.
+
+The refusal in `node replace` is only a courtesy: it cannot see replicas that are down. A flag on that command was considered, and dropped for one
+command that also serves a site that will return.
+
+## The decision
+
+`accept-loss --without` treats the named replicas' logs as empty, and starts a [loss epoch](../bugs/replication/loss-guessed-from-terms.md) like any acceptance.
+The epoch is above every term of the absent replica, which settles its votes, and the existing rules quarantine its extra commits when it returns.
+The record needs no new entry: the first entry of the epoch has the times on both sides of the interval. So decisions of 0.4.0 are listed too.
+
+The audit fails for a period that includes a decision, even if nothing was lost, because no history can show that.
+
+## Measurements
+
+Four ledgers at 200 cycles/s, round trips of 2, 30 and 30 ms, one run each.
+
+| Schedule | 0.4.0 | Now |
+|---|---|---|
+| Moving partition | Stops until it heals | Longest gap 1.7 s |
+| Power cut, four of five replicas return | Stops | 3.9 s, of which 2 s are the wait for silent witnesses |
+| Rollback, then replacement | Silent loss | Refused. After the decision, which takes 3.1 s, 1,506 obligations are lost, and the status and the audit name the interval |
+
+**Tests.** `TestMovingPartitionStopsNoMajority`, `TestSkippedLeaderCommitsNothingWithAForgottenAcknowledgement`,
+`TestSuccessorDoesNotAnswerForAnAwaitedPredecessor`, `TestStoredExclusionEnds`, the simulation's moving partition, and on real processes
+`TestMovingPartitionStopsNoGroup`, `TestFourOfFiveReplicasResumeAfterAReboot`, `TestAwaitedHostIsReplacedOnlyAfterADecision` and
+`TestReplicasDemandADecisionAfterAnUncheckedReplacement`.
