@@ -54,7 +54,10 @@ func (r *run) playDay(ctx context.Context) error {
 	if err := errors.Join(r.sendTraffic(ctx), r.exchange.WaitForParts(ctx)); err != nil {
 		return err
 	}
-	return r.waitForQuiescence(ctx)
+	if err := r.waitForQuiescence(ctx); err != nil {
+		return err
+	}
+	return r.preventLateCycles(ctx)
 }
 
 // sendTraffic injects the day's faults, and returns when its rows have their results.

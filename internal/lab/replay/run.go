@@ -69,6 +69,7 @@ type run struct {
 	agents        *agentSet
 	injector      *recordingInjector
 	faults        faultHistory
+	pausedLedgers []uint32
 
 	// These are zero unless the run is divided among several runners.
 	partition audit.Partition
@@ -158,7 +159,7 @@ func (r *run) playAndAudit(ctx context.Context) (_ *Report, _ []*pb.Account, err
 	defer r.agents.stopAll()
 	// A cluster that this process did not start outlives the run.
 	defer func() {
-		err = errors.Join(err,
+		err = errors.Join(err, r.resumeLedgers(ctx),
 			r.injector.endEndless(context.WithoutCancel(ctx), func([]config.NodeID) bool { return true }))
 	}()
 

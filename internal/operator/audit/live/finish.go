@@ -19,7 +19,7 @@ const statusRetryInterval = 200 * time.Millisecond
 // Result is the end of an audit.
 type Result struct {
 	Report *audit.Report
-	// Accounts holds the final accounts, the issuer's included, of the ledgers that this part audits.
+	// Accounts holds the accounts, the issuer's included, of the ledgers that this part audits, as of their last events.
 	Accounts []*pb.Account
 }
 
@@ -74,6 +74,7 @@ func (f *Follower) readToEnd(ctx context.Context) (*Result, error) {
 			continue
 		}
 		f.auditor.ObserveFinalState(ledger.Status, accounts[index])
+		accounts[index] = f.auditor.AdvanceAccounts(uint32(index+1), accounts[index])
 		if f.options.Reread {
 			rereads.Go(func() error { return f.rereadLedger(ctx, uint32(index+1)) })
 		}
