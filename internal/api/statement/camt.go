@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/hex"
 	"encoding/xml"
 	"fmt"
 	"regexp"
@@ -68,8 +69,8 @@ func (camtRenderer) AppendPart(buffer []byte, account *pb.AccountStatement) ([]b
 		part.writeBalance("OPBD", account.OpeningBalance)
 		part.writeBalance("CLBD", account.ClosingBalance)
 	}
-	for index, entry := range account.Entries {
-		part.writeEntry(index, entry)
+	for _, entry := range account.Entries {
+		part.writeEntry(entry)
 	}
 	if !account.HasNextPart {
 		part.output.WriteString("</Stmt>\n")
@@ -83,9 +84,11 @@ func (p *camtPart) writeAccount() {
 		digest := sha256.Sum256([]byte(p.Participant))
 		id = fmt.Sprintf("%d-%x", p.Ledger, digest[:15])
 	}
-	fmt.Fprintf(p.output, "<Stmt><Id>%s-%d</Id><CreDtTm>%s</CreDtTm>\n"+
+	// A date that is closed again after a restore has another cut-off.
+	version := sha256.Sum256(fmt.Appendf(nil, "%q %d", p.Participant, p.CutOffAtMs))
+	fmt.Fprintf(p.output, "<Stmt><Id>%s-%d-%x</Id><CreDtTm>%s</CreDtTm>\n"+
 		"<Acct><Id><Othr><Id>%s</Id></Othr></Id><Ccy>%s</Ccy><Nm>Ledger %d %s</Nm><Ownr><Nm>%s</Nm></Ownr></Acct>\n",
-		p.Date, p.Ledger, formatTime(p.CutOffAtMs),
+		p.Date, p.Ledger, version[:10], formatTime(p.CutOffAtMs),
 		escapeText(id), p.currencyCode, p.Ledger, escapeText(p.Currency), escapeText(p.Participant))
 }
 
@@ -94,12 +97,20 @@ func (p *camtPart) writeBalance(code string, balance int64) {
 		code, p.formatAmount(balance), p.Date)
 }
 
-func (p *camtPart) writeEntry(index int, entry *pb.StatementEntry) {
+// formatEntryReference derives AcctSvcrRef from the booking itself, and not from its position or business date,
+// which a restore can change. Importers skip a reference that they have seen, so this input must never change.
+func (p *camtPart) formatEntryReference(entry *pb.StatementEntry) string {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d %q %d %d %q %d %d %q %q %q", p.Ledger, p.Participant, entry.TimeMs,
+		entry.Kind, entry.Counterparty, entry.Amount, entry.Balance, entry.ObligationId, entry.CycleId, entry.RequestId))
+	return hex.EncodeToString(digest[:16])
+}
+
+func (p *camtPart) writeEntry(entry *pb.StatementEntry) {
 	amount := p.formatAmount(entry.BalanceChange)
 	fmt.Fprintf(p.output,
 		"<Ntry>%s<Sts><Cd>BOOK</Cd></Sts><BookgDt><DtTm>%s</DtTm></BookgDt><ValDt><Dt>%s</Dt></ValDt>"+
-			"<AcctSvcrRef>%s-%d-%d-%d</AcctSvcrRef><BkTxCd><Prtry><Cd>%s</Cd></Prtry></BkTxCd><NtryDtls><TxDtls>",
-		amount, formatTime(entry.TimeMs), p.Date, p.Date, p.Ledger, p.PartIndex, index, formatKind(entry.Kind))
+			"<AcctSvcrRef>%s</AcctSvcrRef><BkTxCd><Prtry><Cd>%s</Cd></Prtry></BkTxCd><NtryDtls><TxDtls>",
+		amount, formatTime(entry.TimeMs), p.Date, p.formatEntryReference(entry), formatKind(entry.Kind))
 	if id := cmp.Or(entry.ObligationId, entry.RequestId); utf8.RuneCountInString(id) <= maxReferenceLength {
 		fmt.Fprintf(p.output, "<Refs><EndToEndId>%s</EndToEndId></Refs>", escapeText(id))
 	}

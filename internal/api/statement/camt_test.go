@@ -1,6 +1,8 @@
 package statement
 
 import (
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -29,5 +31,36 @@ func TestCamtNeverRoundsAnAmount(t *testing.T) {
 		if !strings.Contains(string(text), testCase.expected) {
 			t.Errorf("minor_units=%d gives %q, expected %q", testCase.minorUnits, text, testCase.expected)
 		}
+	}
+}
+
+func TestCamtReferenceNamesOneEntry(t *testing.T) {
+	t.Parallel()
+	pattern := regexp.MustCompile(`<(?:AcctSvcrRef|Stmt><Id)>([^<]{1,35})<`)
+	// listReferences returns the statement's ID, then the reference of each entry.
+	listReferences := func(participant, date string, cutOffAtMS int64, entries ...*pb.StatementEntry) (references []string) {
+		text, _ := camtRenderer{}.AppendPart(nil, &pb.AccountStatement{
+			Ledger: 64, Currency: "USD", Participant: participant, Date: date, CutOffAtMs: cutOffAtMS, Entries: entries,
+		})
+		for _, match := range pattern.FindAllStringSubmatch(string(text), -1) {
+			references = append(references, match[1])
+		}
+		return references
+	}
+	deposit := &pb.StatementEntry{TimeMs: 1, RequestId: "funding", Amount: 5, BalanceChange: 5, Balance: 5}
+	undone := &pb.StatementEntry{TimeMs: 2, CycleId: "c", ObligationId: "a", Amount: 1, BalanceChange: 1, Balance: 6}
+	later := &pb.StatementEntry{TimeMs: 3, RequestId: "rent", Amount: 2, BalanceChange: -2, Balance: 3}
+	first := listReferences("alice", "2027-01-09", 10, deposit, undone)
+	restored := listReferences("alice", "2027-01-09", 20, deposit, later)
+	other := listReferences("carol", "2027-01-09", 10, deposit, undone)
+	all := slices.Concat(first, restored, other)
+	if slices.Sort(all); len(all) != 9 || len(slices.Compact(all)) != 8 || first[1] != restored[1] {
+		t.Fatalf("references=%q, %q and %q, expected that only the first deposit's repeats", first, restored, other)
+	}
+	if expected := "427cf5c8ac3ec0a3415dd2e7098d6f29"; first[1] != expected {
+		t.Errorf("reference=%q, expected %q as in every earlier download", first[1], expected)
+	}
+	if moved := listReferences("alice", "2027-01-10", 30, undone, deposit); moved[2] != first[1] {
+		t.Errorf("reference=%q at another position and date, expected %q", moved[2], first[1])
 	}
 }
