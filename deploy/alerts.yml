@@ -155,11 +155,22 @@ groups:
           summary: "The wall clock of {{ $labels.node }} is {{ $value }} s from its group's."
           runbook: runbook.md#clockwrong
       - alert: DayNotClosed
-        expr: time() - (max(cervane_gateway_closed_date_seconds) > 0) > 6 * 86400
+        # A weekly close repeats after 168 h, and the cluster closes a date by itself after 192 h.
+        # The second term needs no history: a weekly close never lets the date reach that age.
+        expr: >-
+          time() - ((max(cervane_gateway_closed_date_seconds) > 0)
+            == max(cervane_gateway_closed_date_seconds offset 174h))
+          or time() - (max(cervane_gateway_closed_date_seconds) > 0) > 10 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The latest closed business date began {{ $value | humanizeDuration }} ago."
           runbook: runbook.md#daynotclosed
+      - alert: CloseFailed
+        expr: cervane_gateway_close_failures_total > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A close of day has failed on {{ $labels.node }}."
+          runbook: runbook.md#closefailed
       - alert: CertificateExpiring
         expr: cervane_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -93,16 +93,32 @@ tests:
               runbook: runbook.md#upgradenotfinished
       - {eval_time: 26h, alertname: UpgradeNotFinished}
 
-  - name: a forgotten close is reported
-    interval: 1d
+  - name: a failed first close is reported
+    interval: 1m
     input_series:
-      - {series: 'cervane_gateway_closed_date_seconds{node="gateway-1"}', values: 0x7 86400}
+      - {series: 'cervane_gateway_close_failures_total{node="gateway-1"}', values: 0 1x600}
     alert_rule_test:
-      - {eval_time: 7d, alertname: DayNotClosed}
-      - eval_time: 8d
+      - {eval_time: 0m, alertname: CloseFailed}
+      - eval_time: 10h
+        alertname: CloseFailed
+        exp_alerts:
+          - exp_labels: {severity: critical, node: gateway-1}
+            exp_annotations:
+              summary: A close of day has failed on gateway-1.
+              runbook: runbook.md#closefailed
+
+  - name: a weekly close at 41h and 209h is healthy, and the missing one at 377h is reported before 401h
+    interval: 1h
+    input_series:
+      - {series: 'cervane_gateway_closed_date_seconds{node="gateway-1"}', values: 0x40 86400x167 691200x200}
+    alert_rule_test:
+      - {eval_time: 169h, alertname: DayNotClosed}
+      - {eval_time: 208h, alertname: DayNotClosed}
+      - {eval_time: 377h, alertname: DayNotClosed}
+      - eval_time: 384h
         alertname: DayNotClosed
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations:
-              summary: The latest closed business date began 7d 0h 0m 0s ago.
+              summary: The latest closed business date began 8d 0h 0m 0s ago.
               runbook: runbook.md#daynotclosed

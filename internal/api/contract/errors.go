@@ -76,7 +76,10 @@ func DecodeError(err error) *pb.Error {
 		}
 		switch rpcError.Code() {
 		case connect.CodeResourceExhausted:
-			code = pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE
+			// Connect and gRPC use these words for an oversized message. A proxy's rate limit has the same status.
+			if strings.Contains(rpcError.Message(), "larger than") {
+				code = pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE
+			}
 		case connect.CodeInvalidArgument, connect.CodeUnimplemented:
 			return pb.NewError(pb.ErrorCode_ERROR_CODE_INTERNAL,
 				"%v (an RPC status without a gateway's error code)", err)

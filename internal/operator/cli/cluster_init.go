@@ -19,7 +19,10 @@ func newClusterInitCommand() *cobra.Command {
 		Long: `Assign the nodes to the hosts in turn, and write DIRECTORY/hosts/HOST for each.
 
 Copy each of those directories to /etc/cervane on its machine. Keep DIRECTORY
-itself private: it holds the keys that sign certificates and tokens.`,
+itself private: it holds the keys that sign certificates and tokens.
+
+Each ledger simulates a chain's commit delay of 20 to 250 ms, unless you pass
+--set min_commit_delay=0s --set max_commit_delay=0s.`,
 		Example: "  cervane cluster init production --hosts a.example.com,b.example.com,c.example.com --archive-hosts d.example.com",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -32,8 +35,9 @@ itself private: it holds the keys that sign certificates and tokens.`,
 			return err
 		}
 		return printPlacement(command, created,
-			fmt.Sprintf("Copy each %s/hosts/HOST to /etc/cervane on its machine, and enable cervane.target there.",
-				arguments[0]))
+			fmt.Sprintf("The ledgers simulate commit delays from min_commit_delay=%s to max_commit_delay=%s.\n"+
+				"Copy each %s/hosts/HOST to /etc/cervane on its machine, and enable cervane.target there.",
+				created.Settings.MinCommitDelay, created.Settings.MaxCommitDelay, arguments[0]))
 	}
 	return command
 }

@@ -10,8 +10,13 @@ import (
 
 // WithOverrides returns validated settings changed by "KEY=VALUE" overrides.
 // A later override of the same key wins. A stagger above max_stagger raises it.
+// A changed currency gets its standard decimals.
 func (s Settings) WithOverrides(overrides ...string) (Settings, error) {
-	s, err := s.applyOverrides(overrides)
+	earlier := s
+	s, keys, err := s.applyOverrides(overrides)
+	if err == nil {
+		err = s.setDefaultDecimals(earlier, keys)
+	}
 	if err == nil {
 		err = s.Validate()
 	}
@@ -21,18 +26,21 @@ func (s Settings) WithOverrides(overrides ...string) (Settings, error) {
 	return s, nil
 }
 
-func (s Settings) applyOverrides(overrides []string) (Settings, error) {
+// applyOverrides also returns the keys of overrides. The result is not validated.
+func (s Settings) applyOverrides(overrides []string) (_ Settings, keys []string, err error) {
 	for _, override := range overrides {
 		key, value, found := strings.Cut(override, "=")
 		if !found {
-			return Settings{}, fmt.Errorf("override %q: expected KEY=VALUE", override)
+			return Settings{}, nil, fmt.Errorf("override %q: expected KEY=VALUE", override)
 		}
-		if err := s.setKey(strings.ToLower(strings.TrimSpace(key)), strings.TrimSpace(value)); err != nil {
-			return Settings{}, err
+		key = strings.ToLower(strings.TrimSpace(key))
+		if err := s.setKey(key, strings.TrimSpace(value)); err != nil {
+			return Settings{}, nil, err
 		}
+		keys = append(keys, key)
 	}
 	s.MaxStagger = max(s.MaxStagger, s.Stagger)
-	return s, s.validateKeys()
+	return s, keys, nil
 }
 
 // ListKeys returns every cluster-wide key, in declaration order.

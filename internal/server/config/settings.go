@@ -96,7 +96,11 @@ func parseWrittenValues(values []string) (Settings, error) {
 			absentValues = append(absentValues, field.key+"="+value)
 		}
 	}
-	return settings.applyOverrides(append(absentValues, values...))
+	settings, _, err := settings.applyOverrides(append(absentValues, values...))
+	if err != nil {
+		return Settings{}, err
+	}
+	return settings, settings.validateKeys()
 }
 
 // NewSettings returns the standard profile changed by "KEY=VALUE" overrides.

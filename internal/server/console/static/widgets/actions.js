@@ -201,7 +201,7 @@ export class ActionPanel {
 
   #createValueDateForm() {
     return createForm('amendment', (form) => this.#submitValueDate(form),
-      createElement('input', {type: 'date', name: 'valueDate', required: '', 'aria-label': 'New value date (UTC)',
+      createElement('input', {type: 'date', name: 'valueDate', required: '', 'aria-label': 'New value date',
         ...this.#isBusy && {readonly: ''}}),
       createElement('button', {name: 'amend', 'aria-disabled': String(this.#isBusy)}, 'Set value date'));
   }
