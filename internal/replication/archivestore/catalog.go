@@ -29,8 +29,8 @@ func getCompleteChain(group *pb.StoredArchiveGroup) *pb.StoredChain {
 	return group.GetPreviousChain()
 }
 
-// listOrigins returns the origin of each group that has a complete chain.
-func listOrigins(catalog *pb.StoredArchiveCatalog) (origins []*pb.StoredChainOrigin) {
+// ListOrigins returns the origin of each group that has a complete chain.
+func ListOrigins(catalog *pb.StoredArchiveCatalog) (origins []*pb.StoredChainOrigin) {
 	for _, group := range catalog.Groups {
 		if chain := getCompleteChain(group); chain != nil {
 			origins = append(origins, chain.Origin)
@@ -52,6 +52,9 @@ func applyRecord(catalog *pb.StoredArchiveCatalog, record *pb.StoredArchiveRecor
 		group.IsAttached = kind.IsAttached
 	case *pb.StoredArchiveRecord_Chain:
 		group.IsAttached, group.PreviousChain, group.Chain = false, getCompleteChain(group), kind.Chain
+		catalog.ChainCount = kind.Chain.Number
+	case *pb.StoredArchiveRecord_IsRemoved:
+		catalog.Groups = slices.Delete(catalog.Groups, index, index+1)
 	case *pb.StoredArchiveRecord_Entries:
 		if err := applyEntries(group.Chain, kind.Entries); err != nil {
 			return err

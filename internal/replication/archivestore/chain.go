@@ -43,11 +43,28 @@ func DigestEntry(entry *raftpb.Entry) Digest {
 	return Digest(hash.Sum(prefix[:0]))
 }
 
-func decodePosition(link *pb.StoredChainLink) Position {
+// EncodeEntry returns the stored form of entry, which shares its data.
+func EncodeEntry(entry *raftpb.Entry) *pb.StoredLogEntry {
+	return &pb.StoredLogEntry{Term: entry.GetTerm(), Type: int32(entry.GetType()), Data: entry.GetData()}
+}
+
+// DecodeEntry is the inverse of EncodeEntry.
+func DecodeEntry(index uint64, stored *pb.StoredLogEntry) *raftpb.Entry {
+	return &raftpb.Entry{Index: &index, Term: &stored.Term, Type: raftpb.EntryType(stored.Type).Enum(), Data: stored.Data}
+}
+
+// IsAfter reports whether a log that ends at p is more up to date than one that ends at other, in Raft's order.
+func (p Position) IsAfter(other Position) bool {
+	return p.Term > other.Term || p.Term == other.Term && p.Index > other.Index
+}
+
+// DecodePosition is the inverse of Position.Encode.
+func DecodePosition(link *pb.StoredChainLink) Position {
 	return Position{Index: link.GetIndex(), Term: link.GetTerm(), TermID: link.GetTermId()}
 }
 
-func (p Position) encode() *pb.StoredChainLink {
+// Encode returns a link without hashes.
+func (p Position) Encode() *pb.StoredChainLink {
 	return &pb.StoredChainLink{Index: p.Index, Term: p.Term, TermId: p.TermID}
 }
 
@@ -65,7 +82,7 @@ func getLink(chain *pb.StoredChain, index uint64) *pb.StoredChainLink {
 
 func getTail(chain *pb.StoredChain) Tail {
 	link := getLink(chain, getLastIndex(chain))
-	tail := Tail{Position: decodePosition(link)}
+	tail := Tail{Position: DecodePosition(link)}
 	copy(tail.EntryDigest[:], link.GetEntryDigest())
 	copy(tail.ChainHash[:], link.GetChainHash())
 	return tail
@@ -84,14 +101,14 @@ func planAppend(chain *pb.StoredChain, entries []*raftpb.Entry, digests []Digest
 		keptIndex = min(keptIndex, entries[0].GetIndex()-1)
 	}
 	batch := &pb.StoredArchiveEntries{FirstIndex: keptIndex + 1}
-	last := decodePosition(getLink(chain, keptIndex))
+	last := DecodePosition(getLink(chain, keptIndex))
 	for offset, entry := range entries {
 		if entry.GetIndex() != last.Index+1 || entry.GetTerm() < last.Term {
 			return nil, fmt.Errorf("index=%d with term=%d follows index=%d with term=%d",
 				entry.GetIndex(), entry.GetTerm(), last.Index, last.Term)
 		}
 		last = Position{Index: entry.GetIndex(), Term: entry.GetTerm()}
-		batch.Entries = append(batch.Entries, &pb.StoredLogEntry{Term: last.Term, Type: int32(entry.GetType()), Data: entry.GetData()})
+		batch.Entries = append(batch.Entries, EncodeEntry(entry))
 		batch.EntryDigests = append(batch.EntryDigests, digests[offset][:])
 	}
 	switch {

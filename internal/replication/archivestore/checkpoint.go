@@ -1,7 +1,6 @@
 package archivestore
 
 import (
-	"encoding/hex"
 	"fmt"
 	"io"
 
@@ -16,14 +15,6 @@ type Source interface {
 	OpenSnapshot(origin *pb.StoredChainOrigin) (io.ReadCloser, error)
 }
 
-// SegmentFile describes the valid part of a segment.
-type SegmentFile struct {
-	Sequence uint64
-	// ID is unique among the segments of all archives.
-	ID   string
-	Size int64
-}
-
 // Checkpoint is a durable position of the arrival order, and a Source of the files up to it.
 // Until Close, the store keeps the files that its chains need, and every later segment.
 type Checkpoint struct {
@@ -32,7 +23,7 @@ type Checkpoint struct {
 	lastSequence uint64
 	// Segments lists every stored segment up to the position. Those before the ones that an open Checkpoint needs
 	// may be removed at any time.
-	Segments []SegmentFile
+	Segments []*pb.BackupSegment
 }
 
 // Seal syncs the store, starts a new segment and returns the position between the two.
@@ -41,15 +32,24 @@ func (s *Store) Seal() (*Checkpoint, error) { return s.openCheckpoint(true) }
 func (s *Store) openCheckpoint(mustSeal bool) (*Checkpoint, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	return s.openCheckpointLocked(mustSeal, nil)
+}
+
+// openCheckpointLocked requires writeMutex. barrier, unless it is nil, observes the records after the position.
+func (s *Store) openCheckpointLocked(mustSeal bool, barrier *Barrier) (*Checkpoint, error) {
 	checkpoint := &Checkpoint{store: s}
 	err := s.flushBuffer(mustSeal, func(written *segment, size int64) {
 		checkpoint.catalog, checkpoint.lastSequence = proto.CloneOf(s.catalog), written.header.Sequence
 		for _, stored := range s.segments {
-			checkpoint.Segments = append(checkpoint.Segments,
-				SegmentFile{Sequence: stored.header.Sequence, ID: hex.EncodeToString(stored.header.Id), Size: stored.size})
+			checkpoint.Segments = append(checkpoint.Segments, &pb.BackupSegment{
+				Sequence: stored.header.Sequence, Id: stored.header.Id, Size: stored.size, StartTimeMs: stored.header.Catalog.TimeMs,
+			})
 		}
 		checkpoint.Segments[len(s.segments)-1].Size = size
 		s.checkpoints[checkpoint] = struct{}{}
+		if barrier != nil {
+			s.barriers[barrier] = struct{}{}
+		}
 	})
 	if err != nil {
 		checkpoint.Close()
@@ -65,8 +65,8 @@ func (c *Checkpoint) Close() {
 	delete(c.store.checkpoints, c)
 }
 
-// ListOrigins returns the origin of each group's latest complete chain.
-func (c *Checkpoint) ListOrigins() []*pb.StoredChainOrigin { return listOrigins(c.catalog) }
+// GetCatalog returns the state at the position, which the caller must not modify.
+func (c *Checkpoint) GetCatalog() *pb.StoredArchiveCatalog { return c.catalog }
 
 // OpenSegment implements Source.
 func (c *Checkpoint) OpenSegment(sequence uint64) (io.ReadCloser, error) {
@@ -87,12 +87,11 @@ func (s *Store) OpenCopy(group string) (*Copy, error) {
 	if err != nil {
 		return nil, err
 	}
-	chain := getCompleteChain(findGroup(checkpoint.catalog, group))
-	if chain == nil {
+	groupCopy := FindCopy(checkpoint, checkpoint.catalog, checkpoint.lastSequence, group)
+	if groupCopy == nil {
 		checkpoint.Close()
 		return nil, fmt.Errorf("group=%s: %w", group, ErrNoCopy)
 	}
-	groupCopy := newCopy(checkpoint, chain.Origin, chain, checkpoint.lastSequence)
 	groupCopy.release = checkpoint.Close
 	return groupCopy, nil
 }

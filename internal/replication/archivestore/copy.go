@@ -34,9 +34,17 @@ type Copy struct {
 	release      func()
 }
 
+// FindCopy returns the latest complete chain of group, or nil. catalog is the state at the end of segment lastSequence.
+func FindCopy(source Source, catalog *pb.StoredArchiveCatalog, lastSequence uint64, group string) *Copy {
+	if chain := getCompleteChain(findGroup(catalog, group)); chain != nil {
+		return newCopy(source, chain.Origin, chain, lastSequence)
+	}
+	return nil
+}
+
 func newCopy(source Source, origin *pb.StoredChainOrigin, chain *pb.StoredChain, lastSequence uint64) *Copy {
 	return &Copy{
-		Group: origin.Group, Tail: getTail(chain), Committed: decodePosition(chain.Committed), SnapshotIndex: origin.Index,
+		Group: origin.Group, Tail: getTail(chain), Committed: DecodePosition(chain.Committed), SnapshotIndex: origin.Index,
 		LastAppendTime: time.UnixMilli(chain.AppendTimeMs),
 		source:         source, origin: origin, appendCount: chain.AppendCount, lastSequence: lastSequence, release: func() {},
 	}
@@ -124,7 +132,7 @@ func (r *chainReader) readBatch(batch *pb.StoredArchiveEntries) error {
 	r.pending = r.pending[:r.countPendingThrough(batch.FirstIndex-1)]
 	for offset, stored := range batch.Entries {
 		index := batch.FirstIndex + uint64(offset)
-		entry := &raftpb.Entry{Index: &index, Term: &stored.Term, Type: raftpb.EntryType(stored.Type).Enum(), Data: stored.Data}
+		entry := DecodeEntry(index, stored)
 		if digest := DigestEntry(entry); !bytes.Equal(digest[:], batch.EntryDigests[offset]) {
 			return disk.NewCorruptionError("entry at index=%d has digest=%x, expected %x", index, digest, batch.EntryDigests[offset])
 		}

@@ -2,6 +2,7 @@ package archivestore
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -86,6 +87,14 @@ func (q *CutQuery) buildCut(catalog *pb.StoredArchiveCatalog, sequence uint64) *
 		cut.Copies = append(cut.Copies, newCopy(q.Source, origin, group.Chain, sequence))
 	}
 	return cut
+}
+
+// ListBlockingGroups returns those of groups that keep the position of catalog from being a cut.
+func ListBlockingGroups(catalog *pb.StoredArchiveCatalog, groups []string) []string {
+	return slices.DeleteFunc(slices.Clone(groups), func(name string) bool {
+		group := findGroup(catalog, name)
+		return group.GetIsAttached() && group.Chain.GetOrigin() != nil
+	})
 }
 
 // selectOrigin returns the latest of origins from which chain can be replayed, or nil.

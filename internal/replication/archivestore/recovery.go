@@ -81,7 +81,7 @@ func (s *Store) recoverSegments(lastSequence uint64) error {
 	if first := s.segments[0].header.Sequence; findFirstSegment(s.catalog, lastSequence) < first {
 		return disk.NewCorruptionError("%s is missing", s.directory.GetPath(formatSegmentName(first-1)))
 	}
-	for _, origin := range listOrigins(s.catalog) {
+	for _, origin := range ListOrigins(s.catalog) {
 		if origin.Index > 0 {
 			err = errors.Join(err, s.checkFileSize(formatSnapshotName(origin), origin.Size))
 		}
@@ -138,7 +138,7 @@ func (s *Store) removeUnlistedFiles() error {
 	for _, listed := range s.segments {
 		isListed[formatSegmentName(listed.header.Sequence)] = true
 	}
-	for _, origin := range listOrigins(s.catalog) {
+	for _, origin := range ListOrigins(s.catalog) {
 		isListed[formatSnapshotName(origin)] = true
 	}
 	return s.directory.RemoveExcept(func(name string) bool { return isListed[name] })

@@ -82,6 +82,9 @@ func interceptWrites(fileSystem vfs.FS, intercept func() error) vfs.FS {
 
 // Each recovery is followed by another power loss, which must keep all that the recovery has shown.
 func TestPowerLossBeforeEveryWrite(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes several seconds")
+	}
 	t.Parallel()
 	fileSystem, random, confirmed := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2)), confirmedIndexes{}
 	require.NoError(t, runLifecycle(t, interceptWrites(fileSystem, func() error {

@@ -47,7 +47,7 @@ func (s *Store) GetSizeBytes() int64 {
 // findFirstSegment returns the first segment that a chain of catalog needs, and lastSequence at most.
 func findFirstSegment(catalog *pb.StoredArchiveCatalog, lastSequence uint64) uint64 {
 	first := lastSequence
-	for _, origin := range listOrigins(catalog) {
+	for _, origin := range ListOrigins(catalog) {
 		first = min(first, origin.FirstSegment)
 	}
 	for _, group := range catalog.Groups {
@@ -70,7 +70,7 @@ func (s *Store) removeUnusedFiles() error {
 	first, isUsed := durable.lastSequence, make(map[string]bool)
 	for checkpoint := range s.checkpoints {
 		first = min(first, findFirstSegment(checkpoint.catalog, checkpoint.lastSequence))
-		for _, origin := range listOrigins(checkpoint.catalog) {
+		for _, origin := range ListOrigins(checkpoint.catalog) {
 			isUsed[formatSnapshotName(origin)] = true
 		}
 	}

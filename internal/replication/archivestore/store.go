@@ -77,6 +77,7 @@ type Store struct {
 	recordCount uint64
 	uploadCount uint64
 	checkpoints map[*Checkpoint]struct{}
+	barriers    map[*Barrier]struct{}
 	// err fails every later write, because the kernel reports a failed writeback only once.
 	err error
 }
@@ -90,7 +91,7 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	store := &Store{options: options, lock: lock, checkpoints: make(map[*Checkpoint]struct{})}
+	store := &Store{options: options, lock: lock, checkpoints: map[*Checkpoint]struct{}{}, barriers: map[*Barrier]struct{}{}}
 	if err := store.recoverState(root); err != nil {
 		err = fmt.Errorf("open log archive %s: %w", options.Directory, disk.ConvertWriteError(err))
 		return nil, errors.Join(err, store.Close())
@@ -115,8 +116,8 @@ func (s *Store) StartChain(group string, base Position) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	chain := &pb.StoredChain{
-		Number: findGroup(s.catalog, group).GetChain().GetNumber() + 1, FirstSegment: s.getLastSegment().header.Sequence,
-		Base: base.encode(), Committed: base.encode(),
+		Number: s.catalog.ChainCount + 1, FirstSegment: s.getLastSegment().header.Sequence,
+		Base: base.Encode(), Committed: base.Encode(),
 	}
 	if base.Index == 0 {
 		chain.Origin = &pb.StoredChainOrigin{Group: group, ChainNumber: chain.Number, FirstSegment: chain.FirstSegment}
@@ -155,6 +156,13 @@ func (s *Store) SetAttached(group string, isAttached bool) error {
 	return s.addRecord(&pb.StoredArchiveRecord{Group: group, Kind: &pb.StoredArchiveRecord_IsAttached{IsAttached: isAttached}})
 }
 
+// RemoveGroup forgets a group that another archive has taken over, whose chain would otherwise keep every later segment.
+func (s *Store) RemoveGroup(group string) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.addRecord(&pb.StoredArchiveRecord{Group: group, Kind: &pb.StoredArchiveRecord_IsRemoved{IsRemoved: true}})
+}
+
 // addRecord requires mutex.
 func (s *Store) addRecord(record *pb.StoredArchiveRecord) error {
 	if s.err != nil {
@@ -166,6 +174,7 @@ func (s *Store) addRecord(record *pb.StoredArchiveRecord) error {
 	}
 	s.buffer = disk.AppendFrame(s.buffer, pb.Encode(record))
 	s.recordCount++
+	s.observeRecord(record)
 	return applyRecord(s.catalog, record)
 }
 
@@ -207,7 +216,7 @@ func (s *Store) describeGroup(name string) GroupState {
 	state := GroupState{
 		Name: name, HasChain: chain != nil, IsComplete: chain.GetOrigin() != nil, IsAttached: group.GetIsAttached(),
 		NeedsSnapshot: chain != nil && s.needsSnapshot(chain),
-		Base:          decodePosition(chain.GetBase()), Committed: decodePosition(chain.GetCommitted()), Tail: getTail(chain),
+		Base:          DecodePosition(chain.GetBase()), Committed: DecodePosition(chain.GetCommitted()), Tail: getTail(chain),
 		SnapshotIndex: chain.GetOrigin().GetIndex(),
 	}
 	if chain.GetAppendTimeMs() != 0 {

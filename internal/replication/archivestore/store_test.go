@@ -266,7 +266,7 @@ func TestCutRequiresEveryGroupToBeAttached(t *testing.T) {
 		require.NoError(t, err)
 		defer checkpoint.Close()
 		cut, err := archivestore.FindLastCut(archivestore.CutQuery{
-			Source: checkpoint, Origins: checkpoint.ListOrigins(), Groups: groups, Limit: limit,
+			Source: checkpoint, Origins: archivestore.ListOrigins(checkpoint.GetCatalog()), Groups: groups, Limit: limit,
 			FirstSequence: checkpoint.Segments[0].Sequence, LastSequence: checkpoint.Segments[len(checkpoint.Segments)-1].Sequence,
 		})
 		require.NoError(t, err)
@@ -302,4 +302,38 @@ func TestCutRequiresEveryGroupToBeAttached(t *testing.T) {
 	// The only snapshot of a is now later than the last position at which b was attached.
 	require.NoError(t, saveSnapshot(t, store, "a", 205))
 	requireCut(time.Time{}, nil, "a", "b")
+}
+
+func TestBarrierDelaysSyncAndDetectsDetachment(t *testing.T) {
+	t.Parallel()
+	store := openStore(t, vfs.NewMem(), "a", "b")
+	for _, isDetaching := range []bool{false, true} {
+		checkpoint, barrier, err := store.BeginBarrier()
+		require.NoError(t, err)
+		checkpoint.Close()
+		require.NoError(t, archivetest.AppendEntries(store, "a", 1))
+		synced := make(chan error, 1)
+		go func() { synced <- store.Sync() }()
+		select {
+		case <-synced:
+			t.Fatal("Sync has returned during the barrier")
+		case <-time.After(50 * time.Millisecond):
+		}
+		barrier.Release()
+		require.NoError(t, errors.Join(<-synced, store.SetAttached("b", !isDetaching), archivetest.AppendEntries(store, "a", 1)))
+		if isIntact := barrier.Finish(t.Context()); isIntact == isDetaching {
+			t.Errorf("is_intact=%t with is_detaching=%t", isIntact, isDetaching)
+		}
+	}
+}
+
+func TestRemovedGroupKeepsNoSegment(t *testing.T) {
+	t.Parallel()
+	fileSystem := vfs.NewMem()
+	store := openStore(t, fileSystem, "moved", "kept")
+	appendBatches(t, store, "kept", 100)
+	require.NoError(t, errors.Join(store.RemoveGroup("moved"), saveSnapshot(t, store, "kept", 500), store.Close()))
+	if segments, groups := listFiles(t, fileSystem, ".log"), openStore(t, fileSystem).ListGroups(); len(segments) != 1 || len(groups) != 1 {
+		t.Errorf("segments=%v and groups=%+v, expected one of each", segments, groups)
+	}
 }

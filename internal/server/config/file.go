@@ -31,8 +31,17 @@ type clusterFile struct {
 // LoadCluster reads and validates a cluster file. A key that the file omits has
 // its value from the standard profile, or from its absent tag.
 func LoadCluster(path string) (*Cluster, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return ParseCluster(path, content)
+}
+
+// ParseCluster is LoadCluster for the content of a file. Errors name path.
+func ParseCluster(path string, content []byte) (*Cluster, error) {
 	var file clusterFile
-	if err := decodeFile(path, &file); err != nil {
+	if err := decodeContent(path, content, &file); err != nil {
 		return nil, err
 	}
 	settings, err := parseWrittenValues(flattenTable("", file.Settings))
@@ -124,6 +133,10 @@ func decodeFile(path string, target any) error {
 	if err != nil {
 		return err
 	}
+	return decodeContent(path, content, target)
+}
+
+func decodeContent(path string, content []byte, target any) error {
 	// The version is checked first, because a later format has unknown keys.
 	var header struct {
 		Version int `toml:"version"`

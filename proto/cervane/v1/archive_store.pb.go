@@ -109,7 +109,9 @@ type StoredArchiveCatalog struct {
 	// The latest arrival time.
 	TimeMs int64 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// Sorted by name.
-	Groups        []*StoredArchiveGroup `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	Groups []*StoredArchiveGroup `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The number of the latest chain.
+	ChainCount    uint64 `protobuf:"varint,3,opt,name=chain_count,json=chainCount,proto3" json:"chain_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +158,13 @@ func (x *StoredArchiveCatalog) GetGroups() []*StoredArchiveGroup {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *StoredArchiveCatalog) GetChainCount() uint64 {
+	if x != nil {
+		return x.ChainCount
+	}
+	return 0
 }
 
 // StoredArchiveGroup is the state of one group.
@@ -231,7 +240,7 @@ func (x *StoredArchiveGroup) GetPreviousChain() *StoredChain {
 // StoredChain describes consecutive entries of one history.
 type StoredChain struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Counts the chains of a group.
+	// Unique within the archive.
 	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	// The position before the first entry.
 	Base *StoredChainLink `protobuf:"bytes,2,opt,name=base,proto3" json:"base,omitempty"`
@@ -606,6 +615,7 @@ type StoredArchiveRecord struct {
 	//	*StoredArchiveRecord_Entries
 	//	*StoredArchiveRecord_IsAttached
 	//	*StoredArchiveRecord_Origin
+	//	*StoredArchiveRecord_IsRemoved
 	Kind          isStoredArchiveRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -698,6 +708,15 @@ func (x *StoredArchiveRecord) GetOrigin() *StoredChainOrigin {
 	return nil
 }
 
+func (x *StoredArchiveRecord) GetIsRemoved() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*StoredArchiveRecord_IsRemoved); ok {
+			return x.IsRemoved
+		}
+	}
+	return false
+}
+
 type isStoredArchiveRecord_Kind interface {
 	isStoredArchiveRecord_Kind()
 }
@@ -718,6 +737,10 @@ type StoredArchiveRecord_Origin struct {
 	Origin *StoredChainOrigin `protobuf:"bytes,6,opt,name=origin,proto3,oneof"`
 }
 
+type StoredArchiveRecord_IsRemoved struct {
+	IsRemoved bool `protobuf:"varint,7,opt,name=is_removed,json=isRemoved,proto3,oneof"`
+}
+
 func (*StoredArchiveRecord_Chain) isStoredArchiveRecord_Kind() {}
 
 func (*StoredArchiveRecord_Entries) isStoredArchiveRecord_Kind() {}
@@ -725,6 +748,8 @@ func (*StoredArchiveRecord_Entries) isStoredArchiveRecord_Kind() {}
 func (*StoredArchiveRecord_IsAttached) isStoredArchiveRecord_Kind() {}
 
 func (*StoredArchiveRecord_Origin) isStoredArchiveRecord_Kind() {}
+
+func (*StoredArchiveRecord_IsRemoved) isStoredArchiveRecord_Kind() {}
 
 var File_cervane_v1_archive_store_proto protoreflect.FileDescriptor
 
@@ -738,10 +763,12 @@ const file_cervane_v1_archive_store_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12#\n" +
 	"\rprevious_size\x18\x04 \x01(\x03R\fpreviousSize\x12:\n" +
-	"\acatalog\x18\x05 \x01(\v2 .cervane.v1.StoredArchiveCatalogR\acatalog\"g\n" +
+	"\acatalog\x18\x05 \x01(\v2 .cervane.v1.StoredArchiveCatalogR\acatalog\"\x88\x01\n" +
 	"\x14StoredArchiveCatalog\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x126\n" +
-	"\x06groups\x18\x02 \x03(\v2\x1e.cervane.v1.StoredArchiveGroupR\x06groups\"\xb8\x01\n" +
+	"\x06groups\x18\x02 \x03(\v2\x1e.cervane.v1.StoredArchiveGroupR\x06groups\x12\x1f\n" +
+	"\vchain_count\x18\x03 \x01(\x04R\n" +
+	"chainCount\"\xb8\x01\n" +
 	"\x12StoredArchiveGroup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vis_attached\x18\x02 \x01(\bR\n" +
@@ -781,7 +808,7 @@ const file_cervane_v1_archive_store_proto_rawDesc = "" +
 	"\aentries\x18\x02 \x03(\v2\x1a.cervane.v1.StoredLogEntryR\aentries\x12#\n" +
 	"\rentry_digests\x18\x03 \x03(\fR\fentryDigests\x12'\n" +
 	"\x0fcommitted_index\x18\x04 \x01(\x04R\x0ecommittedIndex\x12*\n" +
-	"\x11committed_term_id\x18\x05 \x01(\x04R\x0fcommittedTermId\"\x97\x02\n" +
+	"\x11committed_term_id\x18\x05 \x01(\x04R\x0fcommittedTermId\"\xb8\x02\n" +
 	"\x13StoredArchiveRecord\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12/\n" +
@@ -789,7 +816,9 @@ const file_cervane_v1_archive_store_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x01(\v2 .cervane.v1.StoredArchiveEntriesH\x00R\aentries\x12!\n" +
 	"\vis_attached\x18\x05 \x01(\bH\x00R\n" +
 	"isAttached\x127\n" +
-	"\x06origin\x18\x06 \x01(\v2\x1d.cervane.v1.StoredChainOriginH\x00R\x06originB\x06\n" +
+	"\x06origin\x18\x06 \x01(\v2\x1d.cervane.v1.StoredChainOriginH\x00R\x06origin\x12\x1f\n" +
+	"\n" +
+	"is_removed\x18\a \x01(\bH\x00R\tisRemovedB\x06\n" +
 	"\x04kindB\xa3\x01\n" +
 	"\x0ecom.cervane.v1B\x11ArchiveStoreProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
@@ -850,6 +879,7 @@ func file_cervane_v1_archive_store_proto_init() {
 		(*StoredArchiveRecord_Entries)(nil),
 		(*StoredArchiveRecord_IsAttached)(nil),
 		(*StoredArchiveRecord_Origin)(nil),
+		(*StoredArchiveRecord_IsRemoved)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1,0 +1,261 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cervane/cervane/internal/replication/archivestore"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// maxManifestPeriod bounds the size of a manifest, which each copy writes again, and the excess over the retention.
+	maxManifestPeriod = time.Hour
+	// maxPinDuration is how long the archives keep their segments for a location that fails. A longer failure
+	// leaves a period to which the cluster cannot be restored, instead of a full disk.
+	maxPinDuration = time.Hour
+)
+
+// ErrNoCut reports a copy that is stored, but does not end with a consistent cut.
+var ErrNoCut = errors.New("the copy ends without a consistent cut")
+
+// CopierConfig connects a Copier to a cluster and to its backup.
+type CopierConfig struct {
+	Repository *Repository
+	// GetSettings returns those of the cluster file.
+	GetSettings   func() config.Settings
+	GetConnection func(archive config.NodeID) grpc.ClientConnInterface
+	// Retention is the period within which the cluster can be restored.
+	Retention time.Duration
+}
+
+// Copier extends a backup. It is not safe for concurrent use.
+type Copier struct {
+	config CopierConfig
+	// storedChunks holds the name of each chunk in the repository. It is nil until the repository has been read.
+	storedChunks map[string]bool
+	// latest is the last manifest. Its files are complete, unless its BackupManifest is nil.
+	latest Manifest
+	// isLatestOpen is true if this Copier has written latest, and so may replace it.
+	isLatestOpen bool
+	// isPruningDue is set by each new manifest.
+	isPruningDue bool
+	cutTimeMS    int64
+	// pinned keeps the segments that follow the last copy.
+	pinned   []*remoteCheckpoint
+	pinnedAt time.Time
+}
+
+// NewCopier performs no I/O.
+func NewCopier(config CopierConfig) *Copier { return &Copier{config: config} }
+
+// Close lets the archives remove the segments that have not been copied.
+func (c *Copier) Close() {
+	closeCheckpoints(c.pinned)
+	c.pinned = nil
+}
+
+func closeCheckpoints(checkpoints []*remoteCheckpoint) {
+	for _, checkpoint := range checkpoints {
+		if checkpoint != nil {
+			checkpoint.cancel()
+		}
+	}
+}
+
+// GetCutTimeMS returns the time of the backup's last consistent cut, or 0.
+func (c *Copier) GetCutTimeMS() int64 { return c.cutTimeMS }
+
+// CopyArchives seals every archive and stores what the backup lacks. Without an error, the backup then has a
+// consistent cut with every write that was confirmed before the call. ctx must stay live until the next call.
+func (c *Copier) CopyArchives(ctx context.Context) error {
+	if time.Since(c.pinnedAt) > maxPinDuration {
+		c.Close()
+	}
+	isNew, err := c.config.Repository.ClaimLocation(ctx)
+	if err == nil && (isNew || c.storedChunks == nil) {
+		err = c.readRepository(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	sealed, err := c.sealArchives(ctx)
+	if err != nil {
+		return err
+	}
+	if err := c.storeManifest(ctx, sealed); err != nil {
+		closeCheckpoints(sealed.checkpoints)
+		return err
+	}
+	c.Close()
+	c.pinned, c.pinnedAt = sealed.checkpoints, time.Now()
+	// Only a backup with a present cut loses older ones. That also excludes an archive that has been replaced.
+	if sealed.cutErr != nil || !c.isPruningDue {
+		return sealed.cutErr
+	}
+	return c.pruneRepository(ctx)
+}
+
+// sealedArchives holds an open checkpoint of each archive.
+type sealedArchives struct {
+	checkpoints []*remoteCheckpoint
+	// groups lists the groups of each archive.
+	groups [][]string
+	timeMS int64
+	// cutErr is nil if the checkpoints form a consistent cut.
+	cutErr error
+}
+
+// listGroupsByArchive returns the names of each archive's groups.
+func listGroupsByArchive(settings config.Settings) [][]string {
+	groups := make([][]string, settings.ArchiveCount)
+	for _, id := range settings.ListGroups() {
+		if archive, hasArchive := settings.GetArchiveID(id); hasArchive {
+			groups[archive.Member-1] = append(groups[archive.Member-1], id.GetGroupName())
+		}
+	}
+	return groups
+}
+
+func parseCluster(deployment *pb.BackupDeployment) (*config.Cluster, error) {
+	return config.ParseCluster("the backup's "+config.ClusterFileName, deployment.GetClusterFile())
+}
+
+func (c *Copier) sealArchives(ctx context.Context) (_ *sealedArchives, err error) {
+	expectedGroups := listGroupsByArchive(c.config.GetSettings())
+	sealed := &sealedArchives{checkpoints: make([]*remoteCheckpoint, len(expectedGroups))}
+	defer func() {
+		if err != nil {
+			closeCheckpoints(sealed.checkpoints)
+		}
+	}()
+	needsBarrier := len(expectedGroups) > 1
+	err = runForEachArchive(len(expectedGroups), func(index int, id config.NodeID) (err error) {
+		sealed.checkpoints[index], err = openCheckpoint(ctx, c.config.GetConnection(id), needsBarrier)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := parseCluster(sealed.checkpoints[0].Deployment)
+	if err != nil {
+		return nil, err
+	}
+	if sealed.groups = listGroupsByArchive(cluster.Settings); len(sealed.groups) != len(expectedGroups) {
+		return nil, fmt.Errorf("the cluster file of %s has archive_count=%d, expected %d",
+			config.BackupArchiveID, len(sealed.groups), len(expectedGroups))
+	}
+	if needsBarrier {
+		sealed.cutErr = sealed.endBarriers()
+	}
+	var blockingGroups []string
+	for index, checkpoint := range sealed.checkpoints {
+		sealed.timeMS = max(sealed.timeMS, checkpoint.Catalog.GetTimeMs())
+		blockingGroups = append(blockingGroups, archivestore.ListBlockingGroups(checkpoint.Catalog, sealed.groups[index])...)
+	}
+	if len(blockingGroups) > 0 {
+		sealed.cutErr = fmt.Errorf("%w: not attached to the log archive: %s", ErrNoCut, strings.Join(blockingGroups, ", "))
+	}
+	return sealed, nil
+}
+
+func runForEachArchive(archiveCount int, run func(index int, id config.NodeID) error) error {
+	if archiveCount == 0 {
+		return errors.New(`the cluster has no log archive; add one with "cervane cluster add archive"`)
+	}
+	var group errgroup.Group
+	for index := range archiveCount {
+		group.Go(func() error {
+			id := config.NodeID{Role: config.RoleArchive, Member: uint32(index + 1)}
+			if err := run(index, id); err != nil {
+				return fmt.Errorf("%s: %w", id, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// endBarriers follows the seal of every archive, so all intact barriers overlap.
+func (s *sealedArchives) endBarriers() error {
+	err := runForEachArchive(len(s.checkpoints), func(index int, _ config.NodeID) error {
+		isIntact, err := s.checkpoints[index].endBarrier()
+		if err == nil && !isIntact && len(s.groups[index]) > 0 {
+			return fmt.Errorf("a group has detached, or the archives took more than %s to seal", maxBarrierDuration)
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrNoCut, err)
+	}
+	return nil
+}
+
+// storeManifest uploads the new files, and then the manifest that lists them.
+func (c *Copier) storeManifest(ctx context.Context, sealed *sealedArchives) (err error) {
+	next := &pb.BackupManifest{Deployment: sealed.checkpoints[0].Deployment, FirstTimeMs: sealed.timeMS, LastTimeMs: sealed.timeMS}
+	isExtension := c.canExtendLatest(sealed)
+	if isExtension {
+		next.FirstTimeMs, next.CutTimeMs, next.Barriers = c.latest.FirstTimeMs, c.latest.CutTimeMs, slices.Clone(c.latest.Barriers)
+	}
+	if next.Archives, err = c.copyAllFiles(ctx, sealed.checkpoints, isExtension); err != nil {
+		return err
+	}
+	if err := c.recordCut(next, sealed); err != nil {
+		return err
+	}
+	name := formatManifestName(c.latest.name)
+	if err := c.config.Repository.putEncrypted(ctx, name, pb.Encode(next)); err != nil {
+		return err
+	}
+	replaced := c.latest
+	c.latest, c.isLatestOpen, c.cutTimeMS = Manifest{BackupManifest: next, name: name}, true, max(c.cutTimeMS, next.CutTimeMs)
+	if !isExtension {
+		c.isPruningDue = true
+		return nil
+	}
+	return c.config.Repository.objects.DeleteObject(ctx, replaced.name)
+}
+
+func (c *Copier) canExtendLatest(sealed *sealedArchives) bool {
+	if !c.isLatestOpen || !proto.Equal(c.latest.Deployment, sealed.checkpoints[0].Deployment) ||
+		sealed.timeMS-c.latest.FirstTimeMs >= min(maxManifestPeriod, c.config.Retention).Milliseconds() {
+		return false
+	}
+	return slices.EqualFunc(c.latest.Archives, sealed.checkpoints, isContinuedBy)
+}
+
+// recordCut adds the last cut among the new segments to next.
+func (c *Copier) recordCut(next *pb.BackupManifest, sealed *sealedArchives) error {
+	if sealed.cutErr == nil {
+		next.CutTimeMs = sealed.timeMS
+	}
+	switch archive := next.Archives[0]; {
+	case len(next.Archives) > 1 && sealed.cutErr == nil:
+		barrier := &pb.BackupBarrier{TimeMs: sealed.timeMS}
+		for _, archive := range next.Archives {
+			barrier.Sequences = append(barrier.Sequences, getLastSegment(archive.Segments).Sequence)
+		}
+		next.Barriers = append(next.Barriers, barrier)
+	case len(next.Archives) == 1 && sealed.cutErr != nil:
+		query := newCutQuery(sealed.checkpoints[0], archive, sealed.groups[0])
+		if c.latest.BackupManifest != nil && isContinuedBy(c.latest.Archives[0], sealed.checkpoints[0]) {
+			query.FirstSequence = max(query.FirstSequence, getLastSegment(c.latest.Archives[0].Segments).Sequence+1)
+		}
+		cut, err := archivestore.FindLastCut(query)
+		if cut != nil {
+			next.CutTimeMs = cut.Time.UnixMilli()
+		}
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,215 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/cervane/cervane/internal/base/atomicfile"
+	"github.com/cervane/cervane/internal/base/chunks"
+	"github.com/cervane/cervane/internal/replication/archivestore"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// Reader finds states in a backup. The results read from it while its context is live.
+type Reader struct {
+	// Manifests is sorted by age, oldest first.
+	Manifests []Manifest
+
+	ctx        context.Context
+	repository *Repository
+	// cacheDirectory holds the chunks of segments, which every group reads, in plain text.
+	cacheDirectory string
+	downloads      singleflight.Group
+}
+
+// NewReader checks the key and reads the manifests. The caller removes cacheDirectory, which must be private.
+func (r *Repository) NewReader(ctx context.Context, cacheDirectory string) (*Reader, error) {
+	if err := r.CheckDescriptor(ctx); err != nil {
+		return nil, err
+	}
+	manifests, err := r.ReadManifests(ctx)
+	return &Reader{Manifests: manifests, ctx: ctx, repository: r, cacheDirectory: cacheDirectory}, err
+}
+
+// State is a consistent state of a whole cluster.
+type State struct {
+	Time time.Time
+	// Cluster is the cluster file at about that time. It may hold a change that the groups have not stored.
+	Cluster *config.Cluster
+	// DataDirectory, which holds the directories of a host's nodes, and BindHost are empty if they are unknown.
+	DataDirectory, BindHost string
+	// Groups has a copy of each group of Cluster.
+	Groups []GroupCopy
+}
+
+// FindState returns the last consistent cut up to limit, or the last of all if limit is zero.
+func (r *Reader) FindState(limit time.Time) (best *State, err error) {
+	manifests := slices.Clone(r.Manifests)
+	slices.SortStableFunc(manifests, func(a, b Manifest) int { return cmp.Compare(a.CutTimeMs, b.CutTimeMs) })
+	for _, manifest := range slices.Backward(manifests) {
+		if manifest.CutTimeMs == 0 || best != nil && manifest.CutTimeMs <= best.Time.UnixMilli() {
+			break
+		}
+		state, err := r.searchManifest(manifest.BackupManifest, limit)
+		if err != nil {
+			return nil, err
+		}
+		if state != nil && (best == nil || state.Time.After(best.Time)) {
+			best = state
+		}
+	}
+	switch {
+	case best != nil:
+		return best, nil
+	case limit.IsZero():
+		return nil, errors.New("the backup has no consistent cut yet")
+	default:
+		return nil, fmt.Errorf("the backup has no consistent cut up to time=%s", limit.UTC().Format(time.RFC3339Nano))
+	}
+}
+
+func newCutQuery(source archivestore.Source, archive *pb.BackupArchive, groups []string) archivestore.CutQuery {
+	return archivestore.CutQuery{
+		Source: source, Origins: listOrigins(archive), Groups: groups,
+		FirstSequence: archive.Segments[0].Sequence, LastSequence: getLastSegment(archive.Segments).Sequence,
+	}
+}
+
+// searchManifest returns nil if manifest has no cut up to limit.
+func (r *Reader) searchManifest(manifest *pb.BackupManifest, limit time.Time) (*State, error) {
+	cluster, err := parseCluster(manifest.Deployment)
+	if err != nil {
+		return nil, err
+	}
+	limitMS := manifest.CutTimeMs
+	if !limit.IsZero() {
+		limitMS = min(limitMS, limit.UnixMilli())
+	}
+	var barrier *pb.BackupBarrier
+	for _, candidate := range manifest.Barriers {
+		if candidate.TimeMs <= limitMS {
+			barrier = candidate
+		}
+	}
+	if len(manifest.Archives) > 1 && barrier == nil {
+		return nil, nil
+	}
+	state := &State{Cluster: cluster, DataDirectory: manifest.Deployment.DataDirectory, BindHost: manifest.Deployment.BindHost}
+	for index, groups := range listGroupsByArchive(cluster.Settings) {
+		archive := manifest.Archives[index]
+		query := newCutQuery(&archiveSource{Reader: r, archive: archive}, archive, groups)
+		query.Limit = time.UnixMilli(limitMS)
+		if barrier != nil {
+			query.FirstSequence, query.LastSequence = barrier.Sequences[index], barrier.Sequences[index]
+		}
+		for query.LastSequence >= query.FirstSequence && findSegment(archive.Segments, query.LastSequence).StartTimeMs > limitMS {
+			query.LastSequence--
+		}
+		cut, err := archivestore.FindLastCut(query)
+		if cut == nil {
+			return nil, err
+		}
+		if cut.Time.After(state.Time) {
+			state.Time = cut.Time
+		}
+		for _, stored := range cut.Copies {
+			state.Groups = append(state.Groups, newGroupCopy(stored))
+		}
+	}
+	return state, nil
+}
+
+// FindLatestCopy returns the latest copy of group in Raft's order, which need not belong to a cut.
+func (r *Reader) FindLatestCopy(group string) (latest GroupCopy, isFound bool) {
+	for _, manifest := range r.Manifests {
+		for _, archive := range manifest.Archives {
+			source := &archiveSource{Reader: r, archive: archive}
+			stored := archivestore.FindCopy(source, archive.Catalog, getLastSegment(archive.Segments).Sequence, group)
+			if stored != nil && (!isFound || !latest.Last.IsAfter(stored.Tail.Position)) {
+				latest, isFound = newGroupCopy(stored), true
+			}
+		}
+	}
+	return latest, isFound
+}
+
+// VerifyChunks downloads and authenticates every chunk that a manifest lists.
+func (r *Reader) VerifyChunks() (chunkCount int, err error) {
+	isListed := map[string]bool{}
+	downloads, ctx := errgroup.WithContext(r.ctx)
+	downloads.SetLimit(transferCount)
+	for _, manifest := range r.Manifests {
+		for _, id := range listChunks(manifest.BackupManifest) {
+			if !isListed[string(id)] {
+				isListed[string(id)] = true
+				downloads.Go(func() error {
+					_, err := r.repository.getChunk(ctx, id)
+					return err
+				})
+			}
+		}
+	}
+	return len(isListed), downloads.Wait()
+}
+
+func (r *Reader) getCachedChunk(id []byte) ([]byte, error) {
+	path := filepath.Join(r.cacheDirectory, formatChunkName(id))
+	content, err, _ := r.downloads.Do(path, func() (any, error) {
+		content, err := os.ReadFile(path)
+		if !errors.Is(err, fs.ErrNotExist) {
+			return content, err
+		}
+		if content, err = r.repository.getChunk(r.ctx, id); err != nil {
+			return content, err
+		}
+		return content, atomicfile.Write(path, content)
+	})
+	return content.([]byte), err
+}
+
+// archiveSource implements archivestore.Source for one archive of a manifest.
+type archiveSource struct {
+	*Reader
+	archive *pb.BackupArchive
+}
+
+func (s *archiveSource) OpenSegment(sequence uint64) (io.ReadCloser, error) {
+	segment := findSegment(s.archive.Segments, sequence)
+	if segment == nil {
+		return nil, fmt.Errorf("the backup's manifest lacks segment %d", sequence)
+	}
+	return joinChunks(segment.Chunks, s.getCachedChunk), nil
+}
+
+func (s *archiveSource) OpenSnapshot(origin *pb.StoredChainOrigin) (io.ReadCloser, error) {
+	index := slices.IndexFunc(listOrigins(s.archive), matchOrigin(origin))
+	if index < 0 {
+		return nil, fmt.Errorf("the backup's manifest lacks the snapshot of group=%s at index=%d", origin.Group, origin.Index)
+	}
+	return joinChunks(s.archive.Origins[index].Chunks, func(id []byte) ([]byte, error) { return s.repository.getChunk(s.ctx, id) }), nil
+}
+
+func joinChunks(ids [][]byte, getChunk func(id []byte) ([]byte, error)) io.ReadCloser {
+	return io.NopCloser(&chunks.Reader{Receive: func() ([]byte, error) {
+		if len(ids) == 0 {
+			return nil, io.EOF
+		}
+		content, err := getChunk(ids[0])
+		if err == nil {
+			ids = ids[1:]
+		}
+		return content, err
+	}})
+}

@@ -1,0 +1,96 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// readRepository continues the backup that is in the location.
+func (c *Copier) readRepository(ctx context.Context) error {
+	manifests, err := c.config.Repository.ReadManifests(ctx)
+	if err != nil {
+		return err
+	}
+	c.latest, c.isLatestOpen, c.cutTimeMS = Manifest{}, false, 0
+	for _, manifest := range manifests {
+		c.latest, c.cutTimeMS = manifest, max(c.cutTimeMS, manifest.CutTimeMs)
+	}
+	return c.listStoredChunks(ctx)
+}
+
+// listStoredChunks makes the next copy start anew if the latest manifest lacks a chunk.
+func (c *Copier) listStoredChunks(ctx context.Context) error {
+	names, err := c.config.Repository.objects.ListObjects(ctx, chunkDirectory)
+	if err != nil {
+		return err
+	}
+	c.storedChunks = make(map[string]bool, len(names))
+	for _, name := range names {
+		c.storedChunks[name] = true
+	}
+	isMissing := func(id []byte) bool { return !c.storedChunks[formatChunkName(id)] }
+	if c.latest.BackupManifest != nil && slices.ContainsFunc(listChunks(c.latest.BackupManifest), isMissing) {
+		c.latest.BackupManifest, c.isLatestOpen = nil, false
+	}
+	return nil
+}
+
+// pruneRepository deletes the manifests that have ended before the retention period, and then every unlisted chunk.
+// It keeps the manifest of the last cut before that period, which is the state at its start.
+func (c *Copier) pruneRepository(ctx context.Context) error {
+	horizonMS, latestName := c.latest.LastTimeMs-c.config.Retention.Milliseconds(), c.latest.name
+	manifests, err := c.config.Repository.ReadManifests(ctx)
+	if err != nil {
+		return err
+	}
+	if err := c.listStoredChunks(ctx); err != nil {
+		return err
+	}
+	if c.latest.BackupManifest == nil {
+		return fmt.Errorf("a chunk of %s has been deleted from the location", latestName)
+	}
+	var keptCutMS int64
+	for _, manifest := range manifests {
+		if manifest.CutTimeMs <= horizonMS {
+			keptCutMS = max(keptCutMS, manifest.CutTimeMs)
+		}
+	}
+	var expiredNames []string
+	isListed := map[string]bool{}
+	for _, manifest := range manifests {
+		if manifest.LastTimeMs < keptCutMS && manifest.name != latestName {
+			expiredNames = append(expiredNames, manifest.name)
+			continue
+		}
+		for _, id := range listChunks(manifest.BackupManifest) {
+			isListed[formatChunkName(id)] = true
+		}
+	}
+	if err := c.deleteObjects(ctx, expiredNames); err != nil {
+		return err
+	}
+	var unlistedNames []string
+	for name := range c.storedChunks {
+		if !isListed[name] {
+			unlistedNames = append(unlistedNames, name)
+			delete(c.storedChunks, name)
+		}
+	}
+	if err := c.deleteObjects(ctx, unlistedNames); err != nil {
+		return err
+	}
+	c.isPruningDue = false
+	return nil
+}
+
+func (c *Copier) deleteObjects(ctx context.Context, names []string) error {
+	deletions, ctx := errgroup.WithContext(ctx)
+	deletions.SetLimit(transferCount)
+	for _, name := range names {
+		deletions.Go(func() error { return c.config.Repository.objects.DeleteObject(ctx, name) })
+	}
+	return deletions.Wait()
+}

@@ -1,0 +1,68 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/objectstore"
+)
+
+// BackupFileName is the name of the backup file in the credentials directory of the operator and of BackupArchiveID.
+const BackupFileName = "backup.toml"
+
+// minBackupInterval bounds the rate at which the log archives start segments.
+const minBackupInterval = time.Second
+
+// BackupArchiveID is the log archive that runs the continuous backup of all archives.
+var BackupArchiveID = NodeID{Role: RoleArchive, Member: 1}
+
+// Backup describes the continuous backup.
+type Backup struct {
+	Location objectstore.Location
+	// Interval is the time between two copies. Retention is the period within which the cluster can be restored.
+	Interval, Retention time.Duration
+}
+
+type backupFile struct {
+	Version   int                  `toml:"version"`
+	Interval  string               `toml:"interval"`
+	Retention string               `toml:"retention"`
+	Location  objectstore.Location `toml:"location"`
+}
+
+// Validate checks every field, and performs no I/O.
+func (b Backup) Validate() error {
+	switch {
+	case b.Interval < minBackupInterval:
+		return fmt.Errorf("interval=%s: expected at least %s", b.Interval, minBackupInterval)
+	case b.Retention < b.Interval:
+		return fmt.Errorf("retention=%s: expected at least interval=%s", b.Retention, b.Interval)
+	}
+	_, err := objectstore.Open(b.Location)
+	return err
+}
+
+// LoadBackup reads the backup file in credentialsDirectory. It returns fs.ErrNotExist if there is none.
+func LoadBackup(credentialsDirectory string) (Backup, error) {
+	var file backupFile
+	path := filepath.Join(credentialsDirectory, BackupFileName)
+	if err := decodeFile(path, &file); err != nil {
+		return Backup{}, err
+	}
+	interval, intervalErr := time.ParseDuration(file.Interval)
+	retention, retentionErr := time.ParseDuration(file.Retention)
+	backup := Backup{Location: file.Location, Interval: interval, Retention: retention}
+	if err := errors.Join(intervalErr, retentionErr, backup.Validate()); err != nil {
+		return Backup{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return backup, nil
+}
+
+// Save replaces the backup file in credentialsDirectory.
+func (b Backup) Save(credentialsDirectory string) error {
+	return encodeFile(filepath.Join(credentialsDirectory, BackupFileName), backupFile{
+		Version: formatVersion, Interval: b.Interval.String(), Retention: b.Retention.String(), Location: b.Location,
+	})
+}
