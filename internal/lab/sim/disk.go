@@ -36,7 +36,7 @@ func cloneDisk(disk *vfs.MemFS, keptPercent int) *vfs.MemFS {
 // unless another member of its group may have lost data.
 func (m *member) damageDisk() {
 	w, g := m.world, m.group
-	if g.damaged != nil && g.damaged != m || g.corrupted != nil && g.corrupted != m || len(g.members) == 1 {
+	if g.damaged != nil && g.damaged != m || g.corrupted != nil && g.corrupted != m || len(g.members) == 1 || g.isRebuilding() {
 		return
 	}
 	g.damaged = m

@@ -48,6 +48,8 @@ type member struct {
 	votingRecord, formerRecord core.VotingRecord
 	// hasServedWithRecord is true if an incarnation has caught up with votingRecord.
 	hasServedWithRecord bool
+	// isDestroyed is true from the loss of a majority's disks until the member has caught up.
+	isDestroyed bool
 
 	// incarnationState is nil while the member is down.
 	*incarnationState
@@ -106,10 +108,15 @@ func (m *member) startIncarnation() {
 	config := m.group.config
 	config.MemberID, config.Entropy, config.Logger = m.id, w.entropy, w.logger.With("process", m.name)
 	config.MaxVersion, config.VotingRecord = machine.NewestVersion, new(m.votingRecord)
+	config.HasArchive = w.archive != nil
 	m.core, err = core.New(config, m.store, m.applier.GetPosition(), m.readClocks())
-	if !m.checkStorage(err) {
-		m.wakeCore()
+	if m.checkStorage(err) {
+		return
 	}
+	if config.HasArchive {
+		m.runEvery(copyPollInterval, m.pollArchiveCopy)
+	}
+	m.wakeCore()
 }
 
 func (m *member) onApplied(entry *machine.Entry) {
@@ -187,6 +194,7 @@ func (m *member) driveCore(input func(now core.Instant)) {
 	for _, transfer := range output.Transfers {
 		m.runAfter(0, func() { m.sendSnapshot(transfer) })
 	}
+	m.dispatchArchiveOutput(output)
 	m.writes, m.tasks = append(m.writes, output.Writes...), append(m.tasks, output.Tasks...)
 	if len(m.writes) > 0 && !m.isWriting {
 		m.startWrites()

@@ -145,7 +145,7 @@ func (r *reference) observeAcknowledgement(m *member, arrivedAt time.Duration) {
 func (r *reference) checkMember(m *member) {
 	w := r.group.world
 	if !m.isCaughtUp && !m.core.IsFenced() {
-		m.isCaughtUp, m.hasServed, m.hasServedWithRecord = true, true, true
+		m.isCaughtUp, m.hasServed, m.hasServedWithRecord, m.isDestroyed = true, true, true, false
 		if index := m.applier.GetPosition().Index; index < m.startIndex {
 			w.failRun("S8", "%s serves at index=%d, although index=%d was applied before it started",
 				m.name, index, m.startIndex)

@@ -54,6 +54,14 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 	return runScript(seed, trace, (*world).runRandomFaults)
 }
 
+// RunWithArchive is Run for a cluster with a log archive, which fails too, and from which destroyed groups are rebuilt.
+func RunWithArchive(seed uint64, trace io.Writer) (Result, error) {
+	return runScript(seed, trace, func(w *world) {
+		w.hasArchive = true
+		w.runRandomFaults()
+	})
+}
+
 func runScript(seed uint64, trace io.Writer, script func(w *world)) (result Result, err error) {
 	w := newWorld(seed)
 	if trace != nil {
@@ -86,6 +94,10 @@ func runScript(seed uint64, trace io.Writer, script func(w *world)) (result Resu
 
 func (w *world) runRandomFaults() {
 	w.drawConfiguration()
+	if w.hasArchive {
+		w.addArchive()
+		w.scheduleArchiveFaults()
+	}
 	w.startCluster()
 	w.workload = startWorkload(w)
 	w.scheduleFaults()
@@ -93,6 +105,9 @@ func (w *world) runRandomFaults() {
 	w.isDraining = true
 	w.runFor(w.healedAt - w.now)
 	w.runUntilDone(recoveryTimeout, w.findUnreadyMember)
+	if w.hasArchive {
+		w.runUntilDone(reattachmentTimeout, w.findDetachedGroup)
+	}
 	finalTimeout := w.settings.FirstTimeout + time.Duration(swap.MaxHops)*w.settings.MaxStagger
 	w.runUntilDone(finalTimeout+time.Duration(swap.ReleaseBoundMS)*time.Millisecond, w.findOpenWork)
 	if w.reachesHorizon {

@@ -14,9 +14,9 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
+	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestSeeds and TestArchiveSeeds")
 	seedCount = flag.Uint64("seed-count", defaultSeedCount,
-		"the number of seeds of TestSeeds; 1 also prints the run's trace")
+		"the number of seeds of each; 1 also prints the run's trace")
 )
 
 const defaultSeedCount = 60
@@ -34,7 +34,17 @@ var requiredStatistics = []string{
 	"fences lifted while a member is down", "outcomes past the ID horizon",
 }
 
-func TestSeeds(t *testing.T) {
+var requiredArchiveStatistics = []string{
+	"fault: group destroyed", "fault: archive wiped", "fault: archive paused", "archive: members rebuilt from a snapshot",
+	"archive: snapshots saved", "archive: chains replaced", "archive: checks of an attached group", "outcome: SETTLED",
+}
+
+func TestSeeds(t *testing.T) { runSeeds(t, Run, requiredStatistics) }
+
+func TestArchiveSeeds(t *testing.T) { runSeeds(t, RunWithArchive, requiredArchiveStatistics) }
+
+func runSeeds(t *testing.T, run func(uint64, io.Writer) (Result, error), requiredNames []string) {
+	t.Helper()
 	var trace io.Writer
 	if *seedCount == 1 {
 		trace = t.Output()
@@ -45,11 +55,10 @@ func TestSeeds(t *testing.T) {
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		runs.Go(func() error {
-			result, err := Run(seed, trace)
+			result, err := run(seed, trace)
 			if err != nil {
 				t.Errorf("seed %d: %v\n"+
-					"repeat with: go test ./internal/lab/sim -run TestSeeds -first-seed %d -seed-count 1", seed, err,
-					seed)
+					"repeat with: go test ./internal/lab/sim -run %s -first-seed %d -seed-count 1", seed, err, t.Name(), seed)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -63,7 +72,7 @@ func TestSeeds(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%10d %s", totals[name], name)
 	}
-	for _, name := range requiredStatistics {
+	for _, name := range requiredNames {
 		if totals[name] == 0 && *seedCount >= defaultSeedCount {
 			t.Errorf("no run reached %q", name)
 		}
@@ -74,10 +83,12 @@ func TestSeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			first, _ := Run(seed, nil)
-			second, _ := Run(seed, nil)
-			if first.Digest != second.Digest || !maps.Equal(first.Statistics, second.Statistics) {
-				t.Errorf("the second run gave %+v, expected %+v", second, first)
+			for _, run := range []func(uint64, io.Writer) (Result, error){Run, RunWithArchive} {
+				first, _ := run(seed, nil)
+				second, _ := run(seed, nil)
+				if first.Digest != second.Digest || !maps.Equal(first.Statistics, second.Statistics) {
+					t.Errorf("the second run gave %+v, expected %+v", second, first)
+				}
 			}
 		})
 	}

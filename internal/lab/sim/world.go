@@ -50,7 +50,11 @@ type world struct {
 	processes, finders      []*process
 	groups, ledgers, shards []*group
 	gateways                []*gateway
-	workload                *workload
+	hasArchive              bool
+	// archive is nil in a run without a log archive. archiveWipedAt is the time of its last wipe, or 0.
+	archive        *archiveProcess
+	archiveWipedAt time.Duration
+	workload       *workload
 
 	watcherLags         map[uint32]time.Duration
 	isWatcherPaused     map[uint32]bool

@@ -32,10 +32,8 @@ type archiveLease struct {
 	endsAt time.Duration
 	// graceEndsAt gives a new leader the time to obtain its first token.
 	graceEndsAt time.Duration
-	// releaseIndex is the last entry that the archive is known to have, or that a leader has released without it.
+	// releaseIndex is the last entry that the archive is known to have, or that has been released without it.
 	releaseIndex uint64
-	// lastReleasedIndex is the last entry that this replica has released.
-	lastReleasedIndex uint64
 
 	// The remaining fields concern a leader. token awaits the next entry, and markedToken that entry's append.
 	token, markedToken *pb.ArchiveLeaseToken
@@ -68,11 +66,25 @@ func (l *archiveLease) observeCommitIndex(message *raftpb.Message) {
 	}
 }
 
-// limitCommitIndex hides the commits that wait for the archive from a follower, which therefore needs no other message.
-func (l *archiveLease) limitCommitIndex(now time.Duration, message *raftpb.Message) {
-	if carriesCommitIndex(message) && now < l.getReleaseTime(message.GetCommit()) {
-		message.Commit = new(l.releaseIndex)
+// revealCommitIndex returns the commit index for a follower or for the disk, which omits the commits that wait for the
+// archive. Any other may then be applied elsewhere, so it never waits again: a read on the leader must include it.
+func (l *archiveLease) revealCommitIndex(now time.Duration, commitIndex uint64) uint64 {
+	if now < l.getReleaseTime(commitIndex) {
+		return l.releaseIndex
 	}
+	l.releaseIndex = max(l.releaseIndex, commitIndex)
+	return commitIndex
+}
+
+func (l *archiveLease) limitCommitIndex(now time.Duration, message *raftpb.Message) {
+	if carriesCommitIndex(message) {
+		message.Commit = new(l.revealCommitIndex(now, message.GetCommit()))
+	}
+}
+
+// limitHardState keeps a restart from replaying an entry that waits for the archive.
+func (l *archiveLease) limitHardState(now time.Duration, state *raftpb.HardState) *raftpb.HardState {
+	return &raftpb.HardState{Term: state.Term, Vote: state.Vote, Commit: new(l.revealCommitIndex(now, state.GetCommit()))}
 }
 
 func carriesCommitIndex(message *raftpb.Message) bool {

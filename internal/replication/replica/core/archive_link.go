@@ -62,13 +62,9 @@ type archiveAppend struct {
 	isCurrent bool
 }
 
+// startArchiveLease follows a start or a snapshot, whose last entries may have renewed the lease.
 func (c *Core) startArchiveLease() {
-	c.lease.releaseIndex = c.getCommitIndex()
-	c.extendArchiveLease()
-}
-
-// extendArchiveLease follows a start or a snapshot, whose last entries may have renewed the lease.
-func (c *Core) extendArchiveLease() {
+	c.lease.releaseIndex = max(c.lease.releaseIndex, c.getCommitIndex())
 	if c.config.HasArchive {
 		c.lease.endsAt = c.now.Monotonic + ArchiveLeaseDuration
 	}
@@ -349,7 +345,7 @@ func (c *Core) getArchiveStatus() *pb.ArchiveStatus {
 	if c.archive.acknowledged.last.index < c.applied.Index && c.archive.acknowledged.timeMS != 0 {
 		status.LagMs = max(c.applied.TimeMS-c.archive.acknowledged.timeMS, 0)
 	}
-	if c.now.Monotonic >= c.lease.attachedUntil || c.archive.acknowledged.last.index < c.lease.lastReleasedIndex {
+	if c.now.Monotonic >= c.lease.attachedUntil || c.archive.acknowledged.last.index < c.lease.releaseIndex {
 		status.DetachmentReason = c.describeDetachment()
 	}
 	return status

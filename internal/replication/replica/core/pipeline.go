@@ -83,7 +83,7 @@ func (c *Core) releaseEntries() {
 		c.backlog.observeRelease(c.now.Monotonic, task.entry)
 		c.voting.observeRelease(task.entry)
 		c.observeRestartGap(task.entry)
-		c.lease.lastReleasedIndex = task.entry.GetIndex()
+		c.lease.releaseIndex = max(c.lease.releaseIndex, task.entry.GetIndex())
 		if own != nil {
 			task.commands = own.commands
 			c.batcher.released = append(c.batcher.released, popFront(&c.batcher.proposed))

@@ -58,7 +58,7 @@ func (c *Core) handleReady(ready raft.Ready) {
 		c.last = logPosition{
 			term: ready.Snapshot.GetMetadata().GetTerm(), index: ready.Snapshot.GetMetadata().GetIndex(),
 		}
-		c.extendArchiveLease()
+		c.startArchiveLease()
 		c.terms, c.termStarts = termLog{c.last}, termStartLog{snapshotIndex: c.last.index}
 		c.exclusions = exclusionLog{{decodeConfState(c.incoming.Metadata.GetConfState()), c.last.index}}
 	}
@@ -103,7 +103,7 @@ func (c *Core) handleReady(ready raft.Ready) {
 // queueWrite skips an update of the commit index alone: nothing waits for it,
 // and the next write carries it.
 func (c *Core) queueWrite(ready raft.Ready, responses []*raftpb.Message) {
-	write := Write{hardState: c.hardState, entries: ready.Entries, responses: responses}
+	write := Write{hardState: c.lease.limitHardState(c.now.Monotonic, c.hardState), entries: ready.Entries, responses: responses}
 	if !raft.IsEmptySnap(ready.Snapshot) {
 		write.Snapshot, c.incoming = c.incoming, nil
 	}
