@@ -13,13 +13,14 @@
 - [The shard's data path](coordinator-data-path.md)
 - [Renewing credentials that have expired](credential-renewal.md)
 - [Auditing posted traffic after the run](deferred-audit.md)
+- [Defaults that did not match their sources](deployment-defaults.md)
 - [Exclusion must not cost a healthy majority its quorum](exclusion-liveness.md)
 - [Restarting while another member is down](exclusion.md)
 - [Every column of an input file is recognised, mapped or ignored](explicit-columns.md) (known issue)
 - [An upgrade ends with an explicit step](explicit-upgrade.md)
 - [Failed syncs, and fields that a snapshot drops](failed-syncs.md)
 - [Fair shares of reads and of stored IDs](fair-shares.md)
-- [The fence without exclusions](fence-without-exclusions.md)
+- [The fence without exclusions](fence-without-exclusions.md) (known issue)
 - [A file is read as meant, or refused](file-meaning.md)
 - [A finder with one amount for each pair, and concurrent search](finder-pairs.md)
 - [Applying and linking on several goroutines](finder-stages.md)
@@ -47,6 +48,7 @@
 - [One registry of member names](member-registry.md)
 - [What a member that does not lock may cost and learn](members-that-do-not-lock.md)
 - [Match equal amounts at once, and hold everything else for a short window](netting-window.md)
+- [Each fact of an outcome has one decider](one-decider-for-each-fact.md)
 - [An outcome is a function of ledger facts](outcome-from-ledger-facts.md)
 - [Under overload the gateway refuses first](overload.md)
 - [Threads and the collector when 48 processes share a machine](process-tuning.md)

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"maps"
 	"strings"
 	"sync"
@@ -206,7 +207,7 @@ func (r *recorder) addOutcomeLocked(sample outcomeSample, atMS int64) {
 		}
 	case pb.CycleStatus_CYCLE_STATUS_REFUSED:
 		second.CyclesRefused++
-		r.refusals[formatReason(sample.reason)]++
+		r.refusals[cmp.Or(formatReason(sample.reason), "DERIVED")]++
 		r.refusalLatency.addDuration(latencyMS)
 	case pb.CycleStatus_CYCLE_STATUS_REFUNDED:
 		second.CyclesRefunded++

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/operator/audit"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -19,7 +20,7 @@ const (
 	// maxClockStep is the largest step of the wall clock that a running member follows at once.
 	maxClockStep = 30 * time.Second
 	// admissionOutcomeTimeout bounds the time from a refusal at admission to its logged outcome. The shard
-	// takes 2 s to find a ledger unavailable, and waits another 2 s if it reaches none.
+	// takes 2 s to find a ledger unavailable.
 	admissionOutcomeTimeout = 5 * time.Second
 )
 
@@ -50,7 +51,14 @@ type Cluster struct {
 // NewCluster starts four ledgers and a shard with the standard settings, changed by overrides.
 func NewCluster(t testing.TB, overrides ...string) *Cluster {
 	t.Helper()
+	return NewClusterInVersion(t, machine.NewestVersion, overrides...)
+}
+
+// NewClusterInVersion is NewCluster for groups that log entries of version, as before the end of an upgrade.
+func NewClusterInVersion(t testing.TB, version uint8, overrides ...string) *Cluster {
+	t.Helper()
 	w := newWorld(0)
+	w.maxVersion = version
 	w.isTestDriven, w.onViolation = true, func(violation *Violation) { t.Fatal(violation) }
 	w.applySettings(append([]string{"ledger_count=4", "replica_count=1"}, overrides...)...)
 	w.snapshotBytes, w.memtableBytes, w.maxWakeLatency = 32<<20, 1<<20, 0

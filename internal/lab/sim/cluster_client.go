@@ -5,7 +5,10 @@ import (
 	"strconv"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/outcome"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -103,8 +106,7 @@ func (c *Cluster) Submit(submissions ...*pb.CycleSubmission) []*pb.SubmissionRes
 	return results
 }
 
-// expectAdmissionOutcome fails the test unless the shard logs a refusal with reason within admissionOutcomeTimeout,
-// or withdraws the cycle because a gateway has refused its ID.
+// expectAdmissionOutcome fails the test unless the shard logs a refusal with reason within admissionOutcomeTimeout.
 func (c *Cluster) expectAdmissionOutcome(submissionID string, reason pb.RefusalReason) {
 	c.admissionReasons[submissionID], c.unloggedRefusalIDs[submissionID] = reason, true
 	c.world.scheduleEvent(admissionOutcomeTimeout, func() {
@@ -112,11 +114,8 @@ func (c *Cluster) expectAdmissionOutcome(submissionID string, reason pb.RefusalR
 			return
 		}
 		delete(c.unloggedRefusalIDs, submissionID)
-		isRetired := c.Shard.GetRecord(submissionID).GetPhase() == pb.CyclePhase_CYCLE_PHASE_RETIRED
-		if !isRetired || !c.hasGatewayMarker(submissionID) {
-			c.world.failRun("liveness", "submission_id=%s has no logged outcome %s after its refusal with reason=%s",
-				submissionID, admissionOutcomeTimeout, reason)
-		}
+		c.world.failRun("liveness", "submission_id=%s has no logged outcome %s after its refusal with reason=%s",
+			submissionID, admissionOutcomeTimeout, reason)
 	})
 }
 
@@ -189,7 +188,9 @@ func (c *Cluster) DeriveCycle(submissionID string) *pb.Cycle {
 	}
 	cycle := swap.DeriveCycle(submissionID, views)
 	if IsFinal(cycle) {
-		c.world.observeOutcome(cycle)
+		published := proto.CloneOf(cycle)
+		outcome.MarkDerived(published)
+		c.world.observeOutcome(published)
 	}
 	return cycle
 }

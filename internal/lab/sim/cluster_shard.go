@@ -39,6 +39,7 @@ func (s *Shard) SaveState() (rollBack func()) {
 	attemptCount := len(w.rules.attempts)
 	return func() {
 		s.Kill()
+		w.shardLossMS = s.cluster.GetNowMS()
 		m.disk, m.votingRecord, *m.group.reference = disk, core.VotingRecord{}, saved
 		w.rules.forgetDecisions(attemptCount)
 		for _, record := range state.BeginChanges(nil).Records {

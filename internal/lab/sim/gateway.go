@@ -159,10 +159,6 @@ func (g *gateway) QueryLedger(
 		w.ledgers[ledger-1].queryLinearizable(g.caller, pb.Encode(query), done)
 	})
 	if response == nil {
-		// The collection of refusals and a finder's reading of a clock derive no outcome, so they excuse nothing.
-		if query.GetUnloggedRefusals() == 0 && (query.GetSubmissions() == nil || query.GetSubmissions().SizeVT() > 0) {
-			w.rules.observeSilentLedger()
-		}
 		return nil
 	}
 	return decodeMessage[pb.LedgerQueryResult](w, response)
@@ -184,16 +180,12 @@ func (g *gateway) ExecuteOnLedger(
 	_ context.Context, ledger uint32, commands []*pb.LedgerCommand, timeout time.Duration,
 ) {
 	w := g.world
-	isMarking := commands[0].GetRecordAnswers() == nil
-	if isMarking {
+	if commands[0].GetRecordAnswers() == nil {
 		w.statistics["gateway markers"] += len(commands)
 	}
-	response := g.awaitResponse(timeout, func(done func([]byte)) {
+	g.awaitResponse(timeout, func(done func([]byte)) {
 		w.ledgers[ledger-1].submitCommand(g.caller, pb.Encode(&pb.LedgerRequest{Commands: commands}), true, done)
 	})
-	if response == nil && isMarking {
-		w.rules.observeSilentLedger()
-	}
 }
 
 func (g *gateway) SubmitToShard(shard int, request *pb.CoordinatorRequest, done func(*pb.CoordinatorResponse, bool)) {

@@ -242,7 +242,12 @@ func TestRepetitionDoesNotWaitForTheEscrowsOfItsLostAttempt(t *testing.T) {
 	if count := c.CountLegs(heldID, pb.LegLocked); count != 3 {
 		t.Fatalf("locked_leg_count=%d, expected the 3 of the lost attempt", count)
 	}
-	c.RequireOutcome(heldID, releaseTimeout, pb.CycleStatus_CYCLE_STATUS_REFUNDED)
+	if status := c.Shard.GetStatus(); status.InFlightCount+status.CancellingCount != 0 {
+		t.Fatalf("the shard has status={%v}, expected no cycle", status)
+	}
+	c.RunUntil("REFUNDED", releaseTimeout, func() bool {
+		return c.DeriveCycle(heldID).GetStatus() == pb.CycleStatus_CYCLE_STATUS_REFUNDED
+	})
 }
 
 func TestRefundByInquiryProvesTheOutcome(t *testing.T) {

@@ -107,7 +107,7 @@ func (m *member) startIncarnation() {
 	}
 	config := m.group.config
 	config.MemberID, config.Entropy, config.Logger = m.id, w.entropy, w.logger.With("process", m.name)
-	config.MaxVersion, config.VotingRecord = machine.NewestVersion, new(m.votingRecord)
+	config.MaxVersion, config.VotingRecord = w.maxVersion, new(m.votingRecord)
 	config.HasArchive = w.archive != nil
 	m.core, err = core.New(config, m.store, m.applier.GetPosition(), m.readClocks())
 	if m.checkStorage(err) {

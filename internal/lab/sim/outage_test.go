@@ -94,7 +94,7 @@ func (c outageCase) measureLateness(t *testing.T) (release, outcome time.Duratio
 		if c.unlockedLedger == 0 {
 			p.requireOutcome(reported, time.Minute, refunded, noReason)
 		} else {
-			p.requireOutcome(reported, time.Minute, refused, swap.ReasonAbandoned)
+			p.requireOutcome(reported, time.Minute, refused, noReason)
 		}
 		p.runUntilDone(recoveryTimeout, p.findUnreadyMember)
 		p.runUntilDone(time.Minute, p.findOpenWork)

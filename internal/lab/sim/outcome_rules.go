@@ -1,10 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -14,16 +14,10 @@ type outcomeRules struct {
 	outcomes    map[string]*pb.Cycle
 	reportedIDs []string
 	startedAt   map[string]time.Duration
-	// unadmittedIDs holds the submissions that a shard has refused without asking a ledger.
-	unadmittedIDs map[string]bool
-	// lastSilenceAt is the last time at which a gateway or a shard could not reach a ledger.
-	lastSilenceAt time.Duration
 }
 
 func newOutcomeRules() outcomeRules {
-	return outcomeRules{
-		outcomes: map[string]*pb.Cycle{}, startedAt: map[string]time.Duration{}, unadmittedIDs: map[string]bool{},
-	}
+	return outcomeRules{outcomes: map[string]*pb.Cycle{}, startedAt: map[string]time.Duration{}}
 }
 
 func (r *rules) observeStart(submissionID string) {
@@ -32,17 +26,12 @@ func (r *rules) observeStart(submissionID string) {
 	}
 }
 
-func (r *rules) observeSilentLedger() { r.lastSilenceAt = r.world.now }
-
 // observeAdmission takes a cycle of a shard's event stream.
 func (r *rules) observeAdmission(cycle *pb.Cycle) {
 	id := cycle.GetSubmissionId()
 	if _, hasStarted := r.startedAt[id]; !hasStarted {
 		// An entry that commits after an outage reaches the stream long after the time from which it is retained.
 		r.startedAt[id] = min(r.world.now, time.Duration(cycle.GetSubmittedAtMs())*time.Millisecond-epoch)
-	}
-	if len(r.bySubmission[id]) == 0 && cycle.GetReason() != swap.ReasonAbandoned {
-		r.unadmittedIDs[id] = true
 	}
 }
 
@@ -51,12 +40,13 @@ func (r *rules) observeOutcome(cycle *pb.Cycle) {
 	id, status := cycle.GetSubmissionId(), cycle.GetStatus()
 	switch previous := r.outcomes[id]; {
 	case previous == nil:
-		r.outcomes[id] = &pb.Cycle{Status: status, Reason: cycle.GetReason()}
+		r.outcomes[id] = &pb.Cycle{Status: status}
 		r.reportedIDs = append(r.reportedIDs, id)
 	case previous.GetStatus() != status:
 		r.world.failRun("S6", "submission_id=%s is %s after it was %s", id, status, previous.GetStatus())
-	case previous.GetReason() != cycle.GetReason():
-		r.checkReasons(id, previous.GetReason(), cycle.GetReason())
+	}
+	if status == pb.CycleStatus_CYCLE_STATUS_REFUSED {
+		r.checkRefusal(cycle, r.outcomes[id])
 	}
 	isClaimed := slices.ContainsFunc(r.bySubmission[id], func(a *attempt) bool {
 		return a.countLegs(pb.LegState_LEG_STATE_CLAIMED) == len(a.legStates)
@@ -66,14 +56,18 @@ func (r *rules) observeOutcome(cycle *pb.Cycle) {
 	}
 }
 
-// checkReasons permits two reasons only where no protocol can avoid them: a shard and a
-// gateway have each refused the cycle, and one of them without all of its ledgers.
-func (r *rules) checkReasons(id string, previous, current pb.RefusalReason) {
-	wasPartitioned := r.unadmittedIDs[id] || r.lastSilenceAt >= r.startedAt[id]
-	if !wasPartitioned || previous != swap.ReasonAbandoned && current != swap.ReasonAbandoned {
-		r.world.failRun("S6", "submission_id=%s has reason=%s after it had reason=%s", id, current, previous)
+// checkRefusal requires that only a shard's refusal has a reason and a cycle ID, and that those never change.
+// known collects them.
+func (r *rules) checkRefusal(cycle, known *pb.Cycle) {
+	hasReason := cycle.Reason != pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED
+	if cycle.IsDerived == hasReason || cycle.IsDerived && (cycle.CycleId != "" || len(cycle.SupersededCycleIds) > 0) {
+		r.world.failRun("S6", "cycle={%v}, expected either a reason, or is_derived without a cycle ID", cycle)
 	}
-	r.world.statistics["reads of a second reason"]++
+	known.Reason, known.CycleId = cmp.Or(known.Reason, cycle.Reason), cmp.Or(known.CycleId, cycle.CycleId)
+	// A refusal that has expired from the shard's history has no cycle ID either.
+	if hasReason && cycle.Reason != known.Reason || cycle.CycleId != "" && cycle.CycleId != known.CycleId {
+		r.world.failRun("S6", "cycle={%v} after it had reason=%s and cycle_id=%s", cycle, known.Reason, known.CycleId)
+	}
 }
 
 // observeVanishedOutcome takes a NOT_FOUND for a reported outcome.

@@ -70,7 +70,7 @@ func TestSubmissionDuringALongShardOutageIsRefusedWithoutAnotherTimeout(t *testi
 	runPair(t, nil, func(p *pairRun) {
 		p.loseCoordinators()
 		p.runFor(6 * time.Second)
-		p.requireOutcome(p.submitPair(p.gateways[0]), 4*time.Second, refused, swap.ReasonAbandoned)
+		p.requireOutcome(p.submitPair(p.gateways[0]), 4*time.Second, refused, noReason)
 	})
 }
 
@@ -79,14 +79,14 @@ func TestGatewayThatNeverHeardItsShardRefusesWithoutAnotherTimeout(t *testing.T)
 		p.loseCoordinators()
 		p.startGateway("late-gateway")
 		p.runFor(6 * time.Second)
-		p.requireOutcome(p.submitPair(p.gateways[len(p.gateways)-1]), 4*time.Second, refused, swap.ReasonAbandoned)
+		p.requireOutcome(p.submitPair(p.gateways[len(p.gateways)-1]), 4*time.Second, refused, noReason)
 	})
 }
 
-func TestDerivedRefusalKeepsItsReason(t *testing.T) {
+func TestDerivedRefusalIsLoggedWithItsCause(t *testing.T) {
 	runPair(t, nil, func(p *pairRun) {
 		restartShard := p.killMembers(p.listCoordinators(), false)
-		p.requireOutcome(p.submitPair(p.gateways[0]), 10*time.Second, refused, swap.ReasonAbandoned)
+		p.requireOutcome(p.submitPair(p.gateways[0]), 10*time.Second, refused, noReason)
 
 		// While no gateway can tell the shard, only the paused ledgers hold the refusal.
 		for _, g := range p.gateways {
@@ -111,7 +111,7 @@ func TestDerivedRefusalKeepsItsReason(t *testing.T) {
 }
 
 // The shard logs the cycle and reserves on one ledger. The gateway's marker is first on the other.
-func TestReturningShardAdoptsTheReportedReason(t *testing.T) {
+func TestReturningShardPublishesTheReasonOfADerivedRefusal(t *testing.T) {
 	for _, isMarkedLedgerDown := range []bool{false, true} {
 		runPair(t, nil, func(p *pairRun) {
 			heal := p.addLinkFault(&linkFault{
@@ -122,7 +122,7 @@ func TestReturningShardAdoptsTheReportedReason(t *testing.T) {
 			p.runUntil("one leg", time.Second, func() bool { return p.legs[1] != nil })
 			restartShard := p.killMembers(p.listCoordinators(), false)
 			heal()
-			p.requireOutcome(reported, 10*time.Second, refused, swap.ReasonAbandoned)
+			p.requireOutcome(reported, 10*time.Second, refused, noReason)
 			if isMarkedLedgerDown {
 				p.killMembers(p.ledgers[1].members, false)
 			}

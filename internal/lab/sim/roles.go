@@ -35,6 +35,7 @@ func newCoordinatorRole(m *member, state *coordinator.Machine) *coordinatorRole 
 
 func (r *coordinatorRole) startDriver() {
 	initial := r.state.BeginChanges(func(cycle *pb.Cycle) { r.driver.Inspect(cycle) })
+	initial.LossAcceptedBeforeMS = max(initial.LossAcceptedBeforeMS, r.world.shardLossMS)
 	driverConfig := r.world.getCoordinatorConfig(initial.Shard)
 	r.shardCount = driverConfig.ShardCount
 	r.driver = coordinator.NewDriver(driverConfig, initial, r.world.now.Milliseconds())
@@ -115,7 +116,9 @@ func (r *coordinatorRole) wakeDriver() {
 	r.runAfter(r.world.drawDuration(0, r.world.maxWakeLatency), func() {
 		r.isWoken = false
 		if r.driver != nil {
-			r.runDriver(r.state.TakeChanges())
+			changes := r.state.TakeChanges()
+			changes.LossAcceptedBeforeMS = max(changes.LossAcceptedBeforeMS, r.world.shardLossMS)
+			r.runDriver(changes)
 		}
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/cervane/cervane/internal/operator/audit"
@@ -38,12 +37,16 @@ type world struct {
 	// shardAdditionTimes holds, by shard, when it learns of each later shard that was added.
 	shardAdditionTimes map[int][]time.Duration
 	maxHopCount        int
-	snapshotBytes      int64
-	memtableBytes      int
-	maxWakeLatency     time.Duration
-	maxWriteLatency    time.Duration
-	maxApplyLatency    time.Duration
-	network            network
+	// shardLossMS stands for an accept-loss of every shard at that time, if it is not 0.
+	shardLossMS int64
+	// maxVersion is the version that every group logs.
+	maxVersion      uint8
+	snapshotBytes   int64
+	memtableBytes   int
+	maxWakeLatency  time.Duration
+	maxWriteLatency time.Duration
+	maxApplyLatency time.Duration
+	network         network
 	// stalePercent is the share of a role's own commands that are delayed.
 	stalePercent int
 
@@ -98,6 +101,7 @@ func newWorld(seed uint64) *world {
 		onViolation:        func(violation *Violation) { panic(violation) },
 		isWatcherPaused:    map[uint32]bool{},
 		memtableBytes:      8 << 10,
+		maxVersion:         machine.NewestVersion,
 		maxWakeLatency:     2 * time.Millisecond,
 		onLoggedOutcome:    func(*pb.Cycle) {},
 		healedAt:           faultDuration,
@@ -234,9 +238,6 @@ func (w *world) addShard(id int) {
 	g.reference = newReference(g, state)
 	g.reference.observe = func(_ *machine.Entry, _ [][]byte, records [machine.StreamCount][]byte) {
 		changes := g.reference.stateMachine.(*coordinator.Machine).TakeChanges()
-		if slices.ContainsFunc(changes.Admission.GetLedgers(), (*pb.LedgerCondition).GetUnavailable) {
-			w.rules.observeSilentLedger()
-		}
 		for _, changed := range changes.Records {
 			record := changed.BuildMessage()
 			terms := record.GetTerms()

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"encoding/hex"
 	"fmt"
 	"go/build"
 	"math"
@@ -285,5 +286,40 @@ func TestAuditImportsNoImplementationPackage(t *testing.T) {
 				t.Errorf("package %s imports %s, expected only the public API", description.Name, path)
 			}
 		}
+	}
+}
+
+// A detached audit reads such an outcome after its shard has lost it, or while that is down.
+func TestAuditListsADerivedOutcomeWithoutTheTimeOfAnAnswer(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		isDerived, hasReceiptTime bool
+		releaseDelayMS            int64
+		expectedCheck             string
+		expectedCount             int
+	}{
+		"logged":         {},
+		"answered":       {isDerived: true, hasReceiptTime: true},
+		"derived":        {isDerived: true, expectedCount: 1},
+		"derivable late": {isDerived: true, releaseDelayMS: 500_000, expectedCheck: "outcome_bound"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			history := newTestHistory()
+			cycle := history.prepareCycle("c", 1, 2)
+			history.moveAllLegs(cycle, reserved, locked, claimed)
+			outcome := &pb.Cycle{
+				SubmissionId: "c", CycleId: hex.EncodeToString(cycle.terms.Hashlock), Status: statusSettled, Amount: testAmount,
+				Legs: cycle.legs, FirstTimeoutMs: cycle.terms.FirstTimeoutMs, StaggerMs: cycle.terms.StaggerMs,
+				FinishedAtMs: history.nowMS + testCase.releaseDelayMS, IsDerived: testCase.isDerived,
+			}
+			var receivedAtMS int64
+			if testCase.hasReceiptTime {
+				receivedAtMS = history.nowMS
+			}
+			history.addRecord(func(a *Auditor) { a.ObserveOutcome(outcome, receivedAtMS) })
+			if untimed := history.assertVerdict(t, testCase.expectedCheck).UntimedOutcomes; len(untimed) != testCase.expectedCount {
+				t.Errorf("untimed_outcomes=%v, expected %d", untimed, testCase.expectedCount)
+			}
+		})
 	}
 }

@@ -77,6 +77,7 @@ type FindingList struct {
 	Counts                                  [checkCount]int
 	Messages                                [checkCount][]string
 	Overdue, LateOutcomes, LateReservations []MissedBound
+	UntimedOutcomes                         []string
 }
 
 func (f *findings) addList(other *FindingList) {
@@ -87,6 +88,7 @@ func (f *findings) addList(other *FindingList) {
 	}
 	f.Overdue, f.LateOutcomes = append(f.Overdue, other.Overdue...), append(f.LateOutcomes, other.LateOutcomes...)
 	f.LateReservations = append(f.LateReservations, other.LateReservations...)
+	f.UntimedOutcomes = append(f.UntimedOutcomes, other.UntimedOutcomes...)
 }
 
 func (f *findings) addFinding(failed check, format string, arguments ...any) {
@@ -108,6 +110,12 @@ func (f *findings) addLateOutcome(missed MissedBound) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.LateOutcomes = append(f.LateOutcomes, missed)
+}
+
+func (f *findings) addUntimedOutcome(submissionID string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.UntimedOutcomes = append(f.UntimedOutcomes, submissionID)
 }
 
 func (f *findings) addLateReservation(missed MissedBound) {
@@ -142,6 +150,7 @@ func (f *findings) getViolationCount() int {
 func (f *findings) finishReport(end *historyEnd, report *Report) {
 	report.Overdue = f.explainMissedBounds(f.Overdue, checkEscrowBound, end)
 	report.LateOutcomes = f.explainMissedBounds(f.LateOutcomes, checkOutcomeBound, end)
+	report.UntimedOutcomes = slices.Sorted(slices.Values(f.UntimedOutcomes))
 	f.checkLateReservations(end)
 	report.Passed = f.getViolationCount() == 0
 	promises := []Promise{PromiseConservation, PromiseAtomicity, PromiseRelease, PromiseDurability, PromiseOutcome}

@@ -41,6 +41,7 @@ func WriteReport(writer io.Writer, report *Report) error {
 	writeList(&text, "Violations", violations)
 	writeList(&text, "OVERDUE escrows", describeMissedBounds(report.Overdue))
 	writeList(&text, "Late outcomes", describeMissedBounds(report.LateOutcomes))
+	writeList(&text, "Outcomes whose time is unknown", report.UntimedOutcomes)
 	writeList(&text, "Losses of deviating participants", report.DeviationLosses)
 	if len(report.UnreadLedgers) > 0 {
 		fmt.Fprintf(&text, "\nLedgers that could not be read to their end: %v\n", report.UnreadLedgers)

@@ -47,8 +47,9 @@ func (c *cycleAudit) observeOutcome(cycle *pb.Cycle, receivedAtMS int64, isReply
 		if cycle.FirstTimeoutMs != 0 {
 			record.setSchedule(cycle.Legs, int(cycle.HopCount), cycle.FirstTimeoutMs, cycle.StaggerMs)
 		}
-		if record.firstTimeoutMS != 0 {
-			c.checkOutcomeBound(record, observedAtMS, true)
+		// The time of a derived outcome is that of its last release, before which nobody can have had it.
+		if record.firstTimeoutMS != 0 && c.checkOutcomeBound(record, observedAtMS, true) && cycle.IsDerived && receivedAtMS == 0 {
+			c.findings.addUntimedOutcome(record.id)
 		}
 	})
 	if isFirst && c.config.OnOutcome != nil {

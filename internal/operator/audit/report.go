@@ -37,6 +37,9 @@ type Report struct {
 	Overdue []MissedBound `json:"overdue"`
 	// LateOutcomes lists each submission that had no final outcome at its bound.
 	LateOutcomes []MissedBound `json:"late_outcomes"`
+	// UntimedOutcomes lists the submissions whose outcome neither a shard nor a ledger has recorded within its bound,
+	// although it could be derived by then. Their clients may have had it in time, so they are no violations.
+	UntimedOutcomes []string `json:"untimed_outcomes,omitempty"`
 	// DeviationLosses describes the losses of participants that deviated.
 	DeviationLosses []string `json:"deviation_losses,omitempty"`
 	// UnreadLedgers lists the ledgers whose final state was not available.

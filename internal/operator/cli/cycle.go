@@ -84,6 +84,9 @@ func writeCycle(s *session, writer io.Writer, cycle *pb.Cycle) {
 		}
 	}
 	writeCells(writer, "CYCLE ID", cmp.Or(cycle.CycleId, "-"))
+	if cycle.IsDerived {
+		writeCells(writer, "DERIVED", "from the ledgers; only the coordinator gives a refusal's reason and cycle ID")
+	}
 	if actor := cycle.Actor; actor != nil {
 		writeCells(writer, "SUBMITTED BY", actor.Subject+", token "+actor.TokenId)
 	}

@@ -33,9 +33,8 @@ func TestOutcomesWithoutCoordinators(t *testing.T) {
 		cycle.CycleId != reported.CycleId {
 		t.Errorf("the repeated submission has result {%v}, expected {%v}", response.Results[0], reported)
 	}
-	const expectedReason = pb.RefusalReason_REFUSAL_REASON_COORDINATOR_UNAVAILABLE
-	if cycle := response.Results[1].Cycle; cycle.GetReason() != expectedReason {
-		t.Errorf("the new submission has result {%v}, expected a refusal for the unavailable coordinator",
+	if cycle := response.Results[1].Cycle; cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_REFUSED || !cycle.IsDerived {
+		t.Errorf("the new submission has result {%v}, expected a derived refusal",
 			response.Results[1])
 	}
 	apitest.ExpectError(t, response.Results[2].Error, pb.ErrorCode_ERROR_CODE_ID_CONFLICT)

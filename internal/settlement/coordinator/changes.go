@@ -13,8 +13,9 @@ type Changes struct {
 	Shard int
 	// TimeMS is the shard's clock at the last applied entry.
 	TimeMS int64
-	// LossAcceptedBeforeMS is that of the same entry.
+	// LossAcceptedBeforeMS and Version are those of the same entry.
 	LossAcceptedBeforeMS int64
+	Version              uint8
 	// Policy and Admission are nil until the first leader has logged them.
 	Policy    *pb.CoordinatorPolicy
 	Admission *pb.AdmissionConditions
@@ -49,7 +50,7 @@ func (m *Machine) TakeChanges() Changes {
 	clear(m.takenChanges)
 	m.changes, m.takenChanges = m.takenChanges[:0], m.changes
 	return Changes{
-		Shard: m.shard, TimeMS: m.timeMS, LossAcceptedBeforeMS: m.lossAcceptedBeforeMS,
+		Shard: m.shard, TimeMS: m.timeMS, LossAcceptedBeforeMS: m.lossAcceptedBeforeMS, Version: m.version,
 		Policy: m.policy, Admission: m.admission, Records: m.takenChanges,
 	}
 }

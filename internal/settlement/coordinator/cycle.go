@@ -41,9 +41,12 @@ type cycle struct {
 	record    Record
 	// allocations has those that the ledgers chose for the pair legs. They alias the ledgers' answers.
 	allocations [swap.MaxHops]wire.Allocations
-	// earlierUse and otherMarkers are nil unless readEarlierUse or markOtherLedgers needs them.
-	earlierUse   *earlierUse
-	otherMarkers *broadcast
+	// digest is the wire.Submission.ComputeMarkerDigest of a client's cycle, and 0 for a found one.
+	digest uint64
+	// earlierUse is nil unless readEarlierUse needs it.
+	earlierUse *earlierUseQuery
+	// hasEarlierUse is true if a ledger knows the ID from a submission that the shard has lost.
+	hasEarlierUse bool
 }
 
 // attemptProgress is the part of a cycle that starts afresh with each attempt.
@@ -56,7 +59,6 @@ type attemptProgress struct {
 	requested, answered [taskKindCount]legSet
 	// The deadlines are set on first use.
 	pollDeadline, lockDeadline, overdueDeadline deadline
-	unreachableDeadline                         deadline
 	reasons                                     [swap.MaxHops]uint8
 	proposal                                    proposal
 	// awaitedLedgers collects the ledgers that OVERDUE legs name.
@@ -65,20 +67,11 @@ type attemptProgress struct {
 	views                   map[uint32]swap.LedgerView
 	hasNewView              bool
 	unavailableAtDerivation legSet
-	// confirmedDigestLegs are on ledgers that have answered the digest. sentDigestLegs get no other before digestRetryMS.
-	confirmedDigestLegs, sentDigestLegs legSet
-	digestRetryMS                       int64
 	// hasDerivedRefund is true once the ledgers have proven that an aborted cycle is REFUNDED.
 	hasDerivedRefund bool
 	// expiredLegs holds the legs of each ledger that has passed the first timeout with none of them claimed.
 	expiredLegs legSet
-	markers     markerDigests
-	// refusalCopyCount counts the calls of copyLateRefusal.
-	refusalCopyCount uint8
-	// sentMarkerLegs are on ledgers whose deferred marker is not sent again before markerRetryMS.
-	sentMarkerLegs legSet
-	markerRetryMS  int64
-	losses         lossEvidence
+	losses      lossEvidence
 }
 
 // deadline is a time that is fixed by the first check.

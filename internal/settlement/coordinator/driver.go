@@ -94,7 +94,7 @@ func NewDriver(config Config, initial Changes, nowMS int64) *Driver {
 	}
 	for index, ledger := range config.Ledgers {
 		target := &d.links[index+1]
-		target.commitDelayMS = ledger.CommitDelay.Milliseconds()
+		target.commitDelayMS, target.version = ledger.CommitDelay.Milliseconds(), initial.Version
 		target.health = newHealth(len(config.Ledgers), getCondition(initial.Admission, target.ledger), initial.TimeMS,
 			nowMS)
 		d.configuredLinks = append(d.configuredLinks, target)
@@ -132,6 +132,9 @@ func (d *Driver) handleRecord(record *Record) {
 		return
 	case tracked.sequence == 0:
 		tracked.position, d.cycles = int32(len(d.cycles)), append(d.cycles, tracked)
+		if !isFinderID(record.terms.SubmissionID) {
+			tracked.digest = d.getSubmission(record).ComputeMarkerDigest()
+		}
 		d.beginAttempt(tracked, record)
 	case tracked.attempt != record.terms.Attempt:
 		d.byHashlock.Remove(hashHashlock(&tracked.record.terms.Hashlock), record.slot)

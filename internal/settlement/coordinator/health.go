@@ -142,7 +142,7 @@ func (d *Driver) handleStatus(target *link, response []byte) error {
 		return fmt.Errorf("status of ledger=%d: %w", target.ledger, err)
 	}
 	measured.observeTime(result.TimeMs, d.nowMS)
-	measured.isPollAnswered = true
+	measured.isPollAnswered, target.version = true, uint8(result.Version)
 	for index, source := range d.configuredLinks {
 		if source == target || !source.health.clock.isMeasured {
 			continue

@@ -40,12 +40,8 @@ type Call struct {
 	isFinished bool
 	// readsProgress marks a query of a takeover, which has no tasks either.
 	readsProgress bool
-	// markers replaces tasks in a call of appendMarkerCalls.
-	markers []task
-	// digests replaces tasks in a call of takeDigestCalls.
-	digests []task
-	// broadcasts replaces tasks in a call of appendBroadcastCalls.
-	broadcasts []task
+	// earlierUseTasks replaces tasks in a call of appendEarlierUseCalls.
+	earlierUseTasks []task
 }
 
 // link is the Driver's connection to one ledger.
@@ -56,14 +52,13 @@ type link struct {
 	queues        [callKindCount]taskQueue
 	// calls holds the calls with tasks, oldest first, until they are finished.
 	calls []*Call
-	// refusalCopies holds the commands of copyLateRefusal that have yet to be sent.
-	refusalCopies []*pb.LedgerCommand
-	// markers holds the tasks of advanceDeferredMarkers that have yet to be sent.
-	markers []task
-	// digests holds those of sendDigests that have yet to be sent.
-	digests []*digestBatch
-	// broadcasts holds the tasks of advanceBroadcast that have yet to be sent.
-	broadcasts [callKindCount][]task
+	// earlierUseTasks holds those of readEarlierUse that have yet to be sent.
+	earlierUseTasks []task
+	// version is that of the ledger's last status. Before the first, it is the shard's own. A ledger rejects a
+	// command that its version lacks, and the repeated command is encoded anew.
+	version uint8
+	// digests holds those of attachDigest that have yet to be sent.
+	digests pb.RecordDigestsCommand
 }
 
 // appendCalls appends what may be sent to target now. An unavailable ledger
@@ -78,14 +73,14 @@ func (d *Driver) appendCalls(calls []*Call, target *link) []*Call {
 		queue.retried = d.resumeTasks(target, kind, queue.retried)
 		queue.deferred = d.resumeTasks(target, kind, queue.deferred)
 		queue.closeCall()
-		calls = target.appendBroadcastCalls(append(calls, target.takeDigestCalls()...), kind)
+		calls = target.appendDigestCalls(calls)
 		for _, call := range queue.closedCalls {
 			call.Ledger, call.deadlineMS = target.ledger, d.nowMS+CallTimeoutMS+target.commitDelayMS
 		}
 		calls, target.calls = append(calls, queue.closedCalls...), append(target.calls, queue.closedCalls...)
 		queue.closedCalls = slices.Delete(queue.closedCalls, 0, len(queue.closedCalls))
 	}
-	return target.appendRefusalCopies(target.appendMarkerCalls(calls))
+	return target.appendEarlierUseCalls(calls)
 }
 
 func (l *link) finishCall(call *Call) {
@@ -134,15 +129,9 @@ func (d *Driver) HandleResponse(call *Call, response []byte, nowMS int64) error 
 	case call.readsProgress:
 		call.isFinished = true
 		return d.handleProgress(source, response)
-	case len(call.markers) > 0:
+	case len(call.earlierUseTasks) > 0:
 		call.isFinished = true
-		return d.confirmMarkers(call, response)
-	case len(call.digests) > 0:
-		call.isFinished = true
-		return d.confirmDigests(call, response)
-	case len(call.broadcasts) > 0:
-		call.isFinished = true
-		return d.confirmBroadcasts(call, response)
+		return d.handleEarlierUses(call, response)
 	case len(call.tasks) == 0:
 		call.isFinished = true
 		return d.handleStatus(source, response)

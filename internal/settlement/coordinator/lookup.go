@@ -28,7 +28,6 @@ func (m *Machine) prepareCyclesQuery(query *pb.CyclesQuery) (queryStep, *pb.Erro
 			"submission_ids has %d entries, expected at most %d", len(query.SubmissionIds), MaxSubmissions)
 	}
 	lookup := &cycleLookup{view: m.getInFlightView(), lastCursor: m.cursor}
-	lookup.view.hasAbortReasons = query.WithAbortReasons
 	if query.CursorsOnly {
 		return func(history machine.HistoryReader, result *pb.CoordinatorQueryResult) (err error) {
 			result.SubmissionCursors, err = listOutcomeCursors(history, query.SubmissionIds)

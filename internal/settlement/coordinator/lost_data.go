@@ -21,8 +21,6 @@ type lossEvidence struct {
 	queriedLegs legSet
 	// isSettled is true if a gateway has recorded a claim of every leg.
 	isSettled bool
-	// hasEarlierCycle is true if a ledger has rejected the cycle for one with its ID, which the shard has lost.
-	hasEarlierCycle bool
 }
 
 // observeLoss takes the answer to query.

@@ -55,8 +55,8 @@ func (g *lossGateway) SubmitToShard(_ int, request *pb.CoordinatorRequest, done 
 	done(response, false)
 }
 
-// submitThroughGateway returns nil without an answer within a minute.
-func (c *lossCluster) submitThroughGateway(submission *pb.CycleSubmission) *pb.SubmitResult {
+// submitThroughGateway returns nil without an answer within timeout.
+func (c *lossCluster) submitThroughGateway(submission *pb.CycleSubmission, timeout time.Duration) *pb.SubmitResult {
 	g := &lossGateway{lossCluster: c}
 	settings := outcome.Settings{FirstTimeout: 30 * time.Second, Stagger: 30 * time.Second, MaxInFlightCycles: 10}
 	tracker := outcome.NewResolver(g, len(c.groups)-1, swap.Shards{Count: 1}).NewTracker(outcome.TrackerConfig{
@@ -66,25 +66,10 @@ func (c *lossCluster) submitThroughGateway(submission *pb.CycleSubmission) *pb.S
 	batch := &outcome.Batch{Receiver: g}
 	batch.AddSubmission(submission, 0)
 	tracker.TrackBatch(batch)
-	for deadlineMS := c.nowMS + 60_000; g.result == nil && c.nowMS < deadlineMS; c.runFor(outcome.CheckInterval) {
+	for deadlineMS := c.nowMS + timeout.Milliseconds(); g.result == nil && c.nowMS <= deadlineMS; c.runFor(outcome.CheckInterval) {
 		tracker.CheckWaiters(c.t.Context())
 	}
 	return g.result
-}
-
-func TestLostRefusalIsRepeatedAfterAReuse(t *testing.T) {
-	for name, id := range map[string]uint32{"on the marked ledger": 1, "on the refused cycle's ledger": 2} {
-		t.Run(name, func(t *testing.T) {
-			c, submission := loseRefusal(t)
-			reuse := c.prepareLocalCycle(id)
-			reuse.NoWait = true
-			require.NoError(t, c.checkAnswer(reuse, time.Second, answerConflict))
-			result := c.submitThroughGateway(submission)
-			if result.GetCycle().GetReason() != pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE {
-				t.Errorf("result={%v}, expected %s", result, answerRefused)
-			}
-		})
-	}
 }
 
 func TestLostSubmissionIDIsFoundByTheHashlockOnItsLedgers(t *testing.T) {

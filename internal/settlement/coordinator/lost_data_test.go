@@ -296,7 +296,9 @@ func TestShardWithALossRefusesNoRepetitionWithoutItsLedgers(t *testing.T) {
 			c.runFor(testCase.outage)
 			c.restoreCalls()
 			c.runFor(5 * time.Second)
-			c.requireOutcome(testCase.expected)
+			if result := c.submitThroughGateway(lossSubmission, time.Second); result.GetCycle().GetStatus() != testCase.expected {
+				t.Errorf("result={%v}, expected %s", result, testCase.expected)
+			}
 		})
 	}
 }
@@ -307,9 +309,7 @@ func TestRepetitionEndsAfterTheShardAndALedgerLostTheCycle(t *testing.T) {
 	c.resetLedger(2, c.nowMS)
 	c.resetShard(c.nowMS)
 	c.restoreCalls()
-	c.submitCycle(lossSubmission)
-	c.runFor(5 * time.Second)
-	if cycle := c.getLoggedCycle(); cycle.Status != pb.CycleStatus_CYCLE_STATUS_PARTIAL {
+	if cycle := c.submitThroughGateway(lossSubmission, 6*time.Second).GetCycle(); cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_PARTIAL {
 		t.Errorf("cycle={%v}, expected status=PARTIAL", cycle)
 	}
 }

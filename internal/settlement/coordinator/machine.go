@@ -61,8 +61,9 @@ type state struct {
 type applyContext struct {
 	entry   *machine.Entry
 	history machine.History
-	// lossAcceptedBeforeMS is that of the latest entry. Only the Driver uses it.
+	// lossAcceptedBeforeMS and version are those of the latest entry. Only the Driver uses them.
 	lossAcceptedBeforeMS int64
+	version              uint8
 	// events and notices are the entry's records under construction.
 	events, notices []byte
 	// arena is the block to which the submissions of new records are appended.
@@ -85,7 +86,7 @@ func NewMachine(shard int) *Machine {
 // Apply implements machine.StateMachine.
 func (m *Machine) Apply(entry *machine.Entry, history machine.History) [][]byte {
 	m.cursor, m.timeMS, m.entry, m.history = entry.Index, entry.TimeMS, entry, history
-	m.lossAcceptedBeforeMS = entry.LossAcceptedBeforeMS
+	m.lossAcceptedBeforeMS, m.version = entry.LossAcceptedBeforeMS, entry.Version
 	var responses [][]byte
 	for _, request := range entry.Requests {
 		// An outcome may be decided by a later request of this very entry.

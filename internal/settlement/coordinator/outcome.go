@@ -50,18 +50,6 @@ func (m *Machine) reportOutcome(record *Record, status pb.CycleStatus, reason pb
 	m.indexOutcome(&m.outcome, m.history, m.cursor, offset)
 }
 
-// selectReportedAttempt makes hashlock, if it is a superseded one, the cycle ID of outcome, and the current one superseded.
-func selectReportedAttempt(outcome *wire.Outcome, hashlock []byte) {
-	superseded := outcome.SupersededHashlocks
-	for start := 0; start < len(superseded); start += swap.SecretSize {
-		if end := start + swap.SecretSize; slices.Equal(superseded[start:end], hashlock) {
-			outcome.SupersededHashlocks = slices.Concat(superseded[:start], superseded[end:], outcome.Hashlock[:])
-			outcome.Hashlock, outcome.BlockingLeg = wire.Hash(hashlock), wire.NoLeg
-			return
-		}
-	}
-}
-
 // indexOutcome makes the outcome at offset in the record at cursor findable, once the index is flushed.
 func (m *Machine) indexOutcome(outcome *wire.Outcome, history machine.History, cursor uint64, offset uint32) {
 	if isFinderID(outcome.ID) {

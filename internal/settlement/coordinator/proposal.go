@@ -32,10 +32,8 @@ type proposal struct {
 	// The first of blockingLegs is logged.
 	blockingLegs legSet
 	retryMS      int64
-	// rivalDigest is that of pb.OutcomeDecision.
-	rivalDigest uint64
-	// earlierOutcome and reportedHashlock are those of pb.OutcomeDecision.
-	earlierOutcome, reportedHashlock []byte
+	// isWithdrawal qualifies proposalOutcome.
+	isWithdrawal bool
 }
 
 func (d *Driver) proposeDecision(c *cycle, decision proposal) {
@@ -62,14 +60,11 @@ func (d *Driver) proposeDecision(c *cycle, decision proposal) {
 	case decision.status == pb.CycleStatus_CYCLE_STATUS_SETTLED && c.record.phase == phaseRevealed:
 		update.Settled = append(update.Settled, sequence)
 	default:
-		update.Outcomes = append(update.Outcomes, &pb.OutcomeDecision{
-			Sequence: sequence, Status: decision.status, Reason: decision.reason, RivalDigest: decision.rivalDigest,
-			EarlierOutcome: decision.earlierOutcome, ReportedHashlock: decision.reportedHashlock,
-		})
-		if decision.earlierOutcome != nil {
-			// Its legs have up to 72 KiB.
-			d.closeUpdate()
+		outcome := &pb.OutcomeDecision{Sequence: sequence, Status: decision.status, Reason: decision.reason}
+		if decision.isWithdrawal {
+			outcome.RivalDigest = wire.LostCycleDigest
 		}
+		update.Outcomes = append(update.Outcomes, outcome)
 	}
 }
 
@@ -115,7 +110,7 @@ func (d *Driver) advanceCycle(c *cycle) {
 	case phase == phaseRevealed:
 		d.advanceRevealed(c)
 	case c.record.hasDeferredMarkers():
-		d.advanceDeferredMarkers(c)
+		d.proposeDecision(c, proposal{kind: proposalRetire})
 	case phase == phaseCancelling && c.record.reason == reasonNone:
 		d.advanceRefunded(c)
 	default:

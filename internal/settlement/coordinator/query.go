@@ -108,8 +108,6 @@ func (m *Machine) GetStatus() *pb.CoordinatorStatus {
 type inFlightView struct {
 	unavailable wire.LedgerSet
 	inspect     func(cycle *pb.Cycle)
-	// hasAbortReasons is pb.CyclesQuery.with_abort_reasons.
-	hasAbortReasons bool
 }
 
 func (m *Machine) getInFlightView() inFlightView {
@@ -128,9 +126,6 @@ func (v inFlightView) describeCycle(record *Record, renderer *wire.Renderer) *pb
 	record.describeCycle(&description, v.getStatus(record), reasonNone, 0)
 	cycle := renderer.BuildCycle(&description)
 	cycle.AwaitedLedgers = record.getAwaitedLedgers(v.unavailable).ListLedgers()
-	if v.hasAbortReasons {
-		cycle.Reason = record.reason
-	}
 	if v.inspect != nil {
 		v.inspect(cycle)
 	}

@@ -42,16 +42,11 @@ func (d *Driver) advanceUndecided(c *cycle) {
 	}
 	switch allLegs := c.allLegs; {
 	case !d.readEarlierUse(c):
-	case c.getEarlierRefusal() != reasonNone:
-		d.proposeDecision(c, proposal{kind: proposalAbort, reason: c.getEarlierRefusal()})
-	case c.isReuseOnOtherLedgers():
-		// This is also the reason of a reuse that a ledger rejects. advanceAborted withdraws the cycle.
+	case c.hasEarlierUse:
+		// advanceAborted withdraws the cycle, so this reason is never published.
 		d.proposeDecision(c, proposal{kind: proposalAbort, reason: pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE})
 	case c.selectLegs(pb.LegLocked, pb.LegLocked) == allLegs:
-		// A ledger ignores a digest that follows its claim.
-		if d.sendDigests(c, allLegs) {
-			d.proposeDecision(c, proposal{kind: proposalReveal})
-		}
+		d.proposeDecision(c, proposal{kind: proposalReveal})
 	case !d.cancelSupersededAttempt(c):
 		// The cycle would otherwise wait while it holds legs out of order (S1).
 	case c.isOptimistic() && c.awaitsPayer != 0:

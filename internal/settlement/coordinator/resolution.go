@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"maps"
 	"math/bits"
 
@@ -79,16 +78,11 @@ func (d *Driver) selectRevealLegs(c *cycle) legSet {
 
 // advanceAborted cancels the legs, reports the outcome and retires the cycle.
 func (d *Driver) advanceAborted(c *cycle) {
-	awaitsEarlierUse := !c.record.hasOutcome() && !d.readEarlierUse(c)
-	if awaitsEarlierUse && c.record.isUnadmitted {
-		// The cycle holds nothing, and its markers need the reason of an earlier refusal.
+	if !d.readEarlierUse(c) {
 		return
 	}
-	if c.record.hasDistantClocks {
-		// The timeouts of a cancellation would make a ledger retain its history for longer.
-		if !d.endUnreachableRefusal(c) {
-			d.deriveOutcome(c)
-		}
+	if c.isUnreservedReuse() || d.isUnreachableRefusal(c) {
+		d.endUnreservedCycle(c)
 		return
 	}
 	allLegs := c.allLegs
@@ -97,34 +91,53 @@ func (d *Driver) advanceAborted(c *cycle) {
 	switch {
 	case c.record.hasOutcome():
 		// A ledger that cannot hear the others refunds nothing by itself, and only this record tells of its escrow.
-		if isReleased && d.sendDigests(c, allLegs) {
+		if isReleased {
 			d.proposeDecision(c, proposal{kind: proposalRetire})
 		}
-	case awaitsEarlierUse:
-	case c.isReuseOnOtherLedgers():
+	case c.hasEarlierUse:
 		d.proposeWithdrawal(c)
-	case d.endUnreachableRefusal(c):
-	case c.refusalMarker == swap.ReasonAbandoned && !c.losses.hasEarlierCycle &&
-		(c.attempt > 0 || !isFinderID(c.record.terms.SubmissionID)):
-		d.endAbandonedCycle(c)
-	case c.refusalMarker != reasonNone && !c.losses.hasEarlierCycle && !d.mayMissAbandonment(c):
-		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUSED, c.refusalMarker)
-	case (c.refusalMarker == reasonNone || c.losses.hasEarlierCycle) &&
-		c.answered[taskCancel]|d.selectUnavailableLegs(c) == allLegs:
+	case c.refusalMarker != reasonNone:
+		d.proposeRefusal(c, c.refusalMarker)
+	case c.answered[taskCancel]|d.selectUnavailableLegs(c) == allLegs:
 		d.deriveOutcome(c)
 	default:
 		d.flagIfOverdue(c, allLegs&^c.answered[taskCancel])
 	}
 }
 
-// mayMissAbandonment reports whether a reachable ledger that the cycle has not
-// heard from may hold a gateway's marker, whose reason a client may have been told.
-func (d *Driver) mayMissAbandonment(c *cycle) bool {
-	unheard := c.selectLegs(pb.LegUnknown, pb.LegUnknown) &^ c.answered[taskCancel] &^ d.selectUnavailableLegs(c)
-	// A finder writes a marker only after its deadline, which ends the lease if it precedes the first timeout.
-	terms := &c.record.terms
-	return unheard != 0 && c.refusalMarker != swap.ReasonAbandoned &&
-		(!isFinderID(terms.SubmissionID) || terms.LeaseUntilMS < terms.FirstTimeoutMS)
+// isUnreachableRefusal reports whether c was refused at admission, and no ledger can take its marker.
+// With distant clocks, the timeouts of a cancellation would make a ledger retain its history for longer.
+func (d *Driver) isUnreachableRefusal(c *cycle) bool {
+	return c.record.hasDistantClocks ||
+		c.record.isUnadmitted && c.answered[taskCancel] == 0 && d.selectUnavailableLegs(c) == c.allLegs
+}
+
+// endUnreservedCycle is advanceAborted for a cycle that has reserved nothing, and so needs no marker to be REFUSED.
+func (d *Driver) endUnreservedCycle(c *cycle) {
+	switch {
+	case c.record.hasOutcome():
+		d.proposeDecision(c, proposal{kind: proposalRetire})
+	case c.hasEarlierUse:
+		d.proposeWithdrawal(c)
+	case c.earlierUse != nil && c.earlierUse.answered&c.record.getLedgerSet() == 0:
+		// The shard may have lost a settlement of this very submission, which only one of its ledgers can exclude.
+		if d.selectUnavailableLegs(c) != c.allLegs {
+			c.earlierUse = nil
+		}
+		d.flagIfOverdue(c, c.allLegs)
+	default:
+		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUSED, c.record.reason)
+	}
+}
+
+// proposeRefusal publishes the reason of the ABORT, unless ledgerReason shows that the shard's own absence has ended
+// the cycle. That cannot be told from the outage of a ledger, which delays the cancellations just as long.
+func (d *Driver) proposeRefusal(c *cycle, ledgerReason pb.RefusalReason) {
+	reason := c.record.reason
+	if ledgerReason == swap.ReasonAbandoned && reason != pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE {
+		reason = ledgerReason
+	}
+	d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUSED, reason)
 }
 
 // deriveOutcome handles an ABORT that reached every reachable ledger after the first
@@ -136,31 +149,21 @@ func (d *Driver) deriveOutcome(c *cycle) {
 		// The first queries need not wait, unless an earlier poll has yet to be answered.
 		c.views, c.pollDeadline = map[uint32]swap.LedgerView{}, deadline{timeMS: d.nowMS, isStarted: true}
 	}
-	// A ledger that has yet to answer may hold a gateway's marker. A derivation costs as much as a
-	// whole settled cycle, so it is repeated only after new answers or a change of availability.
+	// A derivation costs as much as a whole settled cycle, so it awaits every
+	// reachable ledger, and is repeated only after new answers or a change of availability.
 	isComplete := c.selectUnansweredLegs(taskQuery)&^unavailable == 0
 	if isComplete && (c.hasNewView || unavailable != c.unavailableAtDerivation) {
 		c.hasNewView, c.unavailableAtDerivation = false, unavailable
 		maps.DeleteFunc(c.views, func(ledger uint32, _ swap.LedgerView) bool {
 			return d.links[ledger].health.isUnavailable
 		})
-		derived := swap.DeriveCycle(c.record.terms.SubmissionID, wire.OmitLaterRefusals(c.views))
-		if d.withdrawReuse(c, derived) {
+		switch derived := swap.DeriveCycle(c.record.terms.SubmissionID, c.views); {
+		case derived.GetStatus() == pb.CycleStatus_CYCLE_STATUS_REFUSED:
+			d.proposeRefusal(c, derived.Reason)
 			return
-		}
-		if c.isEarlierCycle(derived) {
-			c.resolveLostLegs(derived)
-		} else if c.record.hasDistantClocks {
-			reason := cmp.Or(derived.GetReason(), c.record.reason)
-			derived = &pb.Cycle{Status: pb.CycleStatus_CYCLE_STATUS_REFUSED, Reason: reason}
-		}
-		if derived.GetStatus().IsFinal() && c.isEarlierCycle(derived) {
-			d.proposeEarlierOutcome(c, derived)
-			return
-		}
-		if derived.GetStatus().IsFinal() && !d.copyLateRefusal(c, derived) {
+		case derived.GetStatus().IsFinal():
 			d.copyRefundProof(c, derived.Status)
-			d.proposeDerivedOutcome(c, derived.Status, derived.Reason)
+			d.proposeOutcome(c, derived.Status, reasonNone)
 			return
 		}
 	}

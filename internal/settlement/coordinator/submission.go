@@ -112,9 +112,7 @@ func (m *Machine) applySubmission(
 	case isUsed:
 		if conflict := checkReservedID(submission, used); conflict != nil {
 			// Only the ledgers can tell whether submission repeats a cycle that the shard has lost.
-			withdrawn := wire.GetWithdrawnDigest(used.Digest)
-			mayBeLost := withdrawn != 0 && withdrawn != submission.ComputeMarkerDigest()
-			return &pb.SubmissionResult{Error: conflict, Provisional: mayBeLost && refusal == nil}
+			return &pb.SubmissionResult{Error: conflict, Provisional: wire.IsLostCycleDigest(used.Digest) && refusal == nil}
 		}
 		refusal = &pb.DerivedRefusal{Reason: swap.ReasonAbandoned}
 	case shards.GetLast(submission.ID) != m.shard:
@@ -136,7 +134,7 @@ func (m *Machine) startCycle(submission *wire.Submission, refusal *pb.DerivedRef
 	case m.isAdmissionHeld():
 		m.submittedCount--
 		return &pb.SubmissionResult{Error: errAdmissionHeld}
-	case reason == reasonNone || !m.canWriteMarkers(timing):
+	case reason == reasonNone || !m.canStoreUnadmitted(timing):
 	case m.load.unadmittedCount < m.getUnadmittedLimit(reason):
 		record.phase, record.reason, record.isUnadmitted = phaseAborted, reason, true
 		record.hasDistantClocks = timing.clockSpreadMS > m.getMaxClockSpreadMS()

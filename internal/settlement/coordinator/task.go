@@ -88,14 +88,11 @@ func (t task) isNeeded() bool {
 	if t.kind == taskReveal || t.kind == taskClaim {
 		return t.isCurrent() && !t.cycle.record.hasOutcome()
 	}
-	return t.isCurrent() && !t.cycle.record.hasDeferredMarkers()
+	return t.isCurrent()
 }
 
 // appendCommand adds the command of t to batch.
 func (d *Driver) appendCommand(batch []byte, t task) []byte {
-	if t.kind == taskReserve || t.kind == taskCancel {
-		d.sendDigests(t.cycle, t.legs)
-	}
 	record, legIndex := &t.cycle.record, t.legs.getFirst()
 	command := wire.Command{Terms: record.terms, LegIndex: uint8(legIndex)}
 	switch t.kind {
@@ -116,13 +113,14 @@ func (d *Driver) appendCommand(batch []byte, t task) []byte {
 		if record.reason == reasonNone {
 			// The cycle was revealed too late.
 			command.Reason, command.HasAllLocks = pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED, true
-		} else if record.isUnadmitted {
-			command.Reason = cmp.Or(t.cycle.getEarlierRefusal(), record.reason)
 		}
 	default:
 		command.Kind, command.Reason, command.Superseded = wire.CommandCancel, reasonContention, true
 		command.Terms.Attempt--
 		command.Terms.Hashlock = wire.Hash(record.supersededHashlocks[len(record.supersededHashlocks)-swap.SecretSize:])
+	}
+	if t.cycle.digest != 0 && (command.Kind == wire.CommandReserve || command.Kind == wire.CommandCancel) {
+		command.Digest = d.links[record.terms.Ledgers[legIndex]].attachDigest(t.cycle)
 	}
 	return wire.AppendCommand(batch, &command)
 }
@@ -142,8 +140,8 @@ func (d *Driver) getSubmission(record *Record) *wire.Submission {
 func (t task) applyResult(result wire.Result, legs []wire.LegStatus) {
 	c := t.cycle
 	c.refusalMarker = swap.MergeRefusals(c.refusalMarker, result.Refusal)
-	if result.ErrorCode == pb.ErrorCode_ERROR_CODE_ID_CONFLICT && !isFinderID(c.record.terms.SubmissionID) {
-		c.losses.hasEarlierCycle = true
+	if result.ErrorCode == pb.ErrorCode_ERROR_CODE_ID_CONFLICT && c.digest != 0 {
+		c.hasEarlierUse = true
 	}
 	if t.kind == taskCancelSuperseded {
 		return
@@ -188,7 +186,7 @@ func (t task) applyView(ledger uint32, view swap.LedgerView) {
 	if c.views != nil {
 		c.views[ledger], c.hasNewView = view, true
 	}
-	c.observeMarkerDigest(view.Record.GetRefusalDigest())
+	c.observeAttempts(view.Record)
 	for _, record := range view.Record.GetSwaps() {
 		if bytes.Equal(record.Terms.GetHashlock(), c.record.terms.Hashlock[:]) {
 			for _, leg := range record.Legs {

@@ -3,18 +3,9 @@ package ledger_test
 import (
 	"testing"
 
-	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
-
-// A gateway's copy of a marker has no first_timeout_ms.
-func TestKnownIssueExpiredIDIsNewAfterAGatewaysLateMarker(t *testing.T) {
-	marker := &pb.AbandonCommand{SubmissionId: "s", Digest: 1}
-	require.NoError(t, reuseExpiredID(t, marker, 0))
-	knownissue.ExpectFailure(t, "expected a reservation", reuseExpiredID(t, marker, 22_000))
-}
 
 // A gateway without the registry knows a member that has no account only by its note.
 func TestRenewedMemberNoteOutlastsIDRetention(t *testing.T) {

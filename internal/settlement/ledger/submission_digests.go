@@ -28,7 +28,7 @@ func getContentMarkerKey(id string, digest uint64) machine.IDKey {
 	return machine.NewIDKey(idContentMarker, strconv.FormatUint(digest, 16), id)
 }
 
-// recordDigests applies the command with which a shard of release 0.4.0 sends digests ahead of its swap commands.
+// recordDigests applies the command with which a shard sends digests before machine.VersionContentKeys.
 func (l *Ledger) recordDigests(command *pb.RecordDigestsCommand) *pb.LedgerResult {
 	if l.version < machine.VersionSubmissionDigests || len(command.GetDigests()) != len(command.GetSubmissionIds()) {
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "command has no known kind")

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -54,11 +53,10 @@ func sendAnswerLog[Item any](
 	})
 }
 
-// recordLookUp records the first look-up that gives an outcome within its bound.
+// recordLookUp records the first look-up that takes an outcome from the ledgers. A late one may be the first that an
+// outage has permitted, and the shard may log the outcome much later still.
 func (r *Resolver) recordLookUp(ctx context.Context, found *derivation) {
-	cycle := found.cycle
-	boundMS := cycle.FirstTimeoutMs + int64(len(cycle.Legs)-1)*cycle.StaggerMs + swap.ReleaseBoundMS
-	if cycle.Status.IsFinal() && cycle.AnsweredAtMs == 0 && found.views[found.findLatestLedger()].TimeMS <= boundMS {
+	if found.cycle.Status.IsFinal() && found.cycle.AnsweredAtMs == 0 {
 		answers := answerLog{}
 		answers.addAnswer(found)
 		r.recordAnswers(ctx, answers)

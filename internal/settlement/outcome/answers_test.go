@@ -1,14 +1,12 @@
 package outcome_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/cervane/cervane/internal/lab/sim"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 func killShardAfterLocks(cluster *sim.Cluster, submissionID string) {
@@ -41,7 +39,7 @@ func TestLedgersRecordWhenAnOutcomeWasGivenWithoutTheShard(t *testing.T) {
 			f.runFor(pairBound)
 			return foundID
 		},
-		"nobody": func(cluster *sim.Cluster) string {
+		"late look-up": func(cluster *sim.Cluster) string {
 			cluster.Submit(preparePair(cluster, "cycle", 1, 2))
 			killShardAfterLocks(cluster, "cycle")
 			cluster.RunFor(pairBound + time.Second)
@@ -56,14 +54,14 @@ func TestLedgersRecordWhenAnOutcomeWasGivenWithoutTheShard(t *testing.T) {
 		cluster.RunFor(5 * time.Second)
 		cycle := newGateway(t, cluster).lookUpCycle(id)
 		boundMS := cycle.FirstTimeoutMs + cycle.StaggerMs + swap.ReleaseBoundMS
-		if cycle.FinishedAtMs <= boundMS || cycle.AnsweredAtMs > boundMS || (cycle.AnsweredAtMs == 0) != (name == "nobody") {
+		if cycle.FinishedAtMs <= boundMS || cycle.AnsweredAtMs == 0 || (cycle.AnsweredAtMs > boundMS) != (name == "late look-up") {
 			t.Errorf("recipient=%q gave cycle={%v} with bound_ms=%d", name, cycle, boundMS)
 		}
 	}
 }
 
 // Without a record, the audit judges the shard's later time, which the ledger's outage does not explain.
-func TestKnownIssueLookUpAfterALedgersOutageIsRecorded(t *testing.T) {
+func TestLookUpAfterALedgersOutageIsRecorded(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	cluster.Submit(preparePair(cluster, "cycle", 1, 2))
 	killShardAfterLocks(cluster, "cycle")
@@ -74,9 +72,28 @@ func TestKnownIssueLookUpAfterALedgersOutageIsRecorded(t *testing.T) {
 	if cycle := newIsolatedGateway(t, cluster).lookUpCycle("cycle"); !cycle.GetStatus().IsFinal() {
 		t.Fatalf("cycle={%v}, expected an outcome", cycle)
 	}
-	var err error
 	if newIsolatedGateway(t, cluster).lookUpCycle("cycle").AnsweredAtMs == 0 {
-		err = errors.New("answered_at_ms=0, expected the time of the first look-up")
+		t.Error("answered_at_ms=0, expected the time of the first look-up")
 	}
-	knownissue.ExpectFailure(t, "answered_at_ms=0", err)
+}
+
+// The audit fails outcome_bound for a cycle that has neither of the two times within its bound.
+func TestTimelyAnswerIsRecordedIfItsGatewayStops(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	g := newGateway(t, cluster)
+	received := g.startSubmissions(preparePair(cluster, "cycle", 1, 2))
+	killShardAfterLocks(cluster, "cycle")
+	g.isShardUnreachable = true
+	// The gateway does not run after this answer.
+	answered := g.waitForAnswer(received).Cycle
+	boundMS := answered.GetFirstTimeoutMs() + answered.GetStaggerMs() + swap.ReleaseBoundMS
+	if !answered.GetStatus().IsFinal() || cluster.GetNowMS() > boundMS {
+		t.Fatalf("cycle={%v} at time_ms=%d, expected an outcome by bound_ms=%d", answered, cluster.GetNowMS(), boundMS)
+	}
+	cluster.RunFor(pairBound)
+	cluster.Shard.Restart()
+	cluster.RunFor(5 * time.Second)
+	if cycle := newGateway(t, cluster).lookUpCycle("cycle"); cycle.FinishedAtMs > boundMS && cycle.AnsweredAtMs == 0 {
+		t.Errorf("answered_at_ms=0 and finished_at_ms=%d, expected a time by bound_ms=%d", cycle.FinishedAtMs, boundMS)
+	}
 }

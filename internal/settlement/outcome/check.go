@@ -30,7 +30,9 @@ func (t *Tracker) CheckWaiters(ctx context.Context) {
 		t.logRefusals()
 		due = t.checkWithShard(ctx, due)
 	} else if !t.hasOutageTimedOut() {
-		due = slices.DeleteFunc(due, func(pending *waiter) bool { return t.getAge(pending) < shardTimeout })
+		due = slices.DeleteFunc(due, func(pending *waiter) bool {
+			return t.getAge(pending) < shardTimeout && t.getBinding(pending) != bindingOther
+		})
 	}
 	if len(due) == 0 {
 		return
@@ -92,13 +94,13 @@ func (t *Tracker) listDueWaiters() (due []*waiter, hasRefusals bool) {
 }
 
 // checkWithShard resubmits the cycles that the shard does not know. It returns the
-// waiters that the shard has failed for too long to admit, to answer about or to resolve, or may have lost.
+// waiters with a conflict, and those that the shard has failed for too long to admit, to answer about or to resolve.
 func (t *Tracker) checkWithShard(ctx context.Context, waiters []*waiter) (expired []*waiter) {
 	hasFailed, round := false, newLedgerRound(t.ledgers)
 	for _, chunk := range t.chunkForShard(ctx, waiters) {
 		var result *pb.CoordinatorQueryResult
 		if !hasFailed {
-			query := &pb.CyclesQuery{SubmissionIds: listIDs(chunk), WithAbortReasons: true, WithDigests: true}
+			query := &pb.CyclesQuery{SubmissionIds: listIDs(chunk), WithDigests: true}
 			wrapped := &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Cycles{Cycles: query}}
 			result = t.environment.QueryShard(ctx, t.config.Shard, wrapped, queryTimeout)
 			hasFailed = result.GetCycles() == nil
@@ -107,26 +109,24 @@ func (t *Tracker) checkWithShard(ctx context.Context, waiters []*waiter) (expire
 		t.adoptAwaitedRefunds(ctx, round, chunk, cycles)
 		var unknown []*waiter
 		for index, pending := range chunk {
-			switch isRecent := t.getAge(pending) < 2*shardTimeout; {
-			case index < len(digests) && digests[index] != 0 && digests[index] != pending.computeDigest():
-				if pending.observeLostCycle(digests[index]) {
-					expired = append(expired, pending)
-				} else {
-					t.answerConflict(pending)
-				}
-			case index < len(cycles) && t.hasRival(pending, cycles[index]):
-				// Only the answer to a submission tells whether the conflict is final.
-				t.updateWaiter(pending, &pb.Cycle{})
-				unknown = append(unknown, pending)
+			if index < len(digests) && digests[index] != 0 && digests[index] != pending.computeDigest() {
+				t.recordConflict(pending, classifyConflict(digests[index]))
+			}
+			switch binding, isRecent := t.getBinding(pending), t.getAge(pending) < 2*shardTimeout; {
+			case binding.isConflict():
+				expired = append(expired, pending)
 			case index < len(cycles) && isKnown(cycles[index]):
-				pending.abortReason = takeAbortReason(cycles[index])
-				// The gateway may reach a ledger that the shard cannot.
-				if !t.updateWaiter(pending, cycles[index]) && !isRecent && len(cycles[index].AwaitedLedgers) > 0 {
-					expired = append(expired, pending)
-					if !t.isAccepted(pending) {
-						// A recorded refund has no digest, so the shard must confirm the content.
-						unknown = append(unknown, pending)
+				cycle := cycles[index]
+				if binding != bindingAccepted && !cycle.Status.IsFinal() {
+					// Only the answer to a submission tells whether a cycle in flight has the waiter's content.
+					unknown = append(unknown, pending)
+					if !swap.MatchesSubmission(cycle, pending.buildSubmission()) {
+						continue
 					}
+				}
+				// The gateway may reach a ledger that the shard cannot.
+				if !t.updateWaiter(pending, cycle, true) && !isRecent && len(cycle.AwaitedLedgers) > 0 {
+					expired = append(expired, pending)
 				}
 			case isRecent:
 				unknown = append(unknown, pending)
@@ -141,20 +141,6 @@ func (t *Tracker) checkWithShard(ctx context.Context, waiters []*waiter) (expire
 		t.resubmitToShard(t.selectUnanswered(unknown))
 	}
 	return expired
-}
-
-// hasRival reports whether the shard, which has answered with cycle, may have the waiter's ID with other content.
-func (t *Tracker) hasRival(pending *waiter, cycle *pb.Cycle) bool {
-	isOther := !cycle.Status.IsFinal() && !swap.MatchesSubmission(cycle, pending.buildSubmission())
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return pending.isContested || isOther && !pending.isAccepted
-}
-
-func (t *Tracker) isAccepted(pending *waiter) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return pending.isAccepted
 }
 
 // selectUnanswered omits the waiters that have got their answer since they were listed.
@@ -189,62 +175,55 @@ func (t *Tracker) checkWithLedgers(
 }
 
 func (t *Tracker) applyDerivation(pending *waiter, derived *derivation) {
-	if derived.isConflict || derived.lacksLostCycle() {
+	if derived.isConflict() {
 		t.answerConflict(pending)
 		return
 	}
 	cycle := derived.describeSubmission(derived.submission)
-	pending.isUndecidedOnLedgers, pending.isUsedOnLedgers = !cycle.Status.IsFinal(), derived.isUsed
+	pending.isUndecidedOnLedgers = !cycle.Status.IsFinal()
 	t.recordAwaitedLedgers(pending, cycle.AwaitedLedgers)
 	if cycle.Status.IsFinal() {
 		t.config.OnDerived()
-		t.rememberRefusal(derived.submission, cycle)
 	}
-	t.updateWaiter(pending, cycle)
+	if cycle.Status == statusRefused && !derived.isUsed && !derived.binding.isConflict() {
+		// The shard may not know the ID, and must bind it before a reuse does.
+		t.addRefusal(&pb.DerivedRefusal{Submission: derived.submission, Reason: swap.ReasonAbandoned})
+	}
+	MarkDerived(cycle)
+	t.updateWaiter(pending, cycle, derived.isUsed)
 }
 
 func (t *Tracker) newDerivation(pending *waiter) *derivation {
-	submission, digest := pending.buildSubmission(), pending.computeDigest()
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return &derivation{
-		submissionID: pending.id, ledgers: listLedgers(submission), submission: submission, digest: digest,
-		shard: uint32(t.config.Shard), isAccepted: pending.isAccepted, abortReason: pending.abortReason,
-		isContested: pending.isContested || pending.withdrawnDigest != 0, withdrawnDigest: pending.withdrawnDigest,
-	}
+	submission := pending.buildSubmission()
+	return &derivation{submissionID: pending.id, ledgers: listLedgers(submission), contentQuery: contentQuery{
+		submission: submission, digest: pending.computeDigest(), shard: uint32(t.config.Shard), binding: t.getBinding(pending),
+	}}
 }
 
-func (t *Tracker) answerConflict(pending *waiter) {
-	now := t.environment.GetTime()
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.answerLocked(pending, nil, newConflict(pending.id), now)
-}
-
-// updateWaiter answers a waiter if its cycle is final, is another client's, or
-// has reached the outcome bound, and reports whether the waiter has its answer.
-func (t *Tracker) updateWaiter(pending *waiter, cycle *pb.Cycle) bool {
+// updateWaiter takes the state of a waiter's own content. isStarted is true if a shard is known to have started that.
+// It answers the waiter if cycle is final or has reached the outcome bound, and reports whether the waiter has its answer.
+func (t *Tracker) updateWaiter(pending *waiter, cycle *pb.Cycle, isStarted bool) bool {
 	now, submission := t.environment.GetTime(), pending.buildSubmission()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	// A cycle that the waiter has not sent, or that the shard has lost, is an earlier submission's.
-	pending.isDuplicate = pending.isDuplicate || (pending.isUnsent || pending.withdrawnDigest != 0) && cycle.CycleId != "" ||
-		pending.withdrawnDigest != 0 && cycle.Status.IsFinal()
+	// A cycle that the waiter has not sent, or that the shard does not start, is an earlier submission's.
+	pending.isDuplicate = pending.isDuplicate || pending.isUnsent && isStarted ||
+		pending.binding.isConflict() && (isStarted || cycle.Status.IsFinal())
 	switch {
-	case cycle.Status.IsFinal() || !swap.MatchesSubmission(cycle, submission):
-		t.answerCycleLocked(pending, cycle, now)
+	case cycle.Status.IsFinal():
+		t.answerLocked(pending, cycle, nil, now)
 	case now.Sub(pending.startedAt) <= t.getAnswerBound(submission, cycle):
 		t.requestCheckLocked(pending)
-	case pending.isAccepted || cycle.CycleId != "":
+	case pending.binding == bindingAccepted || cycle.CycleId != "":
 		cycle.Status = pb.CycleStatus_CYCLE_STATUS_IN_DOUBT
 		t.answerLocked(pending, cycle, nil, now)
 	case !pending.isAnswered:
-		if !pending.isUsedOnLedgers && !pending.isContested {
+		if !isStarted && pending.binding == bindingUnknown {
 			// No group is known to have the submission. The shard ignores this refusal if it has.
 			t.addRefusalLocked(&pb.DerivedRefusal{Submission: submission, Reason: swap.ReasonAbandoned, Unmarked: true})
 		}
 		t.answerLocked(pending, nil, pb.NewError(codeUnavailable,
-			"shard=%d did not answer, and no ledger has a result for submission_id=%q; repeat it with the same ID",
+			"neither shard=%d nor a reachable ledger has a result for submission_id=%q; repeat it with the same ID",
 			t.config.Shard, pending.id), now)
 	}
 	return pending.isAnswered

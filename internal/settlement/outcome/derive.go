@@ -1,12 +1,13 @@
 package outcome
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
-	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -25,27 +26,14 @@ type derivation struct {
 	submissionID string
 	// ledgers holds the cycle's ledgers, if the caller knows them.
 	ledgers []uint32
-	// submission is nil for a look-up. A waiter's is refused if one of ledgers has not seen it. digest and shard
-	// are those of its markers. isAccepted and isContested are those of the waiter. The first makes any marker on
-	// ledgers its own, except one with another digest. The second keeps it from starting a refusal.
-	submission              *pb.CycleSubmission
-	digest                  uint64
-	shard                   uint32
-	isAccepted, isContested bool
-	// abortReason is a result of takeAbortReason.
-	abortReason pb.RefusalReason
-	// withdrawnDigest is that of the waiter.
-	withdrawnDigest uint64
+	// contentQuery is zero for a look-up.
+	contentQuery
 	// These are set only for the finder's own cycle.
 	deadlineMS, minFirstTimeoutMS int64
 
 	// cycle is nil if no reachable ledger has a trace of the submission.
 	cycle *pb.Cycle
 	views ledgerViews
-	// The other fields are set only by observeMarkers. isUsed is true if a ledger remembers the ID, and
-	// isConflict if submission must be answered with ID_CONFLICT. marker belongs on every ledger.
-	isUsed, isConflict bool
-	marker             *pb.SubmissionRecord
 }
 
 // readSubmissions returns one element for each submission ID of query, then one
@@ -68,15 +56,14 @@ func (r *Resolver) readSubmissions(ctx context.Context, round *ledgerRound, quer
 }
 
 // deriveCycles fills each of pending from ledgers (S6). It first copies a refusal to
-// each reachable ledger of its cycle, so that a later reader of any one of them, the
-// shard included, finds the same reason.
+// each reachable ledger of its cycle, so that a later reader of any one of them finds it.
 func (r *Resolver) deriveCycles(ctx context.Context, ledgers *ledgerRound, pending []*derivation) {
 	pending = slices.Clone(pending)
 	for round := 0; len(pending) > 0; round++ {
 		// Only a look-up, which is alone, reports the time of an answer.
 		query := &pb.SubmissionsQuery{SubmissionIds: make([]string, len(pending)), WithAnswerTimes: len(pending) == 1}
 		for index, next := range pending {
-			query.SubmissionIds[index] = next.submissionID
+			query.SubmissionIds[index], query.Digests = next.submissionID, append(query.Digests, next.digest)
 		}
 		for index, views := range r.readSubmissions(ctx, ledgers, query) {
 			pending[index].observeViews(views)
@@ -98,71 +85,83 @@ func (r *Resolver) deriveCycles(ctx context.Context, ledgers *ledgerRound, pendi
 }
 
 func (d *derivation) observeViews(views ledgerViews) {
-	if d.mayRepeatExpiredSettlement(views) {
-		d.observeExpiredSettlement(views)
-		return
+	var cycle *pb.Cycle
+	if d.submission != nil {
+		cycle, views = d.deriveContent(views)
+	} else {
+		cycle, views = d.deriveFirstUse(views)
 	}
-	views = wire.OmitLaterRefusals(views)
-	cycle := swap.DeriveCycle(d.submissionID, views)
-	d.applyRecordedSettlement(cycle, views)
-	isAccepted := d.isAccepted && !d.hasRivalMarker(views)
-	if d.hasWithdrawnAttempt(cycle, views) {
-		views = removeAttempts(views)
-		cycle, d.cycle = swap.DeriveCycle(d.submissionID, views), nil
-	}
-	lacksAttempts := cycle == nil || isKnownByMarkerOnly(cycle)
-	switch {
-	case !lacksAttempts && d.mayHaveWithdrawnRival(cycle, views):
-		d.cycle, d.views, d.isUsed, d.isConflict, d.marker = nil, views, true, false, nil
-		return
-	case !lacksAttempts && d.hasOtherContent(views):
-		d.cycle, d.views, d.isUsed, d.isConflict, d.marker = nil, views, true, true, nil
-		return
-	case !lacksAttempts:
-		d.isUsed, d.isConflict, d.marker = false, false, nil
-	case len(d.cycle.GetLegs()) > 0 && d.cycle.Status.IsFinal():
-		return
-	case d.submission != nil && !isAccepted && d.observeMarkers(views):
-		return
-	case d.ledgers == nil && hasExpiredCycle(views):
-		// That cycle may have settled before the marker's submission reused its ID.
-		cycle = nil
-	case d.ledgers != nil:
-		// A marker on another ledger is of a different cycle that reused the ID, and does not stop this one.
-		ownViews := maps.Clone(views)
-		maps.DeleteFunc(ownViews, func(ledger uint32, _ swap.LedgerView) bool {
-			return !slices.Contains(d.ledgers, ledger)
-		})
-		cycle = swap.DeriveCycle(d.submissionID, ownViews)
-	}
-	if cycle.GetStatus().IsFinal() || !d.cycle.GetStatus().IsFinal() {
+	// An earlier round may have had more ledgers.
+	if !d.cycle.GetStatus().IsFinal() || cycle.GetStatus().IsFinal() && len(cycle.Legs) >= len(d.cycle.Legs) {
 		d.cycle, d.views = cycle, views
 	}
 }
 
-// hasOtherContent reports whether the attempts in views are known to be of another submission than the waiter's.
-// swap.MatchesSubmission cannot tell that from a leg that no view has, or from no_wait.
-func (d *derivation) hasOtherContent(views ledgerViews) bool {
+// deriveFirstUse is deriveContent for a caller that knows only the ID, and perhaps the ledgers.
+func (d *derivation) deriveFirstUse(views ledgerViews) (*pb.Cycle, ledgerViews) {
+	views = selectEarliestCycle(views)
+	switch cycle := d.joinViews(views); {
+	case !isKnownByMarkerOnly(cycle):
+		return cycle, views
+	case d.ledgers != nil:
+		// A marker on another ledger may be that of other content, and does not stop this cycle.
+		return d.joinViews(selectViews(views, d.ledgers)), views
+	case hasRecord(views, isExpired):
+		// That cycle may have settled before the marker's submission reused its ID.
+		return nil, views
+	default:
+		return cycle, views
+	}
+}
+
+// selectEarliestCycle returns views, which it does not modify, without the attempts of a
+// second cycle with the same ID. Only a shard that has lost the first one starts such a cycle.
+func selectEarliestCycle(views ledgerViews) ledgerViews {
+	earliestMS := int64(math.MaxInt64)
 	for _, view := range views {
-		digests := view.Record.GetSettledDigests()
-		// A withdrawn reuse may have replaced the digest of an unclaimed cycle.
-		if digest := view.Record.GetSubmissionDigest(); len(digests) == 0 && digest != 0 && digest != d.withdrawnDigest {
-			digests = []uint64{digest}
+		earliestMS = min(earliestMS, cmp.Or(getFirstTimeoutMS(view.Record), earliestMS))
+	}
+	selected := maps.Clone(views)
+	for ledger, view := range views {
+		if getFirstTimeoutMS(view.Record) > earliestMS {
+			view.Record = &pb.SubmissionRecord{}
+			selected[ledger] = view
 		}
-		if d.submission != nil && len(digests) > 0 && !slices.Contains(digests, d.digest) {
+	}
+	return selected
+}
+
+// joinViews requires that views have the attempts of at most one cycle.
+func (d *derivation) joinViews(views ledgerViews) *pb.Cycle {
+	cycle := swap.DeriveCycle(d.submissionID, views)
+	d.applyRecordedSettlement(cycle, views)
+	return cycle
+}
+
+// selectViews returns those of views that are from one of ledgers.
+func selectViews(views ledgerViews, ledgers []uint32) ledgerViews {
+	selected := maps.Clone(views)
+	maps.DeleteFunc(selected, func(ledger uint32, _ swap.LedgerView) bool { return !slices.Contains(ledgers, ledger) })
+	return selected
+}
+
+func hasRecord(views ledgerViews, isMatch func(record *pb.SubmissionRecord) bool) bool {
+	for _, view := range views {
+		if view.Record != nil && isMatch(view.Record) {
 			return true
 		}
 	}
 	return false
 }
 
-func hasExpiredCycle(views ledgerViews) bool {
-	for _, view := range views {
-		if view.Record.GetExpired() {
-			return true
-		}
+// MarkDerived prepares a cycle for its publication, if its status is a final one from the ledgers.
+// Another reader may reach other ledgers, so only the shard publishes a refusal's reason and cycle IDs.
+func MarkDerived(cycle *pb.Cycle) {
+	cycle.IsDerived = cycle.Status.IsFinal()
+	if cycle.Status == statusRefused {
+		cycle.Reason, cycle.BlockingLegIndex = pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED, nil
+		cycle.CycleId, cycle.SupersededCycleIds = "", nil
 	}
-	return false
 }
 
 // describeSubmission returns the derived cycle, completed by the content of submission.

@@ -2,6 +2,7 @@ package outcome_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/sim"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/outcome"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -109,7 +111,14 @@ func (g *gateway) SubmitToShard(_ int, request *pb.CoordinatorRequest, done func
 // answers implements outcome.Receiver.
 type answers struct{ results []*pb.SubmitResult }
 
-func (a *answers) AddResult(result *pb.SubmitResult) { a.results = append(a.results, result) }
+// AddResult decodes result, because a cycle from the shard's stream is passed on in its encoded form.
+func (a *answers) AddResult(result *pb.SubmitResult) {
+	decoded := &pb.SubmitResult{}
+	if err := decoded.UnmarshalVT(pb.Encode(result)); err != nil {
+		panic(err)
+	}
+	a.results = append(a.results, decoded)
+}
 
 func (g *gateway) startSubmissions(submissions ...*pb.CycleSubmission) *answers {
 	received := &answers{}
@@ -136,7 +145,17 @@ func (g *gateway) waitForAnswer(received *answers) *pb.SubmitResult {
 			g.t.Fatalf("the submission has no answer within timeout=%s", answerTimeout)
 		}
 	}
+	g.checkRefusal(received.results[0].Cycle)
 	return received.results[0]
+}
+
+// checkRefusal requires that a refusal has either a reason, or is_derived and no cycle ID. cycle may be nil.
+func (g *gateway) checkRefusal(cycle *pb.Cycle) {
+	g.t.Helper()
+	if cycle.GetStatus() == refused && (cycle.IsDerived == (cycle.Reason != pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED) ||
+		cycle.IsDerived && (cycle.CycleId != "" || len(cycle.SupersededCycleIds) > 0 || cycle.BlockingLegIndex != nil)) {
+		g.t.Fatalf("cycle={%v}, expected either a reason, or is_derived without a cycle ID", cycle)
+	}
 }
 
 // submitCycle returns the error code, or else the status and the reason.
@@ -154,10 +173,14 @@ func (g *gateway) requireAnswer(submission *pb.CycleSubmission, expected string)
 
 // These are results of describeResult.
 const (
-	answerSettled     = "CYCLE_STATUS_SETTLED REFUSAL_REASON_UNSPECIFIED"
-	answerAbandoned   = "CYCLE_STATUS_REFUSED REFUSAL_REASON_COORDINATOR_UNAVAILABLE"
-	answerConflict    = "ERROR_CODE_ID_CONFLICT"
-	answerUnavailable = "ERROR_CODE_UNAVAILABLE"
+	answerSettled           = "CYCLE_STATUS_SETTLED REFUSAL_REASON_UNSPECIFIED"
+	answerRefunded          = "CYCLE_STATUS_REFUNDED REFUSAL_REASON_UNSPECIFIED"
+	answerDerivedRefusal    = "CYCLE_STATUS_REFUSED REFUSAL_REASON_UNSPECIFIED"
+	answerDeadline          = "CYCLE_STATUS_REFUSED REFUSAL_REASON_DEADLINE_EXCEEDED"
+	answerLedgerUnavailable = "CYCLE_STATUS_REFUSED REFUSAL_REASON_LEDGER_UNAVAILABLE"
+	answerAbandoned         = "CYCLE_STATUS_REFUSED REFUSAL_REASON_COORDINATOR_UNAVAILABLE"
+	answerConflict          = "ERROR_CODE_ID_CONFLICT"
+	answerUnavailable       = "ERROR_CODE_UNAVAILABLE"
 )
 
 func describeResult(result *pb.SubmitResult) string {
@@ -175,4 +198,52 @@ func preparePair(cluster *sim.Cluster, id string, firstLedger, secondLedger uint
 	}
 	cluster.Deposit(100, hops...)
 	return cluster.PostCycle(id, 100, hops...)
+}
+
+// followOutcomes gives the gateway the shard's event stream.
+func (g *gateway) followOutcomes() {
+	g.cluster.Shard.OnOutcome = func(cycle *pb.Cycle) {
+		logged := wire.ConvertCycle(cycle)
+		logged.NoWait = g.cluster.Shard.GetRecord(cycle.SubmissionId).GetNoWait()
+		if err := g.tracker.HandleRecord(g.cluster.GetNowMS(), wire.AppendOutcome(nil, &logged)); err != nil {
+			g.t.Fatal(err)
+		}
+	}
+}
+
+// runBeforeMarkers calls action once, between the gateway's read of the ledgers and its first marker.
+func (g *gateway) runBeforeMarkers(action func()) {
+	g.beforeCall = func(message any) {
+		if commands, isWrite := message.([]*pb.LedgerCommand); isWrite && commands[0].GetAbandon() != nil {
+			g.beforeCall = func(any) {}
+			action()
+		}
+	}
+}
+
+func compareAnswers(first, second string) error {
+	if first != second {
+		return fmt.Errorf("the ID has answer=%s after answer=%s", second, first)
+	}
+	return nil
+}
+
+func prepareLatePair(cluster *sim.Cluster) *pb.CycleSubmission {
+	submission := preparePair(cluster, "cycle", 1, 2)
+	submission.DeadlineMs = 1
+	return submission
+}
+
+func postCycleOnLedger2(cluster *sim.Cluster) *pb.CycleSubmission {
+	return cluster.PostCycle("cycle", 100, sim.Hop{Payer: "alice", Ledger: 2}, sim.Hop{Payer: "bob", Ledger: 2})
+}
+
+// runInVersions runs a test in the newest version, and in the one that groups log until an upgrade is finished.
+func runInVersions(t *testing.T, run func(t *testing.T, cluster *sim.Cluster)) {
+	for _, version := range []uint8{machine.VersionContentKeys - 1, machine.NewestVersion} {
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
+			t.Parallel()
+			run(t, sim.NewClusterInVersion(t, version))
+		})
+	}
 }

@@ -162,7 +162,7 @@ func (t *FoundTracker) CheckShard(ctx context.Context, shard int) {
 		retainUnfinished(decided, result.UnfinishedIds)
 	}
 	due := slices.DeleteFunc(decided, func(batch *foundBatch) bool { return !batch.isDue(now) })
-	t.resolveBatches(ctx, shard, due, result != nil)
+	t.resolveBatches(ctx, due)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	state.batches = slices.DeleteFunc(state.batches, func(batch *foundBatch) bool { return batch.submissions == nil })
@@ -200,7 +200,7 @@ func retainUnfinished(batches []*foundBatch, unfinishedIDs []string) {
 }
 
 // resolveBatches removes from batches the cycles that have an outcome on the ledgers, or get one.
-func (t *FoundTracker) resolveBatches(ctx context.Context, shard int, batches []*foundBatch, hasShardAnswered bool) {
+func (t *FoundTracker) resolveBatches(ctx context.Context, batches []*foundBatch) {
 	var derivations []*derivation
 	for _, batch := range batches {
 		t.removeRefused(batch)
@@ -216,9 +216,6 @@ func (t *FoundTracker) resolveBatches(ctx context.Context, shard int, batches []
 	}
 	chunks, round := slices.Collect(slices.Chunk(derivations, maxIDsPerQuery)), newLedgerRound(t.ledgers)
 	t.environment.RunConcurrently(len(chunks), maxConcurrentChunks, func(index int) {
-		if hasShardAnswered {
-			t.readAbortReasons(ctx, shard, chunks[index])
-		}
 		t.deriveCycles(ctx, round, chunks[index])
 	})
 	isEnded, answers := map[string]bool{}, answerLog{}
@@ -234,7 +231,7 @@ func (t *FoundTracker) resolveBatches(ctx context.Context, shard int, batches []
 	}
 }
 
-// removeRefused removes the cycles that the shard has refused at admission, whose reason a marker would contradict.
+// removeRefused removes the cycles that the shard has refused at admission, which have their outcome.
 func (t *FoundTracker) removeRefused(batch *foundBatch) {
 	t.mutex.Lock()
 	results := batch.results

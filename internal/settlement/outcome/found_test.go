@@ -68,7 +68,7 @@ func TestFoundCycleHasAnOutcomeWithoutItsShard(t *testing.T) {
 		f.killShard()
 		f.runFor(pairBound - 5*time.Second)
 		g := newIsolatedGateway(t, cluster, unreachableLedgers...)
-		if cycle := g.lookUpCycle(foundID); cycle.GetStatus() != refused || cycle.Reason != swap.ReasonAbandoned {
+		if cycle := g.lookUpCycle(foundID); cycle.GetStatus() != refused || !cycle.IsDerived {
 			t.Fatalf("cycle={%v} at its bound, expected a refusal", cycle)
 		}
 		release()

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -21,9 +20,9 @@ func (r *Resolver) CompleteList(ctx context.Context, shard int, cycles []*pb.Cyc
 			inFlight = append(inFlight, cycle)
 		}
 	}
-	derivations := r.deriveListed(ctx, shard, inFlight)
+	derivations := r.deriveListed(ctx, inFlight)
 	for index, derived := range derivations {
-		if cycle := inFlight[index]; derived.cycle.GetStatus().IsFinal() {
+		if cycle := inFlight[index]; derived.cycle.GetStatus().IsFinal() && !derived.hasOtherCycle(cycle) {
 			adoptOutcome(cycle, derived.cycle)
 			cycle.LegStatuses, ended = nil, append(ended, cycle)
 		}
@@ -38,20 +37,11 @@ func (r *Resolver) CompleteList(ctx context.Context, shard int, cycles []*pb.Cyc
 }
 
 // deriveListed returns a derivation for each of cycles.
-func (r *Resolver) deriveListed(ctx context.Context, shard int, cycles []*pb.Cycle) (derivations []*derivation) {
-	var late []*derivation
+func (r *Resolver) deriveListed(ctx context.Context, cycles []*pb.Cycle) (derivations []*derivation) {
 	var ledgers []uint32
-	lateUntilMS := r.environment.GetTime().Add(lateCycleMargin).UnixMilli()
 	for _, cycle := range cycles {
 		next := &derivation{submissionID: cycle.SubmissionId, ledgers: listLedgers(cycle)}
 		derivations, ledgers = append(derivations, next), append(ledgers, next.ledgers...)
-		if cycle.FirstTimeoutMs <= lateUntilMS {
-			// An earlier refusal has a marker, and so its reason.
-			late = append(late, next)
-		}
-	}
-	for chunk := range slices.Chunk(late, maxIDsPerQuery) {
-		r.readAbortReasons(ctx, shard, chunk)
 	}
 	slices.Sort(ledgers)
 	round := newLedgerRound(slices.Compact(ledgers))
@@ -87,27 +77,36 @@ func (r *Resolver) waitUntilLogged(
 			if isUnlogged || result == nil {
 				r.recordOutcomes(ctx, r.newRoundWithout(derivations...), derivations...)
 			}
-			return r.selectWithdrawn(ctx, shard, cycles)
+			if result == nil {
+				return nil
+			}
+			return r.adoptLoggedRefusals(ctx, shard, cycles)
 		}
 		r.environment.Sleep(ctx, min(interval, remaining))
 	}
 }
 
-func (r *Resolver) selectWithdrawn(ctx context.Context, shard int, cycles []*pb.Cycle) (withdrawn []*pb.Cycle) {
-	var abandoned []*pb.Cycle
+// adoptLoggedRefusals gives each derived refusal of cycles the reason and the cycle IDs that shard has logged since.
+// It returns those that the shard has withdrawn instead.
+func (r *Resolver) adoptLoggedRefusals(ctx context.Context, shard int, cycles []*pb.Cycle) (withdrawn []*pb.Cycle) {
+	var refusals []*pb.Cycle
 	query := &pb.CyclesQuery{}
 	for _, cycle := range cycles {
-		if cycle.Reason == swap.ReasonAbandoned {
-			abandoned, query.SubmissionIds = append(abandoned, cycle), append(query.SubmissionIds, cycle.SubmissionId)
+		if cycle.Status == statusRefused {
+			refusals, query.SubmissionIds = append(refusals, cycle), append(query.SubmissionIds, cycle.SubmissionId)
 		}
 	}
-	if len(abandoned) == 0 {
+	if len(refusals) == 0 {
 		return nil
 	}
 	for index, logged := range r.queryCycles(ctx, shard, query, probeTimeout) {
-		cycleID := abandoned[index].CycleId
-		if logged.CycleId != cycleID && !slices.Contains(logged.SupersededCycleIds, cycleID) {
-			withdrawn = append(withdrawn, abandoned[index])
+		switch cycle := refusals[index]; {
+		case logged.FirstTimeoutMs != cycle.FirstTimeoutMs:
+			withdrawn = append(withdrawn, cycle)
+		case logged.Status == statusRefused:
+			cycle.CycleId, cycle.SupersededCycleIds = logged.CycleId, logged.SupersededCycleIds
+			cycle.Reason, cycle.BlockingLegIndex = logged.Reason, logged.BlockingLegIndex
+			cycle.FinishedAtMs, cycle.IsDerived = logged.FinishedAtMs, false
 		}
 	}
 	return withdrawn

@@ -17,7 +17,7 @@ func (r *Resolver) FindBySubmissionID(ctx context.Context, submissionID string) 
 	if !strings.HasPrefix(submissionID, swap.FinderPrefix) {
 		shards = r.layout.ListVisited(submissionID, nil)
 	}
-	query := &pb.CyclesQuery{SubmissionIds: []string{submissionID}, WithActors: true, WithAbortReasons: true}
+	query := &pb.CyclesQuery{SubmissionIds: []string{submissionID}, WithActors: true}
 	cycle, shard, hasShardAnswered := r.findInShards(ctx, shards, query)
 	if cycle != nil {
 		if cycle = r.completeCycle(ctx, shard, cycle); cycle != nil {
@@ -29,7 +29,7 @@ func (r *Resolver) FindBySubmissionID(ctx context.Context, submissionID string) 
 
 // FindByHashlock is FindBySubmissionID for the ID of an attempt, which only a shard issues.
 func (r *Resolver) FindByHashlock(ctx context.Context, hashlock []byte) (cycle *pb.Cycle, isConclusive bool) {
-	query := &pb.CyclesQuery{CycleId: swap.FormatCycleID(hashlock), WithActors: true, WithAbortReasons: true}
+	query := &pb.CyclesQuery{CycleId: swap.FormatCycleID(hashlock), WithActors: true}
 	cycle, shard, isConclusive := r.findInShards(ctx, r.shards, query)
 	if cycle != nil {
 		return r.completeCycle(ctx, shard, cycle), isConclusive
@@ -68,6 +68,9 @@ func (r *Resolver) findInLedgers(ctx context.Context, submissionID string, isUnk
 	found, round := &derivation{submissionID: submissionID}, newLedgerRound(r.ledgers)
 	r.deriveCycles(ctx, round, []*derivation{found})
 	r.adoptRecordedRefunds(ctx, round, found.cycle)
+	if isUnknownToShard {
+		swap.ResolveLostLegs(found.cycle, found.views)
+	}
 	haveAllAnswered := len(found.views) == len(r.ledgers)
 	// An earlier cycle with the ID of a marker may have settled on the unreachable ledgers.
 	mayBeReuse := !isUnknownToShard && !haveAllAnswered && !strings.HasPrefix(submissionID, swap.FinderPrefix)
@@ -81,6 +84,7 @@ func (r *Resolver) findInLedgers(ctx context.Context, submissionID string, isUnk
 	found.cycle.AnsweredAtMs = findAnswerTime(found.views)
 	r.recordOutcomes(ctx, round, found)
 	r.recordLookUp(ctx, found)
+	MarkDerived(found.cycle)
 	return found.cycle, isUnknownToShard && haveAllAnswered
 }
 
@@ -115,14 +119,22 @@ func (r *Resolver) findInShards(
 func (r *Resolver) completeCycle(ctx context.Context, shard int, cycle *pb.Cycle) *pb.Cycle {
 	isLogged := cycle.Status.IsFinal()
 	found := r.addLegStatuses(ctx, cycle)
-	if !isLogged && cycle.Status.IsFinal() {
+	switch {
+	case !isLogged && found.hasOtherCycle(cycle):
+		return nil
+	case !isLogged && cycle.Status.IsFinal():
 		if len(r.waitUntilLogged(ctx, shard, []*pb.Cycle{cycle}, found)) > 0 {
 			return nil
 		}
-	} else if len(cycle.UnconfirmedLedgers) > 0 && r.isRetired(ctx, shard, cycle.CycleId) {
+	case len(cycle.UnconfirmedLedgers) > 0 && r.isRetired(ctx, shard, cycle.CycleId):
 		cycle.UnconfirmedLedgers = nil
 	}
 	return cycle
+}
+
+// hasOtherCycle reports whether the ledgers have an earlier cycle than a shard's with the same ID, which that has lost.
+func (d *derivation) hasOtherCycle(cycle *pb.Cycle) bool {
+	return len(d.cycle.GetLegs()) > 0 && d.cycle.FirstTimeoutMs != cycle.FirstTimeoutMs
 }
 
 // isRetired reports whether shard says that no ledger holds an escrow of a cycle whose outcome it has logged.
@@ -134,21 +146,19 @@ func (r *Resolver) isRetired(ctx context.Context, shard int, cycleID string) boo
 
 // adoptOutcome gives a shard's cycle in flight the final status of derived.
 func adoptOutcome(cycle, derived *pb.Cycle) {
-	if derived.CycleId != "" && derived.CycleId != cycle.CycleId {
+	if derived.CycleId != "" && derived.CycleId != cycle.CycleId && derived.Status != statusRefused {
 		// A later attempt has ended since the shard answered.
 		cycle.CycleId, cycle.SupersededCycleIds = derived.CycleId, derived.SupersededCycleIds
 		cycle.LegStatuses = derived.LegStatuses
 	}
-	cycle.Status, cycle.Reason = derived.Status, derived.Reason
-	cycle.FinishedAtMs, cycle.AwaitedLedgers = derived.FinishedAtMs, nil
+	cycle.Status, cycle.FinishedAtMs, cycle.AwaitedLedgers = derived.Status, derived.FinishedAtMs, nil
+	MarkDerived(cycle)
 }
 
 // addLegStatuses completes a shard's view of a cycle with that of its ledgers.
 // They may already prove the outcome, which some gateway may have reported.
 func (r *Resolver) addLegStatuses(ctx context.Context, cycle *pb.Cycle) *derivation {
-	found := &derivation{
-		submissionID: cycle.SubmissionId, ledgers: listLedgers(cycle), abortReason: takeAbortReason(cycle),
-	}
+	found := &derivation{submissionID: cycle.SubmissionId, ledgers: listLedgers(cycle)}
 	if cycle.CycleId == "" || len(cycle.Legs) == 0 {
 		return found
 	}
@@ -162,6 +172,7 @@ func (r *Resolver) addLegStatuses(ctx context.Context, cycle *pb.Cycle) *derivat
 	if derived.GetCycleId() == cycle.CycleId {
 		cycle.LegStatuses = derived.LegStatuses
 	}
+	copyAllocations(cycle, derived)
 	switch {
 	case cycle.Status.IsFinal():
 	case derived.GetStatus().IsFinal():
@@ -175,7 +186,6 @@ func (r *Resolver) addLegStatuses(ctx context.Context, cycle *pb.Cycle) *derivat
 			r.adoptRecordedRefunds(ctx, r.newRoundWithout(found), cycle)
 		}
 	}
-	copyAllocations(cycle, derived)
 	setUnconfirmedLedgers(cycle, found.views)
 	cycle.AnsweredAtMs = findAnswerTime(found.views)
 	return found

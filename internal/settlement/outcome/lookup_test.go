@@ -15,6 +15,7 @@ import (
 
 func (g *gateway) lookUpCycle(submissionID string) *pb.Cycle {
 	cycle, _ := g.resolver.FindBySubmissionID(context.Background(), submissionID)
+	g.checkRefusal(cycle)
 	return cycle
 }
 

@@ -1,17 +1,16 @@
 package outcome_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/lab/sim"
+	"github.com/cervane/cervane/internal/settlement/outcome"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // loseClaimedCycle runs a cycle that pays half of each debt until claimedCount legs are
@@ -100,7 +99,7 @@ func TestReuseAfterAShardsLossConflicts(t *testing.T) {
 func TestRepetitionAfterAShardsLossHasTheFirstCycleID(t *testing.T) {
 	cluster, submission := loseClaimedCycle(t, 3, 40*time.Second)
 	expected, g := newIsolatedGateway(t, cluster).lookUpCycle("cycle"), newGateway(t, cluster)
-	for _, cycle := range []*pb.Cycle{g.waitForAnswer(g.startSubmissions(submission)).Cycle, cluster.Shard.GetCycle("cycle")} {
+	for _, cycle := range []*pb.Cycle{g.waitForAnswer(g.startSubmissions(submission)).Cycle, g.lookUpCycle("cycle")} {
 		if cycle.GetStatus() != settled || cycle.CycleId != expected.CycleId || cycle.FirstTimeoutMs != expected.FirstTimeoutMs {
 			t.Errorf("cycle={%v}, expected {%v}", cycle, expected)
 		}
@@ -157,42 +156,34 @@ func TestExpiredRefusalGetsNoOtherReasonAfterAShardsLoss(t *testing.T) {
 	received := g.startSubmissions(submission)
 	g.runFor(40 * time.Second)
 	cluster.GetLedger(2).IsDown, g.unreachableLedgers = false, nil
-	if answer := describeResult(g.waitForAnswer(received)); answer != answerConflict {
-		t.Errorf("answer=%s, expected %s as without the outage", answer, answerConflict)
+	if answer := describeResult(g.waitForAnswer(received)); answer != answerDerivedRefusal {
+		t.Errorf("answer=%s, expected %s as without the outage", answer, answerDerivedRefusal)
 	}
 }
 
-func TestKnownIssueRefusalIsReadWithoutItsShardAfterALossAndAReuse(t *testing.T) {
+func TestRefusalIsReadWithoutItsShardAfterALossAndAReuse(t *testing.T) {
+	t.Parallel()
 	cluster := sim.NewCluster(t)
 	submission := postCycleOnLedger2(cluster)
 	submission.Legs[0].Allocations[0].ObligationId = "unknown"
-	expected := loseUnsettledCycle(cluster, submission, 0, time.Second)
-	newIsolatedGateway(t, cluster).requireAnswer(submission, expected)
+	loseUnsettledCycle(cluster, submission, 0, time.Second)
 	newGateway(t, cluster).requireAnswer(halveAmount(submission), answerConflict)
-	answer := newIsolatedGateway(t, cluster).submitCycle(submission)
-	knownissue.ExpectFailure(t, "has answer="+answerConflict, compareAnswers(expected, answer))
+	newIsolatedGateway(t, cluster).requireAnswer(submission, answerDerivedRefusal)
 }
 
-func TestKnownIssueRefusalWithOnlyMarkersKeepsItsCycleIDAfterAShardsLoss(t *testing.T) {
+func TestRefusalAtAdmissionGetsNoSecondCycleIDAfterAShardsLoss(t *testing.T) {
+	t.Parallel()
 	cluster := sim.NewCluster(t)
-	submission := postCycleOnLedger2(cluster)
-	rollBack := cluster.Shard.SaveState()
+	submission, rollBack := preparePair(cluster, "cycle", 1, 2), cluster.Shard.SaveState()
 	cluster.GetLedger(2).IsDown = true
 	cluster.RunFor(10 * time.Second)
-	g := newGateway(t, cluster)
-	g.requireAnswer(submission, answerLedgerUnavailable)
-	expected := cluster.Shard.GetCycle(submission.SubmissionId).CycleId
+	newGateway(t, cluster).requireAnswer(submission, answerLedgerUnavailable)
 	cluster.GetLedger(2).IsDown = false
 	cluster.RunFor(20 * time.Second)
 	rollBack()
 	cluster.Shard.Restart()
 	cluster.RunFor(3 * time.Second)
-	newGateway(t, cluster).requireAnswer(submission, answerLedgerUnavailable)
-	var err error
-	if cycleID := cluster.Shard.GetCycle(submission.SubmissionId).CycleId; cycleID != expected {
-		err = fmt.Errorf("the repetition has cycle_id=%s, expected %s", cycleID, expected)
-	}
-	knownissue.ExpectFailure(t, "the repetition has cycle_id", err)
+	newGateway(t, cluster).requireAnswer(submission, answerDerivedRefusal)
 }
 
 // loseUnsettledCycle runs a cycle without its claims, and without downLedger unless that is 0. After shardUptime,
@@ -218,7 +209,9 @@ func loseUnsettledCycle(
 	cluster.RunFor(70 * time.Second)
 	cluster.Shard.Restart()
 	cluster.RunFor(3 * time.Second)
-	return describeResult(&pb.SubmitResult{Cycle: cluster.DeriveCycle(submission.SubmissionId)})
+	derived := cluster.DeriveCycle(submission.SubmissionId)
+	outcome.MarkDerived(derived)
+	return describeResult(&pb.SubmitResult{Cycle: derived})
 }
 
 func TestRepetitionAfterAShardsLossKeepsAnUnsettledOutcome(t *testing.T) {
@@ -227,10 +220,10 @@ func TestRepetitionAfterAShardsLossKeepsAnUnsettledOutcome(t *testing.T) {
 		shardUptime time.Duration
 		expected    string
 	}{
-		"refunded":           {0, time.Second, "CYCLE_STATUS_REFUNDED REFUSAL_REASON_UNSPECIFIED"},
-		"lock on ledger 1":   {2, 500 * time.Millisecond, answerAbandoned},
-		"marker on ledger 1": {2, 10 * time.Second, answerLedgerUnavailable},
-		"marker on ledger 2": {1, 10 * time.Second, answerLedgerUnavailable},
+		"refunded":           {0, time.Second, answerRefunded},
+		"lock on ledger 1":   {2, 500 * time.Millisecond, answerDerivedRefusal},
+		"marker on ledger 1": {2, 10 * time.Second, answerDerivedRefusal},
+		"marker on ledger 2": {1, 10 * time.Second, answerDerivedRefusal},
 	} {
 		for _, variant := range []string{"admitted", "past its deadline", "expired", "after a reuse"} {
 			t.Run(name+"/"+variant, func(t *testing.T) {
@@ -245,13 +238,9 @@ func TestRepetitionAfterAShardsLossKeepsAnUnsettledOutcome(t *testing.T) {
 				if variant == "expired" {
 					cluster.GetLedger(1).ExpireHistory()
 					cluster.GetLedger(2).ExpireHistory()
-					newGateway(t, cluster).requireAnswer(submission, answerConflict)
-					return
 				}
 				if variant == "after a reuse" {
 					newGateway(t, cluster).requireAnswer(halveAmount(submission), answerConflict)
-					newGateway(t, cluster).requireAnswer(submission, expected)
-					return
 				}
 				newGateway(t, cluster).requireAnswer(submission, expected)
 				newIsolatedGateway(t, cluster).requireAnswer(submission, expected)
@@ -260,8 +249,8 @@ func TestRepetitionAfterAShardsLossKeepsAnUnsettledOutcome(t *testing.T) {
 	}
 }
 
-// The audit fails outcome_bound for a cycle that has neither of the two times within its bound.
-func TestKnownIssueTimelyOutcomeStaysTimelyAfterAShardsLossAndARepetition(t *testing.T) {
+// The shard must not log the repetition with its own, later time.
+func TestTimelyOutcomeStaysTimelyAfterAShardsLossAndARepetition(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	submission, rollBack := preparePair(cluster, "cycle", 1, 2), cluster.Shard.SaveState()
 	newGateway(t, cluster).requireAnswer(submission, answerSettled)
@@ -273,9 +262,35 @@ func TestKnownIssueTimelyOutcomeStaysTimelyAfterAShardsLossAndARepetition(t *tes
 	g.requireAnswer(submission, answerSettled)
 	cycle := g.lookUpCycle("cycle")
 	boundMS := cycle.FirstTimeoutMs + cycle.StaggerMs + swap.ReleaseBoundMS
-	var err error
-	if cycle.FinishedAtMs > boundMS && cycle.AnsweredAtMs == 0 {
-		err = fmt.Errorf("answered_at_ms=0 and finished_at_ms=%d, expected a time by bound_ms=%d", cycle.FinishedAtMs, boundMS)
+	if !cycle.IsDerived || cycle.FinishedAtMs > boundMS {
+		t.Errorf("cycle={%v}, expected a derived outcome with finished_at_ms by bound_ms=%d", cycle, boundMS)
 	}
-	knownissue.ExpectFailure(t, "answered_at_ms=0", err)
+}
+
+func TestExpiredSettlementIsRepeatedAfterAShardsLoss(t *testing.T) {
+	for _, variant := range []string{"repetition first", "reuse first", "expired on one ledger"} {
+		t.Run(variant, func(t *testing.T) {
+			cluster, submission := loseClaimedCycle(t, 3, 40*time.Second)
+			g := newGateway(t, cluster)
+			if cluster.GetLedger(2).ExpireHistory(); variant != "expired on one ledger" {
+				expireLedgerHistory(cluster)
+			}
+			if variant == "reuse first" {
+				g.requireAnswer(halveAmount(submission), answerConflict)
+			}
+			if result := g.waitForAnswer(g.startSubmissions(submission)); describeResult(result) != answerSettled || !result.Duplicate {
+				t.Fatalf("result={%v}, expected a settled duplicate", result)
+			}
+			g.requireAnswer(halveAmount(submission), answerConflict)
+			requireOneClaimOnEachLedger(t, cluster)
+
+			g.unreachableLedgers = []uint32{3}
+			received := g.startSubmissions(submission)
+			if g.runFor(5 * time.Second); len(received.results) > 0 {
+				t.Fatalf("results=%v, expected none without ledger=3", received.results)
+			}
+			g.unreachableLedgers = nil
+			requireStatus(t, g.waitForAnswer(received).Cycle, settled)
+		})
+	}
 }

@@ -32,89 +32,57 @@ func halveAmount(submission *pb.CycleSubmission) *pb.CycleSubmission {
 func TestRefusalWithoutTheShardOutlivesHistory(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	submission := preparePair(cluster, "cycle", 1, 2)
-	newIsolatedGateway(t, cluster).requireAnswer(submission, answerAbandoned)
+	newIsolatedGateway(t, cluster).requireAnswer(submission, answerDerivedRefusal)
 	expireLedgerHistory(cluster)
-	newIsolatedGateway(t, cluster).requireAnswer(halveAmount(submission), answerConflict)
 	newGateway(t, cluster).requireAnswer(submission, answerAbandoned)
 	if balance := cluster.GetLedger(1).GetAccount("alice").Balance; balance != 100 {
 		t.Errorf("alice has balance=%d, expected 100", balance)
 	}
 }
 
-func TestReuseOfARefusedIDIsAConflict(t *testing.T) {
-	for name, buildReuse := range map[string]func(*sim.Cluster, *pb.CycleSubmission) *pb.CycleSubmission{
-		"amount": func(_ *sim.Cluster, original *pb.CycleSubmission) *pb.CycleSubmission { return halveAmount(original) },
-		"ledgers": func(cluster *sim.Cluster, _ *pb.CycleSubmission) *pb.CycleSubmission {
-			return preparePair(cluster, "cycle", 3, 4)
-		},
-		"no_wait": func(_ *sim.Cluster, original *pb.CycleSubmission) *pb.CycleSubmission {
-			reuse := proto.CloneOf(original)
-			reuse.NoWait = true
-			return reuse
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			cluster := sim.NewCluster(t)
-			original := preparePair(cluster, "cycle", 1, 2)
-			reuse, second := buildReuse(cluster, original), newIsolatedGateway(t, cluster, 1)
-			newIsolatedGateway(t, cluster).requireAnswer(original, answerAbandoned)
-			cluster.RunFor(time.Second)
-			second.requireAnswer(reuse, answerConflict)
-			if count := len(second.unanswered); count != 0 {
-				t.Fatalf("%d requests wait for the shard, expected none that could overtake the refusal", count)
-			}
-			second.isShardUnreachable = false
-			second.runFor(time.Second)
-			newGateway(t, cluster).requireAnswer(reuse, answerConflict)
-			newGateway(t, cluster).requireAnswer(original, answerAbandoned)
-		})
+func TestSubmissionDuringAnOutageDoesNotWaitForTheShardsReturn(t *testing.T) {
+	t.Parallel()
+	cluster := sim.NewCluster(t)
+	g := newIsolatedGateway(t, cluster)
+	cluster.RunFor(6 * time.Second)
+	g.requireAnswer(preparePair(cluster, "cycle", 1, 2), answerDerivedRefusal)
+	if count := len(g.unanswered); count != 0 {
+		t.Errorf("%d requests wait for the shard, expected none that could overtake an earlier refusal", count)
 	}
 }
 
 func TestRefusalIsSeenWithoutTheLedgersOfItsCycle(t *testing.T) {
-	cluster := sim.NewCluster(t)
-	original := preparePair(cluster, "cycle", 1, 2)
-	newIsolatedGateway(t, cluster).requireAnswer(original, answerAbandoned)
-	newIsolatedGateway(t, cluster, 1, 2).requireAnswer(preparePair(cluster, "cycle", 3, 4), answerConflict)
-	newIsolatedGateway(t, cluster, 1, 2).requireAnswer(original, answerAbandoned)
+	t.Parallel()
+	cluster, original := prepareRefusal(t)
+	newIsolatedGateway(t, cluster, 1, 2).requireAnswer(original, answerDerivedRefusal)
 }
 
-// The shard does not know the refusal yet, and gets the reuse from a request that was under way.
-func TestSubmissionThatGotAConflictNeverSettles(t *testing.T) {
-	cluster := sim.NewCluster(t)
-	newIsolatedGateway(t, cluster, 3, 4).requireAnswer(preparePair(cluster, "cycle", 1, 2), answerAbandoned)
+// The shard knows neither refusal yet, and gets the reuse from a request that was under way.
+func TestRefusedReuseNeverSettles(t *testing.T) {
+	t.Parallel()
+	cluster, _ := prepareRefusal(t, 3, 4)
 	reuse := preparePair(cluster, "cycle", 3, 4)
 	newIsolatedGateway(t, cluster, 3, 4).requireAnswer(reuse, answerUnavailable)
-	newIsolatedGateway(t, cluster).requireAnswer(reuse, answerConflict)
+	newIsolatedGateway(t, cluster).requireAnswer(reuse, answerDerivedRefusal)
 	cluster.Submit(reuse)
-	cluster.RunFor(time.Second)
-	if count := cluster.Shard.GetStatus().InFlightCount; count != 0 || cluster.CountLegs("cycle", pb.LegClaimed) != 0 {
-		t.Fatalf("in_flight_count=%d, expected no cycle and no claim", count)
-	}
-	newGateway(t, cluster).requireAnswer(reuse, answerConflict)
+	cluster.RequireOutcome("cycle", time.Second, refused)
 }
 
-func TestConcurrentUsesOfAnIDWaitForTheShard(t *testing.T) {
+func TestConcurrentUsesOfAnIDAreAnsweredWithoutTheShard(t *testing.T) {
+	t.Parallel()
 	cluster := sim.NewCluster(t)
 	g := newIsolatedGateway(t, cluster)
 	received := g.startSubmissions(preparePair(cluster, "cycle", 1, 2), preparePair(cluster, "cycle", 3, 4))
-	g.runFor(15 * time.Second)
-	if len(received.results) > 0 {
-		t.Fatalf("results=%v without the shard, expected none", received.results)
-	}
-	g.isShardUnreachable = false
-	g.runFor(2 * time.Second)
-	counts := map[string]int{}
-	for _, result := range received.results {
-		counts[describeResult(result)]++
-	}
-	if counts[answerAbandoned] != 1 || counts[answerConflict] != 1 {
-		t.Errorf("answers=%v, expected one refusal and one conflict", counts)
+	g.runFor(7 * time.Second)
+	if len(received.results) != 2 || received.results[0].Cycle.GetStatus() != refused ||
+		received.results[1].Cycle.GetStatus() != refused {
+		t.Errorf("results=%v, expected two refusals", received.results)
 	}
 }
 
-func TestExpiredFirstUseGivesNoSecondOutcome(t *testing.T) {
-	for _, isFunded := range []bool{true, false} {
+func TestExpiredFirstUseKeepsItsOutcomeWithoutTheShard(t *testing.T) {
+	t.Parallel()
+	for expected, isFunded := range map[string]bool{answerSettled: true, answerDerivedRefusal: false} {
 		cluster := sim.NewCluster(t)
 		original := preparePair(cluster, "cycle", 1, 2)
 		if !isFunded {
@@ -123,14 +91,27 @@ func TestExpiredFirstUseGivesNoSecondOutcome(t *testing.T) {
 		first := newGateway(t, cluster).submitCycle(original)
 		expireLedgerHistory(cluster)
 		newIsolatedGateway(t, cluster).requireAnswer(preparePair(cluster, "cycle", 3, 4), answerConflict)
-		newIsolatedGateway(t, cluster).requireAnswer(original, answerUnavailable)
+		newIsolatedGateway(t, cluster).requireAnswer(halveAmount(original), answerConflict)
+		newIsolatedGateway(t, cluster).requireAnswer(original, expected)
 		newGateway(t, cluster).requireAnswer(original, first)
 	}
 }
 
+func TestExpiredRefusalOfVersion6WaitsForItsShard(t *testing.T) {
+	t.Parallel()
+	cluster := sim.NewClusterInVersion(t, machine.VersionContentKeys-1)
+	original := preparePair(cluster, "cycle", 1, 2)
+	original.DeadlineMs = 1
+	newGateway(t, cluster).requireAnswer(original, answerDeadline)
+	expireLedgerHistory(cluster)
+	newIsolatedGateway(t, cluster).requireAnswer(original, answerUnavailable)
+	newIsolatedGateway(t, cluster).requireAnswer(halveAmount(original), answerConflict)
+	newGateway(t, cluster).requireAnswer(original, answerDeadline)
+}
+
 func TestAnotherGatewayHasTheShardLogARefusal(t *testing.T) {
 	cluster := sim.NewCluster(t)
-	newIsolatedGateway(t, cluster).requireAnswer(preparePair(cluster, "cycle", 1, 2), answerAbandoned)
+	newIsolatedGateway(t, cluster).requireAnswer(preparePair(cluster, "cycle", 1, 2), answerDerivedRefusal)
 	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_UnloggedRefusals{UnloggedRefusals: 1}}
 	g := newIsolatedGateway(t, cluster, 1)
 	g.runFor(3 * time.Second)

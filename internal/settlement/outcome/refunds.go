@@ -95,7 +95,7 @@ func (r *Resolver) adoptRecordedRefunds(ctx context.Context, round *ledgerRound,
 func (t *Tracker) adoptAwaitedRefunds(ctx context.Context, round *ledgerRound, waiters []*waiter, cycles []*pb.Cycle) {
 	var inDoubt []*pb.Cycle
 	for index, cycle := range cycles {
-		if len(cycle.AwaitedLedgers) > 0 && t.isAccepted(waiters[index]) {
+		if len(cycle.AwaitedLedgers) > 0 && t.getBinding(waiters[index]) == bindingAccepted {
 			inDoubt = append(inDoubt, cycle)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -17,15 +16,6 @@ const (
 
 // maxRefusalsPerRequest keeps a request of the largest submissions, 72 KiB each, below a replica's payload limit.
 const maxRefusalsPerRequest = 100
-
-// rememberRefusal keeps a refusal that is about to be reported until the shard has logged it.
-// The shard would otherwise give a repetition its own reason at admission.
-func (t *Tracker) rememberRefusal(submission *pb.CycleSubmission, cycle *pb.Cycle) {
-	if cycle.Status != pb.CycleStatus_CYCLE_STATUS_REFUSED || !swap.MatchesSubmission(cycle, submission) {
-		return
-	}
-	t.addRefusal(&pb.DerivedRefusal{Submission: submission, Reason: cycle.Reason})
-}
 
 func (t *Tracker) addRefusal(refusal *pb.DerivedRefusal) {
 	t.mutex.Lock()

@@ -18,6 +18,10 @@ const (
 	queryTimeout = 5 * time.Second
 	// logPollInterval is the first pause between the queries for an outcome that a shard is about to log.
 	logPollInterval = 10 * time.Millisecond
+
+	statusSettled  = pb.CycleStatus_CYCLE_STATUS_SETTLED
+	statusRefused  = pb.CycleStatus_CYCLE_STATUS_REFUSED
+	statusRefunded = pb.CycleStatus_CYCLE_STATUS_REFUNDED
 )
 
 // Environment supplies time, concurrency and the calls to the groups. Ledgers and

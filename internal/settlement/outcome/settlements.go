@@ -29,7 +29,7 @@ func (d *derivation) listSettledDigests() []uint64 {
 	submission.SetMessage(&pb.CycleSubmission{Amount: d.cycle.Amount, Legs: d.cycle.Legs}, nil)
 	content := submission.ComputeDigest()
 	digests := []uint64{wire.BuildMarkerDigest(content, false), wire.BuildMarkerDigest(content, true)}
-	// No ledger has one of them if the cycle began before version 5, or a shard with a loss has admitted a reuse of the ID.
+	// No ledger has one of them if the cycle began before machine.VersionContentKeys.
 	for _, ledger := range ledgers {
 		if digest := d.views[ledger].Record.GetSubmissionDigest(); slices.Contains(digests, digest) {
 			return []uint64{digest}
@@ -64,13 +64,9 @@ func (r *Resolver) recordSettlements(ctx context.Context, derivations ...*deriva
 }
 
 // applyRecordedSettlement makes cycle, which is derived from views and may be nil, SETTLED if a view has that record.
-// A waiter cannot compare the legs on an unreachable ledger, so hasOtherContent compares the record's digests.
+// A waiter cannot compare the legs on an unreachable ledger, so isRivalRecord compares the digests.
 func (d *derivation) applyRecordedSettlement(cycle *pb.Cycle, views ledgerViews) {
-	isSettled := false
-	for _, view := range views {
-		isSettled = isSettled || view.Record.GetIsSettled()
-	}
-	if isSettled && !cycle.Status.IsFinal() {
+	if hasRecord(views, (*pb.SubmissionRecord).GetIsSettled) && !cycle.Status.IsFinal() {
 		cycle.Status, cycle.AwaitedLedgers = pb.CycleStatus_CYCLE_STATUS_SETTLED, nil
 		for _, status := range cycle.LegStatuses {
 			status.State = cmp.Or(status.State, pb.LegClaimed)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/lab/sim"
@@ -78,36 +77,18 @@ func TestRecordedSettlementAnswersNoOtherContent(t *testing.T) {
 	}
 }
 
-func TestRepetitionOfAReportedSettlementNeedsNoLedgerWithItsDigest(t *testing.T) {
-	for name, isDigestLost := range map[string]bool{"digest on ledger 2": false, "no digest": true} {
-		t.Run(name, func(t *testing.T) {
-			cluster := sim.NewCluster(t)
-			cluster.Intercept = func(message *sim.Message) {
-				if (isDigestLost || message.Ledger == 1) && hasDigests(message) {
-					// A ledger before version 5 decodes a command without a kind, and rejects it.
-					// The simulator delivers the original slice, so the command's tag is overwritten in place.
-					const unknownFieldNumber = 2047
-					command, _ := protowire.ConsumeBytes(message.Payload[1:])
-					copy(command, protowire.AppendTag(nil, unknownFieldNumber, protowire.BytesType))
-				}
-			}
-			submission := preparePair(cluster, "cycle", 1, 2)
-			submission.NoWait = true
-			cluster.Submit(submission)
-			cluster.RunUntilLegs("cycle", 2, pb.LegClaimed, time.Second)
-			query := &pb.LedgerQuery_Submissions{Submissions: &pb.SubmissionsQuery{SubmissionIds: []string{"cycle"}}}
-			for ledger, isDigestExpected := range map[uint32]bool{1: false, 2: !isDigestLost} {
-				digest := cluster.GetLedger(ledger).Query(&pb.LedgerQuery{Kind: query}).Submissions[0].SubmissionDigest
-				if (digest != 0) != isDigestExpected {
-					t.Fatalf("ledger=%d has submission_digest=%d, but is_digest_expected=%t", ledger, digest, isDigestExpected)
-				}
-			}
-			newIsolatedGateway(t, cluster).lookUpCycle("cycle")
-			newIsolatedGateway(t, cluster, 2).requireAnswer(submission, answerSettled)
-			submission.Legs[1].Allocations[0].ObligationId = "other"
-			newIsolatedGateway(t, cluster, 2).requireAnswer(submission, answerConflict)
-		})
-	}
+func TestRepetitionOfAReportedSettlementNeedsOnlyOneLedger(t *testing.T) {
+	t.Parallel()
+	runInVersions(t, func(t *testing.T, cluster *sim.Cluster) {
+		submission := preparePair(cluster, "cycle", 1, 2)
+		submission.NoWait = true
+		cluster.Submit(submission)
+		cluster.RunUntilLegs("cycle", 2, pb.LegClaimed, time.Second)
+		newIsolatedGateway(t, cluster).lookUpCycle("cycle")
+		newIsolatedGateway(t, cluster, 2).requireAnswer(submission, answerSettled)
+		submission.Legs[1].Allocations[0].ObligationId = "other"
+		newIsolatedGateway(t, cluster, 2).requireAnswer(submission, answerConflict)
+	})
 }
 
 func TestChunksOfACheckShareTheirSettlementRecords(t *testing.T) {

@@ -198,18 +198,19 @@ func (t *Tracker) handleReply(
 		if isFirstAttempt && result.GetDuplicate() {
 			pending.isDuplicate, pending.isResent = true, isResent || pending.isChecked
 		}
-		if err == nil {
-			pending.isContested = result.GetProvisional()
-		}
 		switch rejection := cmp.Or(err, result.GetError()); {
-		case result.GetProvisional(), rejection != nil && !isRejectionFinal(pending, rejection, isResent):
+		case result.GetProvisional():
+			t.recordConflictLocked(pending, bindingOtherInFlight, rejection)
+		case rejection.GetCode() == pb.ErrorCode_ERROR_CODE_ID_CONFLICT:
+			t.recordConflictLocked(pending, bindingOther, rejection)
+		case rejection != nil && !isRejectionFinal(pending, rejection, isResent):
 			t.requestCheckLocked(pending)
 		case rejection != nil || result.GetCycle() != nil:
 			t.answerLocked(pending, result.GetCycle(), rejection, now)
 		case result.GetWrongShard():
 			t.forwardWaiterLocked(pending, &forwarded, now)
 		default:
-			pending.isAccepted = true
+			pending.binding = max(pending.binding, bindingAccepted)
 		}
 	}
 	return forwarded
@@ -218,8 +219,6 @@ func (t *Tracker) handleReply(
 // isRejectionFinal reports whether rejection, of one attempt, proves that the waiter's submission has no effect.
 func isRejectionFinal(pending *waiter, rejection *pb.Error, isResent bool) bool {
 	switch rejection.Code {
-	case pb.ErrorCode_ERROR_CODE_ID_CONFLICT:
-		return true
 	case codeUnavailable, pb.ErrorCode_ERROR_CODE_INTERNAL:
 		return false
 	case pb.ErrorCode_ERROR_CODE_OVERLOADED:
@@ -263,12 +262,13 @@ func (t *Tracker) deliverOutcomeLocked(outcome *wire.Outcome, idHash uint64, now
 	for pending := *t.waiters.getBucket(idHash); pending != nil; pending = pending.next {
 		switch {
 		case pending.idHash != idHash || pending.id != outcome.ID:
-		case pending.isAccepted && outcome.Reason != swap.ReasonAbandoned:
+		// A shard of release 0.4.0 withdraws an accepted cycle for a gateway's refusal of other content.
+		case pending.binding == bindingAccepted && outcome.Reason != swap.ReasonAbandoned:
 			t.deliverResultLocked(pending, t.renderer.renderResult(outcome), now)
 		case outcome.ComputeMarkerDigest() == pending.computeDigest():
 			t.answerLocked(pending, t.renderer.BuildCycle(outcome), nil, now)
 		default:
-			t.answerLocked(pending, nil, newConflict(pending.id), now)
+			t.recordConflictLocked(pending, bindingOther, nil)
 		}
 	}
 }
@@ -288,20 +288,6 @@ func (t *Tracker) recordProgressLocked(timeMS int64, now time.Time) {
 
 func (t *Tracker) requestCheckLocked(pending *waiter) {
 	pending.needsCheck, t.nextScanAt = true, time.Time{}
-}
-
-// answerCycleLocked answers with the cycle that holds the waiter's ID, which may be another client's.
-func (t *Tracker) answerCycleLocked(pending *waiter, cycle *pb.Cycle, now time.Time) {
-	if pending.isAccepted && cycle.Reason != swap.ReasonAbandoned ||
-		swap.MatchesSubmission(cycle, pending.buildSubmission()) {
-		t.answerLocked(pending, cycle, nil, now)
-		return
-	}
-	t.answerLocked(pending, nil, newConflict(pending.id), now)
-}
-
-func newConflict(submissionID string) *pb.Error {
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "submission_id=%q was used with other fields", submissionID)
 }
 
 // answerLocked delivers a waiter's first answer and removes the waiter.

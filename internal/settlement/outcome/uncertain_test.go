@@ -20,7 +20,7 @@ func TestRejectionDuringACheckIsNotTheAnswer(t *testing.T) {
 		"overloaded": buildFailure(pb.ErrorCode_ERROR_CODE_OVERLOADED),
 		"invalid":    {Results: []*pb.SubmissionResult{invalid}},
 	} {
-		for expected, staysUnreachable := range map[string]bool{answerSettled: false, answerAbandoned: true} {
+		for expected, staysUnreachable := range map[string]bool{answerSettled: false, answerDerivedRefusal: true} {
 			cluster := sim.NewCluster(t)
 			g := newIsolatedGateway(t, cluster)
 			received := g.startSubmissions(preparePair(cluster, "cycle", 1, 2))

@@ -3,8 +3,6 @@ package outcome
 import (
 	"context"
 	"sync"
-
-	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
 // maxUnrecordedSettlements is the number of waiters that share one wait for the commit of their settlement records.
@@ -44,7 +42,8 @@ func (t *Tracker) answerSettlements(
 	}
 	answers := answerLog{}
 	for _, derived := range derivations {
-		if !derived.isConflict && !derived.lacksLostCycle() && swap.MatchesSubmission(derived.cycle, derived.submission) {
+		// The time of an answer is stored by ID, so it is left to the content that the ID stands for.
+		if !derived.binding.isConflict() && !derived.hasRival {
 			answers.addAnswer(derived)
 		}
 	}

@@ -34,24 +34,17 @@ type waiter struct {
 	index    uint64
 	receiver Receiver
 	actor    *pb.Actor
-	// isUndecidedOnLedgers is true once the ledgers have given no outcome, and isUsedOnLedgers
-	// if they remember its ID nevertheless. Only CheckWaiters uses them.
-	isUndecidedOnLedgers, isUsedOnLedgers bool
-	// abortReason is the last result of takeAbortReason. Only CheckWaiters uses it.
-	abortReason pb.RefusalReason
-	// withdrawnDigest is the result of wire.GetWithdrawnDigest for the shard's digest. Only CheckWaiters uses it.
-	withdrawnDigest uint64
+	// isUndecidedOnLedgers is true once the ledgers have given no outcome. Only CheckWaiters uses it.
+	isUndecidedOnLedgers bool
 
 	// The tracker's mutex guards the other fields.
 
 	startedAt time.Time
 	// awaitedLedgers are those without which the last check found no outcome.
 	awaitedLedgers wire.LedgerSet
-	// isAccepted is true once the shard has confirmed that the ID stands for this content. It withdraws that only
-	// for a gateway's refusal of other content.
-	isAccepted bool
-	// isContested is true while the shard has the ID with other content, which it may yet withdraw.
-	isContested bool
+	// conflict is the shard's ID_CONFLICT, which names the differing field, or nil.
+	conflict *pb.Error
+	binding  binding
 	// isDuplicate is true if the shard had the submission before this waiter sent it.
 	isDuplicate bool
 	// isResent is true if the copy that the shard had may be an earlier one of this waiter.

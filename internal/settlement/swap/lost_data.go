@@ -57,12 +57,25 @@ func HasLegInState(record *pb.SubmissionRecord, state pb.LegState) bool {
 	})
 }
 
-// HasExpiredClaim reports whether a ledger of views has claimed its legs of the submission with digest, in expired history.
-func HasExpiredClaim(views map[uint32]LedgerView, digest uint64) bool {
-	for _, view := range views {
-		if view.Record.GetHasExpiredClaim() && view.Record.SubmissionDigest == digest {
-			return true
-		}
+// HasAcceptedLoss reports whether the ledger of view has ever had a loss accepted. Without any, its loss time is close to 0.
+func HasAcceptedLoss(view LedgerView) bool { return view.LossAcceptedBeforeMS > view.TimeMS/2 }
+
+// ResolveLostLegs makes the status of cycle final if it is claimed except for legs that a ledger has lost, and
+// its shard has lost it too. cycle is a result of DeriveCycle for views, or nil.
+func ResolveLostLegs(cycle *pb.Cycle, views map[uint32]LedgerView) {
+	isOpen := func(status *pb.LegStatus) bool { return IsOpen(status.State) }
+	if cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_IN_DOUBT || slices.ContainsFunc(cycle.LegStatuses, isOpen) {
+		return
 	}
-	return false
+	hasClaim := false
+	for _, leg := range cycle.Legs {
+		view, hasAnswered := views[leg.Ledger]
+		if !hasAnswered || view.LossAcceptedBeforeMS == UnknownLossTimeMS {
+			return
+		}
+		hasClaim = hasClaim || HasLegInState(view.Record, pb.LegClaimed)
+	}
+	if hasClaim {
+		cycle.Status, cycle.AwaitedLedgers = pb.CycleStatus_CYCLE_STATUS_PARTIAL, nil
+	}
 }

@@ -42,7 +42,8 @@ type attempt struct {
 // views has an entry for each ledger that answered; the answers may be from
 // different moments. The result is nil if no view has a trace of the
 // submission, and has no status if a fact that it needs may have expired.
-// A leg that no view contains is empty except for its ledger.
+// A leg that no view contains is empty except for its ledger. A refusal's reason
+// and cycle IDs depend on the views, so they must not be published.
 //
 // Each final status rests on facts that no later command changes:
 //
@@ -64,12 +65,7 @@ func DeriveCycle(submissionID string, views map[uint32]LedgerView) *pb.Cycle {
 	}
 	facts := summarizeViews(attempts, views)
 	cycle.Status, cycle.Reason = facts.deriveStatus()
-	reported := attempts[len(attempts)-1]
-	if cycle.Reason == ReasonAbandoned {
-		// This applies without a marker too, because a gateway may add one after the shard has logged the cycle ID.
-		reported = findAbandonedAttempt(attempts)
-	}
-	describeAttempts(cycle, attempts, reported)
+	describeAttempts(cycle, attempts)
 	if cycle.Status == pb.CycleStatus_CYCLE_STATUS_IN_DOUBT {
 		cycle.AwaitedLedgers = facts.awaitedLedgers
 	} else if cycle.Status.IsFinal() {
@@ -78,8 +74,7 @@ func DeriveCycle(submissionID string, views map[uint32]LedgerView) *pb.Cycle {
 	return cycle
 }
 
-// MergeRefusals returns the reason of a cycle that has both markers. A gateway
-// reports its own marker without waiting for the shard, so that one prevails.
+// MergeRefusals returns the reason of a cycle that has both markers. That of a gateway's marker prevails.
 func MergeRefusals(first, second pb.RefusalReason) pb.RefusalReason {
 	if first == noRefusal || second == ReasonAbandoned {
 		return second
@@ -113,28 +108,16 @@ func joinAttempts(ledgers []uint32, views map[uint32]LedgerView) []*attempt {
 	return attempts
 }
 
-// findAbandonedAttempt returns the last of attempts with a leg, or else the first. A ledger with a gateway's marker
-// adds no leg to a later attempt, so the commands of a returning shard do not change the cycle ID.
-func findAbandonedAttempt(attempts []*attempt) *attempt {
-	for _, joined := range slices.Backward(attempts) {
-		if slices.ContainsFunc(joined.legs, func(leg *pb.LegRecord) bool { return leg != nil }) {
-			return joined
-		}
-	}
-	return attempts[0]
-}
-
-// describeAttempts copies the terms and the legs of reported, one of attempts, to cycle.
-func describeAttempts(cycle *pb.Cycle, attempts []*attempt, reported *attempt) {
+// describeAttempts copies the terms and the legs of the last of attempts to cycle.
+func describeAttempts(cycle *pb.Cycle, attempts []*attempt) {
+	reported := attempts[len(attempts)-1]
 	cycle.CycleId = FormatCycleID(reported.terms.Hashlock)
 	cycle.Amount = reported.terms.Amount
 	cycle.FirstTimeoutMs = reported.terms.FirstTimeoutMs
 	cycle.StaggerMs = reported.terms.StaggerMs
 	cycle.HopCount = uint32(len(reported.legs))
-	for _, other := range attempts {
-		if other != reported {
-			cycle.SupersededCycleIds = append(cycle.SupersededCycleIds, FormatCycleID(other.terms.Hashlock))
-		}
+	for _, other := range attempts[:len(attempts)-1] {
+		cycle.SupersededCycleIds = append(cycle.SupersededCycleIds, FormatCycleID(other.terms.Hashlock))
 	}
 	for index, record := range reported.legs {
 		if record == nil {

@@ -38,14 +38,9 @@ func BuildMarkerDigest(digest uint64, noWait bool) uint64 {
 	return digest | 1
 }
 
-// BuildLostCycleDigest returns the digest for which a shard reserves the ID of a cycle that it has lost, once it
-// has withdrawn the submission with markerDigest. The result is even, so it equals no marker digest.
-func BuildLostCycleDigest(markerDigest uint64) uint64 { return ^markerDigest }
+// LostCycleDigest is the digest for which a shard reserves the ID of a submission that it has lost.
+const LostCycleDigest uint64 = 2
 
-// GetWithdrawnDigest returns the argument of BuildLostCycleDigest if digest is its result, and otherwise 0.
-func GetWithdrawnDigest(digest uint64) uint64 {
-	if digest == 0 || digest&1 != 0 {
-		return 0
-	}
-	return ^digest
-}
+// IsLostCycleDigest is true for LostCycleDigest, and for the other even values that release 0.4.0 has stored for it.
+// Every marker digest is odd.
+func IsLostCycleDigest(digest uint64) bool { return digest != 0 && digest&1 == 0 }

@@ -2,11 +2,12 @@
 
 - [After a time gap, an audit during a ledger's outage fails as incomplete](audit-after-time-gap.md)
 - [The audit excused the split of a guarded cycle](audit-excuses-guarded-split.md)
-- [After a shard's loss, the audit fails a repeated outcome](audit-fails-repeated-outcome.md) (known issue)
+- [After a shard's loss, the audit fails a repeated outcome](audit-fails-repeated-outcome.md)
 - [The audit failed an outcome that a gateway had given in time](audit-fails-timely-outcome.md)
-- [The audit failed an outcome that a ledger's outage explained](audit-ignores-late-answer.md) (known issue)
+- [The audit failed an outcome that a ledger's outage explained](audit-ignores-late-answer.md)
 - [While a ledger was down, the audit passed without an open day's older history](audit-omits-open-day.md)
 - [The audit passed without having read a shard](audit-passes-without-shard.md)
 - [The audit refuses history that only an open day retains](audit-refuses-open-day.md)
 - [The audit missed late duplicates, and the digests omitted members and revocations](audit-windows.md)
+- [A replay's balances were one minor unit below its legs](replay-files-disagree.md)
 - [A replay passed although a ledger was destroyed](replay-passes-wiped-ledger.md)

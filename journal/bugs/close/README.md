@@ -1,6 +1,7 @@
 # bugs/close
 
 - [After a restore, a ledger that was added after a close blocked every close](added-ledger-after-close.md)
+- [A camt.053 reference named several entries](camt-reference-reused.md)
 - [A confirmed close or schedule was missing from the operators' actions](close-action-lost.md)
 - [A close between two captures of a backup gave wrong statements](close-between-captures.md)
 - [A close never ended on a slow link](close-on-slow-link.md) (known issue)

@@ -7,3 +7,4 @@
 - [The test of the focus after Back missed its bug](console-focus-test-race.md)
 - [The console reported an applied payment as refused after a proxy's JSON error](console-proxy-error.md)
 - [The console acted without being asked, or on another target than it had shown](console-unrequested-actions.md)
+- [The console paid on a double click, misstated held cash, and named one blocker](double-click-and-blockers.md)

@@ -13,10 +13,10 @@
 - [A refunded cycle reads as IN_DOUBT](in-doubt-after-refunded.md) (known issue)
 - [A settled cycle read as IN_DOUBT](in-doubt-after-settled.md) (known issue)
 - [A submission was answered IN_DOUBT, and was later NOT_FOUND](in-doubt-becomes-not-found.md)
-- [A repetition after a shard's loss split a cycle, or was refused despite its claims](inquiry-after-shard-loss.md) (known issue)
+- [A repetition after a shard's loss split a cycle, or was refused despite its claims](inquiry-after-shard-loss.md)
 - [A refund by an inquiry loses the lock reports](inquiry-drops-lock-reports.md)
 - [A ledger's outage was reported as the coordinator's](late-cancellation-reason.md)
-- [A submission ID older than `id_retention` does not count as new](late-marker-outlives-id.md) (known issue)
+- [A submission ID older than `id_retention` does not count as new](late-marker-outlives-id.md)
 - [A leg waited under a refusal marker, and its ledger panicked at every start](leg-queued-under-marker.md)
 - [A list showed PENDING after SETTLED, and a cycle ID was unknown without the shard](list-contradicts-lookup.md)
 - [An explanation denied a cycle during an outage](no-cycle-in-outage.md)
@@ -24,13 +24,13 @@
 - [Escrows were held past their bound](overdue-escrow.md) (known issue)
 - [A submission was answered OVERLOADED, and settled](overloaded-submission-settles.md)
 - [A relay above 8 MiB stopped a watcher for good](oversized-relay.md)
-- [After a shard's loss, a reuse took a settled ID during a ledger's outage](partly-reachable-reuse.md) (known issue)
+- [After a shard's loss, a reuse took a settled ID during a ledger's outage](partly-reachable-reuse.md)
 - [A recorded refund was in no filtered list](recorded-refund-unlisted.md)
 - [A refund's record expires during its ledger's outage](refund-record-expires.md) (known issue)
 - [After a shard's loss, the repetition of a refunded submission settled](refunded-repetition-settles.md)
-- [A refusal changed its cycle ID when its shard returned](refusal-changes-cycle-id.md) (known issue)
+- [A refusal changed its cycle ID when its shard returned](refusal-changes-cycle-id.md)
 - [After a shard's loss, a refused submission settled, and a reuse took its ID](refusal-lost-with-shard.md) (known issue)
-- [The repetition of a refused submission got ID_CONFLICT](refusal-without-marker.md) (known issue)
+- [The repetition of a refused submission got ID_CONFLICT](refusal-without-marker.md)
 - [A refused found cycle named no debt for legs that had been in escrow](refused-cycle-debts.md)
 - [A submission that was refused for good settled, or lost its ID to a reuse](refused-submission-settles.md)
 - [An agent that rejected one cycle was left out of all](rejected-cycle.md)

@@ -56,3 +56,7 @@ the status, and keep the first digest.
 - A deferred marker has no hashlock, so its repetition gets a new cycle ID (`TestKnownIssueRefusalWithOnlyMarkersKeepsItsCycleIDAfterAShardsLoss`).
   Not tried: store it in the marker.
 - A reuse wholly on other ledgers [takes the ID](refusal-lost-with-shard.md#still-open) while all of the first cycle's are unreachable.
+
+## Later
+
+Version 7 replaces these rules: see [one decider for each fact](../../decisions/one-decider-for-each-fact.md), and the known issues for what remains.

@@ -23,3 +23,7 @@ and by 26 s after `first_timeout` was lowered, so that 25 of 34 refused submissi
 A gateway's copy of a marker also expires by the time of its write (`TestKnownIssueExpiredIDIsNewAfterAGatewaysLateMarker`). So does
 a late digest, and a late record counts while it is in history (`TestKnownIssueExpiredIDIsNewAfterALateRecordOrDigest`).
 Not tried: every command can carry the time of the submission, and expire by that.
+
+## Later
+
+Version 7 replaces these rules: see [one decider for each fact](../../decisions/one-decider-for-each-fact.md), and the known issues for what remains.

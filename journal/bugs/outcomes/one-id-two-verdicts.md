@@ -79,3 +79,7 @@ answer was right, but a repetition through another gateway got `COORDINATOR_UNAV
 **No number of rounds closes it.** Let gateway A reach only ledger 1, and the shard only ledger 2. Each must refuse, so each completes all its
 rounds. In E1 the shard reports and A dies just before it does. In E2 it is the reverse. A gateway that reaches both ledgers reads the same in
 both, and must answer without the shard. So in one of them it contradicts the only reported reason, despite a common ledger.
+
+## Later
+
+Version 7 replaces these rules: see [one decider for each fact](../../decisions/one-decider-for-each-fact.md), and the known issues for what remains.

@@ -18,3 +18,7 @@ The reuse still takes the ID if the first use has claimed nothing (`TestKnownIss
 
 **Failed attempt.** The shard withdrew the cycle for any record on another ledger. But that record can be the marker of a withdrawn
 reuse. The shard then answered `ID_CONFLICT` to the original itself (`TestPartlyReachableRepetitionAfterAWithdrawnReuseIsNoConflict`).
+
+## Later
+
+Version 7 replaces these rules: see [one decider for each fact](../../decisions/one-decider-for-each-fact.md), and the known issues for what remains.

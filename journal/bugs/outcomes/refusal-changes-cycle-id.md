@@ -34,3 +34,7 @@ That shard logged its last attempt, which has no leg, and a gateway without the 
 A rule by version was considered and not built: a ledger's record has no version, and its attempts are the same whichever ID the shard has logged.
 It would need a stored flag on each cancellation. A revert would restore the first bug for every new refusal.
 `TestKnownIssueRefusalThatFormat4LoggedKeepsItsCycleID` shows it.
+
+## Later
+
+Version 7 replaces these rules: see [one decider for each fact](../../decisions/one-decider-for-each-fact.md), and the known issues for what remains.

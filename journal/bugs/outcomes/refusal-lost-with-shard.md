@@ -40,3 +40,7 @@ refusal by a shard that reached no ledger at all.
 **No fix exists.** In that test, only ledger 1 has the trace, and it is cut off. `TestNewCycleSettlesAfterAShardsLossWithoutAnotherLedger`
 runs the same steps without the first use. The shard and ledger 2 have the same state and get the same answers in both, so they decide
 alike. The second must settle, because the other ledgers keep settling during one ledger's outage.
+
+## Later
+
+Version 7 replaces these rules: see [one decider for each fact](../../decisions/one-decider-for-each-fact.md), and the known issues for what remains.

@@ -28,3 +28,7 @@ A ledger that returns while the shard is down gets its markers only after the sh
 `TestKnownIssueReuseOnALedgerWithoutTheMarkerKeepsTheRefusal` shows the last two limits. A ledger that returns while the shard is down has
 the same state as if the reuse were the first use, which the gateway must refuse for good. Not tried, for the withdrawn reuse: keep a record
 for the deferred markers when the shard logs the refusal for which it has reserved the ID.
+
+## Later
+
+Version 7 replaces these rules: see [one decider for each fact](../../decisions/one-decider-for-each-fact.md), and the known issues for what remains.

@@ -23,3 +23,7 @@ Without a digest, the legs decide until the shard returns. That is so for a cycl
 It is also so for an unsettled cycle if each reachable ledger lost the digest but not the next command, and the shard stopped before it
 repeated the digest: `TestKnownIssueReuseIsDetectedIfTheShardStopsAfterALostDigest`. The repetition cannot cover that. A reservation that awaits
 the digest's answer would, at one more ledger commit for every submitted cycle. That has not been built.
+
+## Later
+
+Version 7 replaces these rules: see [one decider for each fact](../../decisions/one-decider-for-each-fact.md), and the known issues for what remains.

@@ -47,7 +47,7 @@
 - [A restarted group chose a time that the others did not have](start-time-regressions.md)
 - [The term IDs of a witness that answered in time were not compared](survey-ignores-witnessed-terms.md)
 - [Two lost disks of three gave an old balance](two-disks-lost.md)
-- [A group stopped although a majority was running](two-members-stop.md) (known issue)
+- [A group stopped although a majority was running](two-members-stop.md)
 - [A member that could send but not receive stayed in its group](unreachable-member.md)
 - [The upgrade from 0.2.0 made a shard's digests diverge](upgrade-digest.md)
 - [The wait for readiness missed a node that stopped meanwhile](wait-skips-ready-nodes.md)

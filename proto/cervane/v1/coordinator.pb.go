@@ -302,7 +302,7 @@ type DerivedRefusal struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Submission *CycleSubmission       `protobuf:"bytes,1,opt,name=submission,proto3" json:"submission,omitempty"`
 	Reason     RefusalReason          `protobuf:"varint,2,opt,name=reason,proto3,enum=cervane.v1.RefusalReason" json:"reason,omitempty"`
-	// True if nobody has reported the refusal and no ledger has its marker, so that the shard must write those first.
+	// True if nobody has reported the refusal and no ledger has its marker.
 	Unmarked      bool `protobuf:"varint,3,opt,name=unmarked,proto3" json:"unmarked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -480,7 +480,7 @@ type SubmissionResult struct {
 	Index uint32 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	// The shard does not know the ID, which belongs to another shard under its logged shard count.
 	WrongShard bool `protobuf:"varint,5,opt,name=wrong_shard,json=wrongShard,proto3" json:"wrong_shard,omitempty"`
-	// With ID_CONFLICT: the cycle that holds the ID may yet be withdrawn, so the submission must be sent again.
+	// With ID_CONFLICT: the shard has lost the ID's first use, or may yet find that, so only a ledger confirms the error.
 	Provisional   bool `protobuf:"varint,6,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1095,13 +1095,13 @@ type OutcomeDecision struct {
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Status   CycleStatus            `protobuf:"varint,2,opt,name=status,proto3,enum=cervane.v1.CycleStatus" json:"status,omitempty"`
 	Reason   RefusalReason          `protobuf:"varint,3,opt,name=reason,proto3,enum=cervane.v1.RefusalReason" json:"reason,omitempty"`
-	// If set, the cycle has met the marker of another submission with its ID and this AbandonCommand.digest. From version
-	// 5 on, it is withdrawn without an outcome.
+	// If set, the cycle is withdrawn without an outcome, and its ID is reserved for this AbandonCommand.digest or for
+	// wire.LostCycleDigest.
 	RivalDigest uint64 `protobuf:"fixed64,4,opt,name=rival_digest,json=rivalDigest,proto3" json:"rival_digest,omitempty"`
-	// If set, the wire.AppendOutcome of a cycle that the shard has lost, and that this one repeats. From version 5 on,
-	// the outcome has its cycle IDs, schedule, business date and order of legs.
+	// Only in logs of versions 5 and 6: the wire.AppendOutcome of a cycle that the shard has lost, and that this one
+	// repeats. The outcome has its cycle IDs, schedule, business date and order of legs.
 	EarlierOutcome []byte `protobuf:"bytes,5,opt,name=earlier_outcome,json=earlierOutcome,proto3" json:"earlier_outcome,omitempty"`
-	// From version 5 on, if this is the hashlock of a superseded attempt, the outcome has it as its cycle ID.
+	// Only in logs of versions 5 and 6: the hashlock of a superseded attempt, which becomes the outcome's cycle ID.
 	ReportedHashlock []byte `protobuf:"bytes,6,opt,name=reported_hashlock,json=reportedHashlock,proto3" json:"reported_hashlock,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1717,8 +1717,6 @@ type CyclesQuery struct {
 	CursorsOnly bool `protobuf:"varint,60,opt,name=cursors_only,json=cursorsOnly,proto3" json:"cursors_only,omitempty"`
 	// With cycle_id: answers with is_cancelling instead.
 	CancellingOnly bool `protobuf:"varint,61,opt,name=cancelling_only,json=cancellingOnly,proto3" json:"cancelling_only,omitempty"`
-	// Gives an aborted cycle without an outcome the reason of its ABORT.
-	WithAbortReasons bool `protobuf:"varint,62,opt,name=with_abort_reasons,json=withAbortReasons,proto3" json:"with_abort_reasons,omitempty"`
 	// Fills submission_digests.
 	WithDigests   bool `protobuf:"varint,63,opt,name=with_digests,json=withDigests,proto3" json:"with_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1786,13 +1784,6 @@ func (x *CyclesQuery) GetCursorsOnly() bool {
 func (x *CyclesQuery) GetCancellingOnly() bool {
 	if x != nil {
 		return x.CancellingOnly
-	}
-	return false
-}
-
-func (x *CyclesQuery) GetWithAbortReasons() bool {
-	if x != nil {
-		return x.WithAbortReasons
 	}
 	return false
 }
@@ -3091,16 +3082,15 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x04kind\"s\n" +
 	"\x16CoordinatorStatusQuery\x12+\n" +
 	"\x11unfinished_prefix\x18\x01 \x01(\tR\x10unfinishedPrefix\x12,\n" +
-	"\x12submitted_until_ms\x18\x02 \x01(\x03R\x10submittedUntilMs\"\x8d\x02\n" +
+	"\x12submitted_until_ms\x18\x02 \x01(\x03R\x10submittedUntilMs\"\xe5\x01\n" +
 	"\vCyclesQuery\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x19\n" +
 	"\bcycle_id\x18\x02 \x01(\tR\acycleId\x12\x1f\n" +
 	"\vwith_actors\x18\x14 \x01(\bR\n" +
 	"withActors\x12!\n" +
 	"\fcursors_only\x18< \x01(\bR\vcursorsOnly\x12'\n" +
-	"\x0fcancelling_only\x18= \x01(\bR\x0ecancellingOnly\x12,\n" +
-	"\x12with_abort_reasons\x18> \x01(\bR\x10withAbortReasons\x12!\n" +
-	"\fwith_digests\x18? \x01(\bR\vwithDigests\"\xbf\x01\n" +
+	"\x0fcancelling_only\x18= \x01(\bR\x0ecancellingOnly\x12!\n" +
+	"\fwith_digests\x18? \x01(\bR\vwithDigestsJ\x04\b>\x10?\"\xbf\x01\n" +
 	"\x13InFlightCyclesQuery\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12/\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x12\x14\n" +

@@ -1571,18 +1571,6 @@ func (m *CyclesQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
-	if m.WithAbortReasons {
-		i--
-		if m.WithAbortReasons {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xf0
-	}
 	if m.CancellingOnly {
 		i--
 		if m.CancellingOnly {
@@ -3302,9 +3290,6 @@ func (m *CyclesQuery) SizeVT() (n int) {
 		n += 3
 	}
 	if m.CancellingOnly {
-		n += 3
-	}
-	if m.WithAbortReasons {
 		n += 3
 	}
 	if m.WithDigests {
@@ -7646,26 +7631,6 @@ func (m *CyclesQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CancellingOnly = bool(v != 0)
-		case 62:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WithAbortReasons", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.WithAbortReasons = bool(v != 0)
 		case 63:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WithDigests", wireType)

@@ -541,7 +541,7 @@ type LedgerCommand_Retain struct {
 }
 
 type LedgerCommand_RecordDigests struct {
-	// Only in logs of versions 5 and 6.
+	// From a coordinator, to a ledger whose version takes no digest in a swap command.
 	RecordDigests *RecordDigestsCommand `protobuf:"bytes,63,opt,name=record_digests,json=recordDigests,proto3,oneof"`
 }
 

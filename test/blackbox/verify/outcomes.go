@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -17,10 +18,13 @@ const gatewayAllowanceMS = 15_000
 // submission joins the ledgers' facts about one submission ID with what clients were told.
 type submission struct {
 	attempts []*attempt
-	// outcome and reason are from the first final reply.
+	// outcome is from the first final reply, and reason and cycleID from the first refusal that has them.
 	outcome                 pb.CycleStatus
 	reason                  pb.RefusalReason
+	cycleID                 string
 	isRequested, isStreamed bool
+	// isDerivedRefusal is true if some refusal was reported without the shard.
+	isDerivedRefusal bool
 	// polledAt is the end of the first GetCycle that gave the outcome, or 0.
 	polledAt time.Duration
 	// answeredAtMS is the ledger time at which the outcome was given without the shard, or 0.
@@ -101,7 +105,10 @@ func (v *verifier) checkReportedCycle(entry *record.Entry, cycle *pb.Cycle) {
 	}
 	submission := v.getSubmission(cycle.SubmissionId)
 	if submission.outcome == pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED {
-		submission.outcome, submission.reason = cycle.Status, cycle.Reason
+		submission.outcome = cycle.Status
+	}
+	if cycle.Status == pb.CycleStatus_CYCLE_STATUS_REFUSED {
+		v.checkRefusal(entry, cycle, submission)
 	}
 	if entry.Method == "GetCycle" && submission.polledAt == 0 {
 		submission.polledAt = entry.End
@@ -126,6 +133,22 @@ func (v *verifier) checkReportedCycle(entry *record.Entry, cycle *pb.Cycle) {
 		entry.Method, cycle.SubmissionId, cycle.Status, cycle.Reason, entry.End)
 }
 
+// checkRefusal requires that only a refusal from the shard has a reason and a cycle ID, and that those never change.
+func (v *verifier) checkRefusal(entry *record.Entry, cycle *pb.Cycle, submission *submission) {
+	submission.reason, submission.cycleID = cmp.Or(submission.reason, cycle.Reason), cmp.Or(submission.cycleID, cycle.CycleId)
+	submission.isDerivedRefusal = submission.isDerivedRefusal || cycle.IsDerived
+	hasReason := cycle.Reason != pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED
+	isConsistent := !hasReason && cycle.CycleId == ""
+	if !cycle.IsDerived {
+		// A refusal whose history has expired has no cycle ID.
+		isConsistent = hasReason && cycle.Reason == submission.reason && (cycle.CycleId == "" || cycle.CycleId == submission.cycleID)
+	}
+	v.expectCondition(OutcomeStability, isConsistent,
+		"%s reports submission=%s with is_derived=%t reason=%s cycle_id=%q at %s; the shard gave reason=%s cycle_id=%q",
+		entry.Method, cycle.SubmissionId, cycle.IsDerived, cycle.Reason, cycle.CycleId, entry.End, submission.reason,
+		submission.cycleID)
+}
+
 func (v *verifier) checkSettledCycle(entry *record.Entry, cycle *pb.Cycle, claimed *attempt) {
 	if !v.expectCondition(SettledDurability, claimed != nil &&
 		hex.EncodeToString(claimed.terms.Hashlock) == cycle.CycleId && claimed.terms.Amount == cycle.Amount,
@@ -142,8 +165,8 @@ func (v *verifier) checkSettledCycle(entry *record.Entry, cycle *pb.Cycle, claim
 	}
 }
 
-// checkConflictingSubmit allows one answer besides ID_CONFLICT. An ID that no ledger has seen is known only to its
-// shard, so a gateway that cannot reach the shard refuses the cycle instead.
+// checkConflictingSubmit allows one answer besides ID_CONFLICT. Only a shard binds an ID, so a reuse is refused instead
+// if the shard has not got one of the two uses, and has started the other on no reachable ledger.
 func (v *verifier) checkConflictingSubmit(entry *record.Entry) {
 	if !entry.IsDefinite() {
 		return
@@ -154,7 +177,7 @@ func (v *verifier) checkConflictingSubmit(entry *record.Entry) {
 	const unavailable = pb.RefusalReason_REFUSAL_REASON_COORDINATOR_UNAVAILABLE
 	isRefusedAgain := cycle.GetStatus() == pb.CycleStatus_CYCLE_STATUS_REFUSED &&
 		submission.outcome == pb.CycleStatus_CYCLE_STATUS_REFUSED &&
-		(cycle.Reason == unavailable || submission.reason == unavailable)
+		(cycle.IsDerived || submission.isDerivedRefusal || cycle.Reason == unavailable)
 	v.expectCondition(Idempotency, entry.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ID_CONFLICT || isRefusedAgain,
 		"submission=%s was %s (%s); reused with amount=%d from %s to %s it got {%v} error=%v, expected ID_CONFLICT",
 		request.SubmissionId, submission.outcome, submission.reason, request.Amount, entry.Start,

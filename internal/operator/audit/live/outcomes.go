@@ -57,7 +57,8 @@ func (f *Follower) queryOutcomes(ctx context.Context, submissionIDs []string) []
 			defer cancel()
 			cycle, _ := f.api.GetCycle(queryCtx, &pb.GetCycleRequest{SubmissionId: submissionID})
 			nowMS := time.Now().UnixMilli()
-			f.auditor.ObserveReply(submissionID, cycle, cmp.Or(f.getReceiptTime(cycle, nowMS), f.findTimelyAnswer(ctx, cycle)))
+			f.auditor.ObserveReply(submissionID, cycle, cmp.Or(f.getReceiptTime(cycle, nowMS), getDerivedAnswerTime(cycle, nowMS),
+				f.findTimelyAnswer(ctx, cycle)))
 			if cycle.GetStatus() == pb.CycleStatus_CYCLE_STATUS_PENDING && nowMS <= getOutcomeBoundMS(cycle) {
 				pending[index] = submissionID
 			}
@@ -70,6 +71,15 @@ func (f *Follower) queryOutcomes(ctx context.Context, submissionIDs []string) []
 
 func getOutcomeBoundMS(cycle *pb.Cycle) int64 {
 	return cycle.FirstTimeoutMs + (int64(cycle.HopCount)-1)*cycle.StaggerMs + outcomeBoundMS
+}
+
+// getDerivedAnswerTime returns the first time at which anybody is known to have had a derived outcome, if that is
+// within its bound, and otherwise 0.
+func getDerivedAnswerTime(cycle *pb.Cycle, nowMS int64) int64 {
+	if answeredAtMS := cmp.Or(cycle.GetAnsweredAtMs(), nowMS); cycle.GetIsDerived() && answeredAtMS <= getOutcomeBoundMS(cycle) {
+		return answeredAtMS
+	}
+	return 0
 }
 
 // findTimelyAnswer serves a detached audit, which has no client's record. If the shard has logged cycle after its

@@ -109,6 +109,7 @@
  * @property {number} submittedAtMs
  * @property {number} finishedAtMs
  * @property {string[]} supersededCycleIds
+ * @property {boolean} isDerived
  * @property {number} [blockingLegIndex]
  * @property {number[]} awaitedLedgers
  * @property {number[]} unconfirmedLedgers

@@ -78,8 +78,8 @@ func (s *Service) readPageWithUnloggedOutcomes(
 	// The sources of one page are read concurrently, so a shard may log an outcome between its two reads.
 	isListed := map[string]bool{}
 	listed.Items = slices.DeleteFunc(listed.Items, func(cycle *pb.Cycle) bool {
-		isDuplicate := isListed[cycle.CycleId]
-		isListed[cycle.CycleId] = cycle.CycleId != ""
+		isDuplicate := isListed[cycle.SubmissionId]
+		isListed[cycle.SubmissionId] = true
 		return isDuplicate
 	})
 	return listed, err

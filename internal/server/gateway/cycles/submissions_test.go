@@ -151,6 +151,10 @@ func TestRefusalWithoutCoordinatorsSurvivesPausedLedgers(t *testing.T) {
 	submission := f.PrepareCycle(t, "refused", 5, 1, 2)
 	restartCoordinators := f.KillNodes("coordinator")
 	reported := f.SubmitAndExpect(t, submission, pb.CycleStatus_CYCLE_STATUS_REFUSED)
+	if !reported.IsDerived || reported.Reason != pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED || reported.CycleId != "" {
+		t.Errorf("cycle={%v}, expected is_derived without a reason or a cycle ID", reported)
+	}
+	const expectedReason = pb.RefusalReason_REFUSAL_REASON_COORDINATOR_UNAVAILABLE
 	restartCoordinators()
 	f.RequireReady()
 	f.InjectFault(fault.Fault{Action: fault.ActionPause, Target: "ledger/1"})
@@ -164,12 +168,12 @@ func TestRefusalWithoutCoordinatorsSurvivesPausedLedgers(t *testing.T) {
 			apitest.ExpectError(t, err, pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
 			return fmt.Errorf("the shard has not logged the refusal: %w", err)
 		}
-		if cycle.Status != reported.Status || cycle.Reason != reported.Reason {
-			t.Errorf("GetCycle returned {%v}, expected {%v}", cycle, reported)
+		if cycle.Status != reported.Status || cycle.Reason != expectedReason || cycle.IsDerived {
+			t.Errorf("GetCycle returned {%v}, expected a logged refusal with reason=%s", cycle, expectedReason)
 		}
 		return nil
 	})
-	if repeated := f.SubmitAndExpect(t, submission, reported.Status); repeated.Reason != reported.Reason {
-		t.Errorf("the repetition has reason=%s, expected %s", repeated.Reason, reported.Reason)
+	if repeated := f.SubmitAndExpect(t, submission, reported.Status); repeated.Reason != expectedReason {
+		t.Errorf("the repetition has reason=%s, expected %s", repeated.Reason, expectedReason)
 	}
 }

@@ -80,6 +80,7 @@ function describeEscrows(cycle, views, releasedText) {
 function describeRefusal(cycle, views) {
   const [reason, blocking] = [describeRefusalReason(cycle.reason), views[cycle.blockingLegIndex ?? -1]];
   return `Refused${reason && `: ${reason}`}${blocking ? `, at ${describeLeg(blocking)}` : ''}.` +
+    (cycle.isDerived ? ' That is final. Only the coordinator knows the reason, and it has not given one.' : '') +
     `${describeSuspension(views)} ${describeEscrows(cycle, views, 'No money has moved.')}`;
 }
 

@@ -17,7 +17,7 @@ func TestDeferredMarkersAreBounded(t *testing.T) {
 			Submission: &pb.CycleSubmission{SubmissionId: id, Amount: 1, Legs: legs}, Reason: reasonContention,
 		})
 	}
-	for version, expectedCount := range map[uint8]int{machine.VersionDeferredMarkers - 1: 0, machine.VersionDeferredMarkers: 1} {
+	for version, expectedCount := range map[uint8]int{machine.VersionDeferredMarkers - 1: 0, machine.VersionDeferredMarkers: 1, machine.VersionShardOnlyRefusals: 0} {
 		shard := NewMachine(1)
 		history := memory.NewHistory()
 		history.Apply(shard, &machine.Entry{Version: version, Index: 1, TimeMS: 1000, Requests: []machine.Request{

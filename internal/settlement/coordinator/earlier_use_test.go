@@ -9,18 +9,17 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/base/require"
-	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
-	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
 )
 
 // These are answers of checkAnswer.
 const (
-	answerSettled  = "CYCLE_STATUS_SETTLED REFUSAL_REASON_UNSPECIFIED"
-	answerRefused  = "CYCLE_STATUS_REFUSED REFUSAL_REASON_LEDGER_UNAVAILABLE"
-	answerConflict = "ERROR_CODE_ID_CONFLICT"
+	answerSettled        = "CYCLE_STATUS_SETTLED REFUSAL_REASON_UNSPECIFIED"
+	answerRefused        = "CYCLE_STATUS_REFUSED REFUSAL_REASON_LEDGER_UNAVAILABLE"
+	answerDerivedRefusal = "CYCLE_STATUS_REFUSED REFUSAL_REASON_UNSPECIFIED"
+	answerConflict       = "ERROR_CODE_ID_CONFLICT"
 )
 
 // prepareLocalCycle funds a cycle with the ID of lossSubmission and both legs on ledger id.
@@ -39,16 +38,11 @@ func (c *lossCluster) cutOffLedger(id uint32) {
 	c.runFor(5 * time.Second)
 }
 
-// checkAnswer submits submission, and compares the answer to its repetition after duration with expected.
-func (c *lossCluster) checkAnswer(submission *pb.CycleSubmission, duration time.Duration, expected string) error {
-	var response pb.CoordinatorResponse
-	request := pb.Encode(&pb.CoordinatorRequest{SubmissionBatch: wire.EncodeSubmissions(submission)})
-	c.applyRequest(0, machine.RoleGateway, request)
-	c.runFor(duration)
-	require.NoError(c.t, response.UnmarshalVT(c.applyRequest(0, machine.RoleGateway, request)))
-	result := response.Results[0]
-	answer := fmt.Sprint(result.Cycle.GetStatus(), result.Cycle.GetReason())
-	if result.Error != nil && !result.Provisional {
+// checkAnswer submits submission through a gateway, and compares the answer within timeout with expected.
+func (c *lossCluster) checkAnswer(submission *pb.CycleSubmission, timeout time.Duration, expected string) error {
+	result := c.submitThroughGateway(submission, timeout)
+	answer := fmt.Sprint(result.GetCycle().GetStatus(), result.GetCycle().GetReason())
+	if result.GetError() != nil {
 		answer = result.Error.Code.String()
 	}
 	if answer != expected {
@@ -57,15 +51,12 @@ func (c *lossCluster) checkAnswer(submission *pb.CycleSubmission, duration time.
 	return nil
 }
 
-// loseRefusal has the shard refuse a cycle without ledger 2, its only one, and then lose its data.
-func loseRefusal(t *testing.T) (*lossCluster, *pb.CycleSubmission) {
-	c := newLossCluster(t)
-	submission := c.prepareLocalCycle(2)
-	c.cutOffLedger(2)
-	require.NoError(t, c.checkAnswer(submission, 2500*time.Millisecond, answerRefused))
+// loseRefusal has the shard refuse submission without unavailableLedger, and then lose its data.
+func (c *lossCluster) loseRefusal(submission *pb.CycleSubmission, unavailableLedger uint32) {
+	c.cutOffLedger(unavailableLedger)
+	require.NoError(c.t, c.checkAnswer(submission, time.Second, answerRefused))
 	c.restoreCalls()
 	c.resetShard(c.nowMS)
-	return c, submission
 }
 
 // loseSettlement has the shard settle a cycle on ledger 1, and then lose its data.
@@ -76,13 +67,15 @@ func loseSettlement(t *testing.T) *lossCluster {
 	return c
 }
 
-func TestRefusalWithoutALedgerSurvivesTheShardsLoss(t *testing.T) {
+func TestRefusalAtAdmissionSurvivesTheShardsLoss(t *testing.T) {
 	for name, deadlineMS := range map[string]int64{"admitted": 0, "past its deadline": 1} {
 		t.Run(name, func(t *testing.T) {
-			c, submission := loseRefusal(t)
+			c, submission := newLossCluster(t), proto.CloneOf(lossSubmission)
+			c.loseRefusal(submission, 2)
 			submission.DeadlineMs = deadlineMS
-			require.NoError(t, c.checkAnswer(submission, time.Second, answerRefused))
-			c.requireOutcome(pb.CycleStatus_CYCLE_STATUS_REFUSED)
+			require.NoError(t, c.checkAnswer(invertNoWait(submission), time.Second, answerConflict))
+			require.NoError(t, c.checkAnswer(submission, time.Second, answerDerivedRefusal))
+			c.requireOutcome(pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED)
 		})
 	}
 }
@@ -90,12 +83,18 @@ func TestRefusalWithoutALedgerSurvivesTheShardsLoss(t *testing.T) {
 func TestReuseOnOtherLedgersAfterAShardsLossIsAConflict(t *testing.T) {
 	for name, deadlineMS := range map[string]int64{"admitted": 0, "past its deadline": 1} {
 		t.Run(name, func(t *testing.T) {
-			afterRefusal, _ := loseRefusal(t)
-			for id, c := range map[uint32]*lossCluster{1: afterRefusal, 2: loseSettlement(t)} {
-				reuse := c.prepareLocalCycle(id)
+			afterRefusal := newLossCluster(t)
+			afterRefusal.loseRefusal(lossSubmission, 2)
+			for _, c := range []*lossCluster{afterRefusal, loseSettlement(t)} {
+				reuse := c.prepareLocalCycle(2)
 				reuse.DeadlineMs = deadlineMS
 				require.NoError(t, c.checkAnswer(reuse, time.Second, answerConflict))
 				c.requireOutcome(pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED)
+				query := &pb.LedgerQuery_Submissions{Submissions: &pb.SubmissionsQuery{SubmissionIds: []string{"cycle"}}}
+				result := (&lossGateway{lossCluster: c}).QueryLedger(t.Context(), 2, &pb.LedgerQuery{Kind: query}, 0)
+				if record := result.Submissions[0]; record.SizeVT() > 0 {
+					t.Errorf("ledger=2 has record={%v}, expected no trace of the reuse", record)
+				}
 			}
 		})
 	}
@@ -120,20 +119,18 @@ func TestPartlyReachableReuseDoesNotTakeASettledID(t *testing.T) {
 	c.restoreCalls()
 	c.runFor(10 * time.Second)
 	c.requireOutcome(pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED)
-	if result := c.submitThroughGateway(submission); result.GetCycle().GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
-		t.Errorf("result={%v}, expected %s", result, answerSettled)
-	}
+	require.NoError(t, c.checkAnswer(submission, time.Second, answerSettled))
 }
 
-func TestKnownIssuePartlyReachableReuseDoesNotTakeAnUnsettledID(t *testing.T) {
+func TestPartlyReachableReuseDoesNotTakeAnUnsettledID(t *testing.T) {
 	c := newLossClusterWithLedgers(t, 3)
 	submission := c.prepareLocalCycle(1)
 	submission.Legs[1].Allocations[0].ObligationId = "unknown"
-	err := c.checkPartlyReachableReuse(submission, "CYCLE_STATUS_REFUSED REFUSAL_REASON_STALE_OBLIGATION")
-	knownissue.ExpectFailure(t, "answer="+answerRefused, err)
+	require.NoError(t, c.checkPartlyReachableReuse(submission, "CYCLE_STATUS_REFUSED REFUSAL_REASON_STALE_OBLIGATION"))
+	require.NoError(t, c.checkAnswer(submission, time.Second, answerDerivedRefusal))
 }
 
-// Ledger 1 has only the marker of a withdrawn reuse, and ledger 3 has the only record of the first use.
+// The shard loses its data twice. Ledger 3 has the only record of the first use.
 func TestPartlyReachableRepetitionAfterAWithdrawnReuseIsNoConflict(t *testing.T) {
 	c := newLossClusterWithLedgers(t, 3)
 	submission := c.prepareLocalCycle(3)
@@ -172,10 +169,21 @@ func TestNewCycleSettlesAfterAShardsLossWithoutAnotherLedger(t *testing.T) {
 
 // The shard and ledger 2 have the same state as in the preceding test, so both tests cannot pass.
 func TestKnownIssueLostIDIsKnownWithoutAnyLedgerThatHasIt(t *testing.T) {
-	afterRefusal, _ := loseRefusal(t)
-	for expected, c := range map[string]*lossCluster{answerRefused: afterRefusal, answerConflict: loseSettlement(t)} {
+	t.Run("settlement", func(t *testing.T) {
+		c := loseSettlement(t)
 		c.cutOffLedger(1)
-		err := c.checkAnswer(c.prepareLocalCycle(2), time.Second, expected)
-		t.Run(expected, func(t *testing.T) { knownissue.ExpectFailure(t, "answer="+answerSettled, err) })
-	}
+		knownissue.ExpectFailure(t, "answer="+answerSettled, c.checkAnswer(c.prepareLocalCycle(2), time.Second, answerConflict))
+	})
+	t.Run("refusal without a marker", func(t *testing.T) {
+		c := newLossCluster(t)
+		submission := c.prepareLocalCycle(2)
+		c.loseRefusal(submission, 2)
+		knownissue.ExpectFailure(t, "answer="+answerSettled, c.checkAnswer(submission, time.Second, answerDerivedRefusal))
+	})
+}
+
+func invertNoWait(original *pb.CycleSubmission) *pb.CycleSubmission {
+	reuse := proto.CloneOf(original)
+	reuse.NoWait = !original.NoWait
+	return reuse
 }
