@@ -78,6 +78,28 @@ The record needs no new entry: the first entry of the epoch has the times on bot
 
 The audit fails for a period that includes a decision, even if nothing was lost, because no history can show that.
 
+## Cursors after a loss
+
+A cursor was a Raft index, and the group used the lost indexes again. A client that came back at once got "older than the retained history". One that
+came back after the log had passed its cursor silently skipped events.
+
+| Option | Verdict |
+|---|---|
+| Reword the error for a cursor beyond the log | Leaves the silent skip |
+| Send the cursor's time with it | Helps only new SDKs, and not a stored cursor |
+| Fill the log with empty entries | 250 for each second of the interval, which can be days |
+| Rebase the log, as a restore does | Needs a snapshot of the elected log before the election, and breaks the log archive's chain |
+| **An offset between index and cursor** | Chosen. The epoch's first timed entry moves the cursor to the value that a restore would take at that time, and the history refuses the range between, as after a restore |
+
+The offset is the difference between a snapshot's two positions, so it is not stored. It needs version 7.
+
+## Two empty disks with records
+
+A script that restarts replicas with old and empty disks stopped with an exception on 0.4.0. It had wiped one replica while the third was down, and
+then the third too, before the first had caught up. The group reported "2 of 3 members have no log", although the remaining log had everything and
+both voting records proved it. Such a replica no longer counts as empty. A first version compared only positions, and `TestElectedDiskOfAnotherHistoryWaitsForTheOperator`
+showed that a longer log of another history then passed. The peer must also have the record's term ID.
+
 ## Measurements
 
 Four ledgers at 200 cycles/s, round trips of 2, 30 and 30 ms, one run each.

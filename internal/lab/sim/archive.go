@@ -74,9 +74,9 @@ func (a *archiveProcess) checkAttachedGroups() {
 			continue
 		}
 		a.world.statistics["archive: checks of an attached group"]++
-		if state.Tail.Index < g.reference.index {
+		if state.Tail.Index < g.reference.logIndex {
 			a.world.failRun("archive", "%s is attached with last_index=%d, although a member has applied index=%d",
-				g.name, state.Tail.Index, g.reference.index)
+				g.name, state.Tail.Index, g.reference.logIndex)
 		}
 	}
 }

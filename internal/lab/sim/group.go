@@ -10,6 +10,7 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica/core"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const (
@@ -192,7 +193,7 @@ func (g *group) queryLinearizable(client caller, payload []byte, done func(respo
 				return
 			}
 			server.runAfter(0, func() {
-				if index := server.applier.GetPosition().Index; index < visibleIndex {
+				if index := server.applier.GetPosition().GetCursor(); index < visibleIndex {
 					g.world.failRun("S11", "%s reads at index=%d after a member applied index=%d",
 						server.name, index, visibleIndex)
 				}
@@ -259,8 +260,12 @@ func (m *member) publishRecords() {
 			records = append(records, record{cursor, data})
 			return true
 		})
+		if rejection, _ := errors.AsType[*pb.Error](err); rejection.GetBackupCursor() != 0 {
+			s.cursor = rejection.BackupCursor
+			continue
+		}
 		if errors.Is(err, machine.ErrCursorExpired) {
-			s.cursor = m.applier.GetPosition().Index
+			s.cursor = m.applier.GetPosition().GetCursor()
 			if s.onRestart != nil {
 				s.onRestart()
 			}
@@ -269,7 +274,7 @@ func (m *member) publishRecords() {
 		if m.checkStorage(err) {
 			return
 		}
-		records = append(records, record{cursor: m.applier.GetPosition().Index})
+		records = append(records, record{cursor: m.applier.GetPosition().GetCursor()})
 		m.world.sendThroughRelay(m.process, m.world.findRelay(s.subscriber, m), s.subscriber, func() {
 			for _, next := range records {
 				if next.cursor > s.cursor && s.isActive() {

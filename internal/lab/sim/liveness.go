@@ -101,7 +101,7 @@ func (g *group) checkReadiness() {
 			if m.incarnationState == nil || m.core.CheckProgress(m.readClocks()) != nil {
 				continue
 			}
-			if actual := m.applier.GetPosition().Index; actual < index {
+			if actual := m.applier.GetPosition().GetCursor(); actual < index {
 				w.failRun("readiness", "%s is ready at index=%d, although a member applied index=%d at %s",
 					m.name, actual, index, appliedAt)
 			}

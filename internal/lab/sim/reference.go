@@ -33,12 +33,14 @@ type reference struct {
 	// observe receives each entry, its responses and its record of each stream.
 	observe func(entry *machine.Entry, responses [][]byte, records [machine.StreamCount][]byte)
 
-	index        uint64
-	timeMS       int64
-	entryDigests map[uint64]uint64
-	stateDigests map[uint64]uint64
-	leaderByTerm map[uint64]*incarnationState
-	// entryTimesMS is indexed by log index.
+	// index is the cursor of the last entry, and logIndex its Raft index.
+	index, logIndex uint64
+	timeMS          int64
+	entryDigests    map[uint64]uint64
+	stateDigests    map[uint64]uint64
+	leaderByTerm    map[uint64]*incarnationState
+	// entryCursors and entryTimesMS have one element for each entry with a time.
+	entryCursors []uint64
 	entryTimesMS []int64
 }
 
@@ -78,6 +80,7 @@ func (r *reference) observeEntry(m *member, entry *machine.Entry) {
 		r.history.BeginEntry(entry.Index, entry.TimeMS, m.store.History.GetReader().GetHorizonMS())
 		skippedMS := m.applier.GetPosition().Gaps.IDs.SkippedMS
 		r.history.ExpireIDs(entry.TimeMS - r.group.config.IDRetention.Milliseconds() - skippedMS)
+		r.logIndex = m.applier.GetPosition().Index
 		r.applyEntry(*entry)
 	} else if digestEntry(entry) != r.entryDigests[entry.Index] {
 		w.failRun("S8", "%s applies another entry at index=%d than a member did before: a commit is lost",
@@ -107,9 +110,7 @@ func (r *reference) applyEntry(entry machine.Entry) {
 func (r *reference) executeEntry(entry *machine.Entry) (responses [][]byte, records [machine.StreamCount][]byte) {
 	w, previousIndex := r.group.world, r.index
 	r.index, r.timeMS = entry.Index, entry.TimeMS
-	for uint64(len(r.entryTimesMS)) <= entry.Index {
-		r.entryTimesMS = append(r.entryTimesMS, entry.TimeMS)
-	}
+	r.entryCursors, r.entryTimesMS = append(r.entryCursors, entry.Index), append(r.entryTimesMS, entry.TimeMS)
 	entry.NeedsResponses = true
 	responses = r.history.Apply(r.stateMachine, entry)
 	for stream := range machine.StreamCount {
@@ -125,9 +126,10 @@ func (r *reference) executeEntry(entry *machine.Entry) (responses [][]byte, reco
 	return responses, records
 }
 
-// getTimeMSAt returns the time of the entry at index, or of the last one before it.
-func (r *reference) getTimeMSAt(index uint64) int64 {
-	if index >= uint64(len(r.entryTimesMS)) {
+// getTimeMSAt returns the time of the first entry from cursor on, or of the last one if there is none.
+func (r *reference) getTimeMSAt(cursor uint64) int64 {
+	index, _ := slices.BinarySearch(r.entryCursors, cursor)
+	if index == len(r.entryCursors) {
 		return r.timeMS
 	}
 	return r.entryTimesMS[index]
@@ -146,7 +148,7 @@ func (r *reference) checkMember(m *member) {
 	w := r.group.world
 	if !m.isCaughtUp && !m.core.IsFenced() {
 		m.isCaughtUp, m.hasServed, m.hasServedWithRecord, m.isDestroyed = true, true, true, false
-		if index := m.applier.GetPosition().Index; index < m.startIndex {
+		if index := m.applier.GetPosition().GetCursor(); index < m.startIndex {
 			w.failRun("S8", "%s serves at index=%d, although index=%d was applied before it started",
 				m.name, index, m.startIndex)
 		}
@@ -175,10 +177,13 @@ func (r *reference) checkMember(m *member) {
 
 // compareStreams requires the member's retained streams to equal the reference's up to its applied index.
 func (r *reference) compareStreams(m *member) {
-	firstRetainedIndex, _ := slices.BinarySearch(r.entryTimesMS, r.history.GetReader().GetHorizonMS())
+	var lastExpiredCursor uint64
+	if expiredCount, _ := slices.BinarySearch(r.entryTimesMS, r.history.GetReader().GetHorizonMS()); expiredCount > 0 {
+		lastExpiredCursor = r.entryCursors[expiredCount-1]
+	}
 	readStream := func(reader machine.HistoryReader, stream machine.Stream) (content []byte, err error) {
-		err = reader.ReadRecords(stream, uint64(max(firstRetainedIndex-1, 0)), func(cursor uint64, record []byte) bool {
-			if cursor <= m.applier.GetPosition().Index {
+		err = reader.ReadRecords(stream, lastExpiredCursor, func(cursor uint64, record []byte) bool {
+			if cursor <= m.applier.GetPosition().GetCursor() {
 				content = append(binary.LittleEndian.AppendUint64(content, cursor), record...)
 			}
 			return true

@@ -8,8 +8,11 @@ import (
 )
 
 // ObserveAcceptedLosses fails the audit for each decision within its period that one of the replicas of group reports.
-// No history shows whether the interval before such a decision had confirmed writes.
+// No history shows whether the interval before such a decision had confirmed writes. Only the first part of an audit reports it.
 func (a *Auditor) ObserveAcceptedLosses(group string, replicas []*pb.ReplicaInfo) {
+	if a.GetConfig().Partition.Index != 0 {
+		return
+	}
 	observedEndsMS := map[int64]bool{}
 	for _, replica := range replicas {
 		for _, loss := range replica.AcceptedLosses {

@@ -284,6 +284,10 @@ var releaseCorruptions = []corruption{
 }
 
 var durabilityCorruptions = []corruption{
+	{"accepted loss", checkAcceptedLoss, func(h *testHistory, _ *testCycle) {
+		replicas := []*pb.ReplicaInfo{{AcceptedLosses: []*pb.AcceptedLoss{{EndMs: h.nowMS}}}}
+		h.addRecord(func(a *Auditor) { a.ObserveAcceptedLosses("ledger-1", replicas) })
+	}},
 	{"batch skipped", checkStream, func(h *testHistory, _ *testCycle) {
 		h.ledgers[1].batches = h.ledgers[1].batches[1:]
 	}},

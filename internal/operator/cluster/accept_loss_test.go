@@ -34,6 +34,8 @@ type awaitedHostFixture struct {
 	lostIDs []config.NodeID
 	// lostDeposit is the result of the second deposit.
 	lostDeposit *pb.WriteResult
+	// lostCursor is that of its event.
+	lostCursor uint64
 }
 
 func createAwaitedHostFixture(t *testing.T) *awaitedHostFixture {
@@ -62,6 +64,8 @@ func createAwaitedHostFixture(t *testing.T) *awaitedHostFixture {
 	}
 	killSecond = f.startHost("2")
 	f.lostDeposit = depositOnFirstLedger(t, f.api, "second")
+	f.lostCursor, _, err = f.followDeposits(0, 2)
+	require.NoError(t, err)
 	killSecond()
 	killThird()
 	f.lostIDs = f.listNodeIDs("3")
@@ -80,6 +84,39 @@ func createAwaitedHostFixture(t *testing.T) *awaitedHostFixture {
 
 func (f *awaitedHostFixture) startHost(suffix string) (kill func()) {
 	return startHost(f.t, f.directory, f.network+suffix)
+}
+
+// followDeposits reads ledger 1 from afterCursor until it has seen count deposits, and returns the last one's cursor and ID.
+func (f *awaitedHostFixture) followDeposits(afterCursor uint64, count int) (cursor uint64, requestID string, err error) {
+	errComplete := errors.New("the last deposit has been read")
+	err = f.api.FollowLedger(f.ctx, &pb.StreamLedgerEventsRequest{Ledger: 1, AfterCursor: afterCursor}, func(batch *pb.LedgerEventBatch) error {
+		for _, event := range batch.Events {
+			if transfer := event.GetTransfer(); transfer != nil {
+				cursor, requestID, count = batch.Cursor, transfer.RequestId, count-1
+			}
+		}
+		if count <= 0 {
+			return errComplete
+		}
+		return nil
+	})
+	if errors.Is(err, errComplete) {
+		err = nil
+	}
+	return cursor, requestID, err
+}
+
+// expectLostCursorIsRefused follows the third deposit.
+func (f *awaitedHostFixture) expectLostCursorIsRefused() {
+	_, _, ledgerErr := f.followDeposits(f.lostCursor, 1)
+	request := &pb.StreamParticipantEventsRequest{Participant: "alice", AfterCursors: map[uint32]uint64{1: f.lostCursor}}
+	participantErr := f.api.FollowParticipant(f.ctx, request, func(*pb.LedgerEventBatch) error { return errors.New("a batch has arrived") })
+	for _, err := range []error{ledgerErr, participantErr} {
+		requireErrorContaining(f.t, err, "CURSOR_EXPIRED: ledger=1: "+fmt.Sprintf("cursor=%d is from before an accepted loss of data", f.lostCursor))
+	}
+	if _, requestID, err := f.followDeposits(client.GetError(ledgerErr).BackupCursor, 1); err != nil || requestID != "third" {
+		f.t.Errorf("the deposit after backup_cursor has request_id=%q and error=%v, expected the third", requestID, err)
+	}
 }
 
 func (f *awaitedHostFixture) listNodeIDs(suffix string) (ids []config.NodeID) {
@@ -121,6 +158,7 @@ func (f *awaitedHostFixture) expectRecordedLoss() {
 	if balance := depositOnFirstLedger(t, f.api, "third").GetAccount().GetBalance(); balance != 200 {
 		t.Errorf("balance = %d, expected 200", balance)
 	}
+	f.expectLostCursorIsRefused()
 	auditSince := func(sinceMS int64) error {
 		auditor := audit.New(audit.Config{LedgerCount: 1, Detached: true, SinceMS: sinceMS})
 		result, err := live.Follow(f.ctx, f.api, auditor, live.Options{}).Finish(f.ctx)

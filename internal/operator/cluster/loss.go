@@ -129,7 +129,7 @@ func (b *Backup) readGroupPosition(id config.NodeID) (position groupPosition, er
 		return position, fmt.Errorf("%s: %w", file.Name(), err)
 	}
 	position = groupPosition{
-		cursor: exported.Index, timeMS: exported.TimeMS, eventCursor: entry.EventCursor, term: exported.Term,
+		cursor: exported.Cursor, timeMS: exported.TimeMS, eventCursor: entry.EventCursor, term: exported.Term,
 		wallTimeMS: min(exported.TimeMS, b.CapturedAt.UnixMilli()),
 	}
 	if id.Role == config.RoleCoordinator && b.Version > 1 {

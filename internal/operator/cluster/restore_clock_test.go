@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/replication/storage"
 	"github.com/cervane/cervane/test/knownissue"
 )
 
@@ -38,11 +39,11 @@ func TestRestoreWithSlowClockSkipsUndoneCursors(t *testing.T) {
 func TestRestoreFollowsRightClockAndBackupOfFastOne(t *testing.T) {
 	directory := t.TempDir()
 	for _, now := range []time.Time{backupTime, backupTime.Add(time.Second)} {
-		if actual, expected := restoreWithClock(t, directory, now), convertTimeToIndex(now); actual != expected {
+		if actual, expected := restoreWithClock(t, directory, now), storage.ConvertTimeToCursor(now); actual != expected {
 			t.Errorf("time=%s: first_index=%d, expected %d", now, actual, expected)
 		}
 	}
-	cursor := convertTimeToIndex(backupTime.AddDate(1, 0, 0))
+	cursor := storage.ConvertTimeToCursor(backupTime.AddDate(1, 0, 0))
 	backup := &Backup{Manifest: Manifest{CapturedAt: backupTime, Groups: []GroupSnapshot{{Cursor: cursor}}}}
 	if firstIndex, err := backup.chooseFirstIndex(backupTime); err != nil || firstIndex <= cursor {
 		t.Errorf("chooseFirstIndex = %d, %v; expected more than the backup's cursor=%d", firstIndex, err, cursor)

@@ -7,33 +7,21 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const (
 	// maxClockError is how far the clock of a restore may be behind that of its backup or of the previous cluster.
 	maxClockError = time.Minute
-	// indexInterval is far below the mean interval of log entries, each of which is
-	// a synced batch. It keeps indexes below maxFirstIndex for 22 years from indexEpoch.
-	indexInterval = 10 * time.Microsecond
-	// maxLogLength is the number of entries that a log is assumed to add to a known index: two years of 1,000 a second.
-	maxLogLength = 1 << 36
-	// maxFirstIndex keeps a log below 2^46, the limit of a partial cursor.
-	maxFirstIndex = 1<<46 - maxLogLength
 	// usedIndexFileName is in the directory of a backup, of a loss report and of a restored cluster.
 	usedIndexFileName = "used-index.json"
 )
-
-var indexEpoch = time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // usedIndexRecord is the content of usedIndexFileName.
 type usedIndexRecord struct {
 	// UsedIndex is a log index that a right clock has passed, unless an earlier restore had a fast one.
 	UsedIndex uint64 `json:"used_index"`
-}
-
-func convertTimeToIndex(moment time.Time) uint64 {
-	return uint64(max(moment.Sub(indexEpoch), 0) / indexInterval)
 }
 
 // ReadUsedIndex makes Restore start its logs above those that directory records, if it has such a record.
@@ -57,23 +45,23 @@ func (b *Backup) saveUsedIndex(directory string) error {
 }
 
 // chooseFirstIndex returns a log index above those of the original cluster and of every earlier restore, which may be
-// unreachable. It counts the intervals since indexEpoch, which no log can outrun. If the backup or a record shows that
+// unreachable. It derives from the time, which no log can outrun. If the backup or a record shows that
 // this clock or an earlier one is wrong, it continues after the highest known index instead.
 func (b *Backup) chooseFirstIndex(now time.Time) (uint64, error) {
 	if now.Before(b.CapturedAt.Add(-maxClockError)) {
 		return 0, fmt.Errorf("this machine's time=%s precedes the backup's captured_at=%s; correct its clock",
 			now.UTC().Format(time.RFC3339), b.CapturedAt.Format(time.RFC3339))
 	}
-	firstIndex, usedIndex := convertTimeToIndex(now), b.usedIndex
+	firstIndex, usedIndex := storage.ConvertTimeToCursor(now), b.usedIndex
 	for _, entry := range b.Groups {
 		usedIndex = max(usedIndex, entry.Cursor)
 	}
 	if firstIndex <= usedIndex {
-		firstIndex = usedIndex + maxLogLength
+		firstIndex = usedIndex + storage.MaxLogLength
 	}
-	if firstIndex > maxFirstIndex {
+	if firstIndex > storage.MaxFirstCursor {
 		return 0, fmt.Errorf("first_index=%d, expected at most %d; check this machine's time=%s and used_index=%d",
-			firstIndex, uint64(maxFirstIndex), now.UTC().Format(time.RFC3339), usedIndex)
+			firstIndex, uint64(storage.MaxFirstCursor), now.UTC().Format(time.RFC3339), usedIndex)
 	}
 	return firstIndex, nil
 }
@@ -91,6 +79,6 @@ func (b *Backup) reserveFirstIndex(directory string, now time.Time) (uint64, err
 // estimateUsedIndex returns usedIndexRecord.UsedIndex for the status of a ledger of the previous cluster.
 func estimateUsedIndex(status *pb.LedgerStatus) uint64 {
 	// The ledger's time covers the longer log of a lost group, but may itself be far ahead.
-	timeIndex := convertTimeToIndex(time.UnixMilli(status.TimeMs).Add(-maxClockError))
-	return min(max(status.Cursor, timeIndex), status.Cursor+maxLogLength)
+	timeIndex := storage.ConvertTimeToCursor(time.UnixMilli(status.TimeMs).Add(-maxClockError))
+	return min(max(status.Cursor, timeIndex), status.Cursor+storage.MaxLogLength)
 }

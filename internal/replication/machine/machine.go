@@ -29,7 +29,7 @@ type Request struct {
 // Entry is one committed log entry. A leader commits an entry without requests
 // when it has been idle, so that time advances.
 type Entry struct {
-	// Index is the Raft log index and the cursor of the records that the entry emits.
+	// Index is the cursor of the records that the entry emits. It is the Raft log index until an accepted loss makes it jump.
 	Index uint64
 	// Version is the state-machine version by whose rules the entry is applied.
 	Version uint8
@@ -40,6 +40,8 @@ type Entry struct {
 	Requests []Request
 	// FollowsRestore is true for the first entry after a backup was restored.
 	FollowsRestore bool
+	// FollowsLoss is true for the first entry after an accepted loss of data, from VersionLostCursors on.
+	FollowsLoss bool
 	// LossAcceptedBeforeMS is a wall time after which the operator has accepted no loss of the group's data. The state
 	// may lack commits from before it. It must not influence state or history.
 	LossAcceptedBeforeMS int64

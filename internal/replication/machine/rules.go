@@ -159,6 +159,8 @@ const (
 const (
 	// VersionAcceptedLosses: a snapshot lists the losses that the operator has accepted.
 	VersionAcceptedLosses = 7
+	// VersionLostCursors: cursors jump after an accepted loss, so that those of the lost entries are not used again.
+	VersionLostCursors = 7
 )
 
 // Log archive and backups.

@@ -99,17 +99,23 @@ func sendRecords(stream pb.GroupService_SubscribeServer, records []*pb.GroupReco
 // history that a restore or a rollback of every member has replaced, and resuming
 // from it would skip records.
 func (n *Node) checkCursor(ctx context.Context, cursor uint64) error {
-	if cursor == CursorTip || cursor <= n.GetStatus().GetLastIndex() {
+	if cursor == CursorTip || cursor <= n.getLastCursor() {
 		return nil
 	}
 	// A deposed leader's log is merely short.
 	if err := n.passReadBarrier(ctx); err != nil {
 		return err
 	}
-	if lastIndex := n.GetStatus().GetLastIndex(); cursor > lastIndex {
-		return cursorError(fmt.Sprintf("cursor=%d is beyond the end of the log, at index=%d", cursor, lastIndex))
+	if lastCursor := n.getLastCursor(); cursor > lastCursor {
+		return cursorError(fmt.Sprintf("cursor=%d is beyond the end of the log, at cursor=%d", cursor, lastCursor))
 	}
 	return nil
+}
+
+func (n *Node) getLastCursor() uint64 {
+	n.coreMutex.Lock()
+	defer n.coreMutex.Unlock()
+	return n.core.GetLastCursor()
 }
 
 // readRecords returns about one message of records, and whether they are the last.

@@ -17,6 +17,8 @@ type ExportedPosition struct {
 	Index  uint64
 	Term   uint64
 	TimeMS int64
+	// Cursor is that of the entry. It exceeds Index after an accepted loss.
+	Cursor uint64
 	// EventCursor is that of the last record of machine.StreamEvents, or 0 if the snapshot holds none.
 	EventCursor uint64
 	// FileBytes is the size of the rest of the stream.
@@ -35,7 +37,7 @@ func ReadExportedPosition(reader io.Reader) (ExportedPosition, error) {
 		return ExportedPosition{}, fmt.Errorf("decode raft_metadata of the snapshot manifest: %w", err)
 	}
 	position := ExportedPosition{
-		Group: manifest.Group, Index: history.GetIndex(), Term: metadata.GetTerm(), TimeMS: history.GetTimeMs(),
+		Group: manifest.Group, Index: metadata.GetIndex(), Cursor: history.GetIndex(), Term: metadata.GetTerm(), TimeMS: history.GetTimeMs(),
 	}
 	for _, stored := range listStoredFiles(manifest) {
 		position.FileBytes += stored.GetSize()
@@ -53,8 +55,8 @@ func ReadExportedPosition(reader io.Reader) (ExportedPosition, error) {
 // Rebase turns a backup into the start of a new log at firstIndex, which must be
 // equal on every member. The history then refuses the cursors in between.
 func (s *StagedSnapshot) Rebase(firstIndex uint64) (err error) {
-	if firstIndex <= s.Metadata.GetIndex() {
-		return fmt.Errorf("rebase snapshot: first_index=%d, expected more than %d", firstIndex, s.Metadata.GetIndex())
+	if cursor := s.snapshot.manifest.GetHistory().GetIndex(); firstIndex <= cursor {
+		return fmt.Errorf("rebase snapshot: first_index=%d, expected more than %d", firstIndex, cursor)
 	}
 	// ConfState describes the members of the group that was backed up.
 	s.Metadata.Index, s.Metadata.ConfState = &firstIndex, nil

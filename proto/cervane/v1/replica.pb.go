@@ -1741,6 +1741,10 @@ type MemberReport struct {
 	// Set in a question: the silent replicas without which the sender would complete its survey, as the bits 1 << (ID - 1).
 	// The answer has those whose present terms its sender has closed.
 	SkippedMembers uint32 `protobuf:"varint,54,opt,name=skipped_members,json=skippedMembers,proto3" json:"skipped_members,omitempty"`
+	// Set in a question by a replica without a log.
+	RecordedLog *RecordedLog `protobuf:"bytes,55,opt,name=recorded_log,json=recordedLog,proto3" json:"recorded_log,omitempty"`
+	// Set in an answer: the sender confirms the asker's record, and its log has all of recorded_log.
+	HasRecordedLog bool `protobuf:"varint,56,opt,name=has_recorded_log,json=hasRecordedLog,proto3" json:"has_recorded_log,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1992,6 +1996,91 @@ func (x *MemberReport) GetSkippedMembers() uint32 {
 	return 0
 }
 
+func (x *MemberReport) GetRecordedLog() *RecordedLog {
+	if x != nil {
+		return x.RecordedLog
+	}
+	return nil
+}
+
+func (x *MemberReport) GetHasRecordedLog() bool {
+	if x != nil {
+		return x.HasRecordedLog
+	}
+	return false
+}
+
+// RecordedLog is what a replica's voting record says about the log that it has lost.
+type RecordedLog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A log that covers this position has every entry that has committed with the replica's help.
+	Term  uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The first entry of the last term that the replica has served.
+	TermStartIndex uint64 `protobuf:"varint,3,opt,name=term_start_index,json=termStartIndex,proto3" json:"term_start_index,omitempty"`
+	TermId         uint64 `protobuf:"fixed64,4,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RecordedLog) Reset() {
+	*x = RecordedLog{}
+	mi := &file_cervane_v1_replica_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordedLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordedLog) ProtoMessage() {}
+
+func (x *RecordedLog) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_replica_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordedLog.ProtoReflect.Descriptor instead.
+func (*RecordedLog) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RecordedLog) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RecordedLog) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RecordedLog) GetTermStartIndex() uint64 {
+	if x != nil {
+		return x.TermStartIndex
+	}
+	return 0
+}
+
+func (x *RecordedLog) GetTermId() uint64 {
+	if x != nil {
+		return x.TermId
+	}
+	return 0
+}
+
 type PeerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -2005,7 +2094,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[22]
+	mi := &file_cervane_v1_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2106,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[22]
+	mi := &file_cervane_v1_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2119,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PeerMessage) GetBody() isPeerMessage_Body {
@@ -2088,7 +2177,7 @@ type PeerMessageBatch struct {
 
 func (x *PeerMessageBatch) Reset() {
 	*x = PeerMessageBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[23]
+	mi := &file_cervane_v1_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2189,7 @@ func (x *PeerMessageBatch) String() string {
 func (*PeerMessageBatch) ProtoMessage() {}
 
 func (x *PeerMessageBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[23]
+	mi := &file_cervane_v1_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2202,7 @@ func (x *PeerMessageBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessageBatch.ProtoReflect.Descriptor instead.
 func (*PeerMessageBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PeerMessageBatch) GetFromMemberId() uint64 {
@@ -2158,7 +2247,7 @@ type MemberSuccessor struct {
 
 func (x *MemberSuccessor) Reset() {
 	*x = MemberSuccessor{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[24]
+	mi := &file_cervane_v1_replica_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2259,7 @@ func (x *MemberSuccessor) String() string {
 func (*MemberSuccessor) ProtoMessage() {}
 
 func (x *MemberSuccessor) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[24]
+	mi := &file_cervane_v1_replica_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2272,7 @@ func (x *MemberSuccessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberSuccessor.ProtoReflect.Descriptor instead.
 func (*MemberSuccessor) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MemberSuccessor) GetMemberId() uint64 {
@@ -2226,7 +2315,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[25]
+	mi := &file_cervane_v1_replica_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2327,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[25]
+	mi := &file_cervane_v1_replica_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2340,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotChunk) GetFromMemberId() uint64 {
@@ -2286,7 +2375,7 @@ type LoggedRequest struct {
 
 func (x *LoggedRequest) Reset() {
 	*x = LoggedRequest{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[26]
+	mi := &file_cervane_v1_replica_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2387,7 @@ func (x *LoggedRequest) String() string {
 func (*LoggedRequest) ProtoMessage() {}
 
 func (x *LoggedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[26]
+	mi := &file_cervane_v1_replica_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2400,7 @@ func (x *LoggedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoggedRequest.ProtoReflect.Descriptor instead.
 func (*LoggedRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LoggedRequest) GetCaller() uint32 {
@@ -2346,7 +2435,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[27]
+	mi := &file_cervane_v1_replica_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2447,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[27]
+	mi := &file_cervane_v1_replica_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2460,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LogEntry) GetTimeMs() int64 {
@@ -2446,7 +2535,7 @@ type GroupSettings struct {
 
 func (x *GroupSettings) Reset() {
 	*x = GroupSettings{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[28]
+	mi := &file_cervane_v1_replica_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2547,7 @@ func (x *GroupSettings) String() string {
 func (*GroupSettings) ProtoMessage() {}
 
 func (x *GroupSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[28]
+	mi := &file_cervane_v1_replica_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2560,7 @@ func (x *GroupSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSettings.ProtoReflect.Descriptor instead.
 func (*GroupSettings) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GroupSettings) GetRevision() uint64 {
@@ -2691,8 +2780,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x02 \x01(\x03R\x05lagMs\"X\n" +
 	"\rAwaitedWrites\x12\x19\n" +
 	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12,\n" +
-	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\xab\n" +
-	"\n" +
+	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\x91\v\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -2728,9 +2816,16 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x0ecompared_index\x183 \x01(\x04R\rcomparedIndex\x12(\n" +
 	"\x10compared_term_id\x184 \x01(\x06R\x0ecomparedTermId\x121\n" +
 	"\tlog_state\x185 \x01(\x0e2\x14.cervane.v1.LogStateR\blogState\x12'\n" +
-	"\x0fskipped_members\x186 \x01(\rR\x0eskippedMembersB\x11\n" +
+	"\x0fskipped_members\x186 \x01(\rR\x0eskippedMembers\x12:\n" +
+	"\frecorded_log\x187 \x01(\v2\x17.cervane.v1.RecordedLogR\vrecordedLog\x12(\n" +
+	"\x10has_recorded_log\x188 \x01(\bR\x0ehasRecordedLogB\x11\n" +
 	"\x0f_logged_time_msB\x10\n" +
-	"\x0e_retained_termJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b,\x10-\"_\n" +
+	"\x0e_retained_termJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b,\x10-\"z\n" +
+	"\vRecordedLog\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12(\n" +
+	"\x10term_start_index\x18\x03 \x01(\x04R\x0etermStartIndex\x12\x17\n" +
+	"\aterm_id\x18\x04 \x01(\x06R\x06termId\"_\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x122\n" +
 	"\x06report\x18\x02 \x01(\v2\x18.cervane.v1.MemberReportH\x00R\x06reportB\x06\n" +
@@ -2825,7 +2920,7 @@ func file_cervane_v1_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_cervane_v1_replica_proto_goTypes = []any{
 	(GroupReplyCode)(0),          // 0: cervane.v1.GroupReplyCode
 	(MemberRole)(0),              // 1: cervane.v1.MemberRole
@@ -2852,68 +2947,70 @@ var file_cervane_v1_replica_proto_goTypes = []any{
 	(*ArchiveStatus)(nil),        // 22: cervane.v1.ArchiveStatus
 	(*AwaitedWrites)(nil),        // 23: cervane.v1.AwaitedWrites
 	(*MemberReport)(nil),         // 24: cervane.v1.MemberReport
-	(*PeerMessage)(nil),          // 25: cervane.v1.PeerMessage
-	(*PeerMessageBatch)(nil),     // 26: cervane.v1.PeerMessageBatch
-	(*MemberSuccessor)(nil),      // 27: cervane.v1.MemberSuccessor
-	(*SnapshotChunk)(nil),        // 28: cervane.v1.SnapshotChunk
-	(*LoggedRequest)(nil),        // 29: cervane.v1.LoggedRequest
-	(*LogEntry)(nil),             // 30: cervane.v1.LogEntry
-	(*GroupSettings)(nil),        // 31: cervane.v1.GroupSettings
-	nil,                          // 32: cervane.v1.StoredWitnessCommits.CommitsEntry
-	nil,                          // 33: cervane.v1.StoredWitnessCommits.TermsEntry
-	(*AcceptedLoss)(nil),         // 34: cervane.v1.AcceptedLoss
+	(*RecordedLog)(nil),          // 25: cervane.v1.RecordedLog
+	(*PeerMessage)(nil),          // 26: cervane.v1.PeerMessage
+	(*PeerMessageBatch)(nil),     // 27: cervane.v1.PeerMessageBatch
+	(*MemberSuccessor)(nil),      // 28: cervane.v1.MemberSuccessor
+	(*SnapshotChunk)(nil),        // 29: cervane.v1.SnapshotChunk
+	(*LoggedRequest)(nil),        // 30: cervane.v1.LoggedRequest
+	(*LogEntry)(nil),             // 31: cervane.v1.LogEntry
+	(*GroupSettings)(nil),        // 32: cervane.v1.GroupSettings
+	nil,                          // 33: cervane.v1.StoredWitnessCommits.CommitsEntry
+	nil,                          // 34: cervane.v1.StoredWitnessCommits.TermsEntry
+	(*AcceptedLoss)(nil),         // 35: cervane.v1.AcceptedLoss
 }
 var file_cervane_v1_replica_proto_depIdxs = []int32{
 	9,  // 0: cervane.v1.WitnessReport.unchecked_gaps:type_name -> cervane.v1.RestartGap
 	7,  // 1: cervane.v1.WitnessReport.saved_commit:type_name -> cervane.v1.SavedCommit
 	5,  // 2: cervane.v1.WitnessReport.terms:type_name -> cervane.v1.WitnessedTerm
 	5,  // 3: cervane.v1.WitnessedTerms.terms:type_name -> cervane.v1.WitnessedTerm
-	32, // 4: cervane.v1.StoredWitnessCommits.commits:type_name -> cervane.v1.StoredWitnessCommits.CommitsEntry
-	33, // 5: cervane.v1.StoredWitnessCommits.terms:type_name -> cervane.v1.StoredWitnessCommits.TermsEntry
+	33, // 4: cervane.v1.StoredWitnessCommits.commits:type_name -> cervane.v1.StoredWitnessCommits.CommitsEntry
+	34, // 5: cervane.v1.StoredWitnessCommits.terms:type_name -> cervane.v1.StoredWitnessCommits.TermsEntry
 	12, // 6: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
 	0,  // 7: cervane.v1.GroupReply.code:type_name -> cervane.v1.GroupReplyCode
 	14, // 8: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
 	18, // 9: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
 	1,  // 10: cervane.v1.MemberStatus.role:type_name -> cervane.v1.MemberRole
-	31, // 11: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
+	32, // 11: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
 	23, // 12: cervane.v1.MemberStatus.awaited_writes:type_name -> cervane.v1.AwaitedWrites
-	34, // 13: cervane.v1.MemberStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
+	35, // 13: cervane.v1.MemberStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
 	22, // 14: cervane.v1.MemberStatus.archive:type_name -> cervane.v1.ArchiveStatus
-	31, // 15: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
+	32, // 15: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
 	7,  // 16: cervane.v1.MemberReport.saved_commit:type_name -> cervane.v1.SavedCommit
 	2,  // 17: cervane.v1.MemberReport.log_state:type_name -> cervane.v1.LogState
-	24, // 18: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
-	25, // 19: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
-	27, // 20: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
-	29, // 21: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
-	31, // 22: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
-	7,  // 23: cervane.v1.StoredWitnessCommits.CommitsEntry.value:type_name -> cervane.v1.SavedCommit
-	6,  // 24: cervane.v1.StoredWitnessCommits.TermsEntry.value:type_name -> cervane.v1.WitnessedTerms
-	13, // 25: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
-	16, // 26: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
-	17, // 27: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
-	10, // 28: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
-	10, // 29: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
-	10, // 30: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
-	10, // 31: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
-	26, // 32: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
-	28, // 33: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
-	3,  // 34: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
-	15, // 35: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
-	11, // 36: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
-	19, // 37: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
-	20, // 38: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
-	21, // 39: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
-	11, // 40: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
-	10, // 41: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
-	10, // 42: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
-	10, // 43: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
-	4,  // 44: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
-	35, // [35:45] is the sub-list for method output_type
-	25, // [25:35] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	25, // 18: cervane.v1.MemberReport.recorded_log:type_name -> cervane.v1.RecordedLog
+	24, // 19: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
+	26, // 20: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
+	28, // 21: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
+	30, // 22: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
+	32, // 23: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
+	7,  // 24: cervane.v1.StoredWitnessCommits.CommitsEntry.value:type_name -> cervane.v1.SavedCommit
+	6,  // 25: cervane.v1.StoredWitnessCommits.TermsEntry.value:type_name -> cervane.v1.WitnessedTerms
+	13, // 26: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
+	16, // 27: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
+	17, // 28: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
+	10, // 29: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
+	10, // 30: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
+	10, // 31: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
+	10, // 32: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
+	27, // 33: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
+	29, // 34: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
+	3,  // 35: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
+	15, // 36: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
+	11, // 37: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
+	19, // 38: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
+	20, // 39: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
+	21, // 40: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
+	11, // 41: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
+	10, // 42: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
+	10, // 43: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
+	10, // 44: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
+	4,  // 45: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
+	36, // [36:46] is the sub-list for method output_type
+	26, // [26:36] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_replica_proto_init() }
@@ -2924,7 +3021,7 @@ func file_cervane_v1_replica_proto_init() {
 	file_cervane_v1_types_proto_init()
 	file_cervane_v1_replica_proto_msgTypes[17].OneofWrappers = []any{}
 	file_cervane_v1_replica_proto_msgTypes[21].OneofWrappers = []any{}
-	file_cervane_v1_replica_proto_msgTypes[22].OneofWrappers = []any{
+	file_cervane_v1_replica_proto_msgTypes[23].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_Report)(nil),
 	}
@@ -2934,7 +3031,7 @@ func file_cervane_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_replica_proto_rawDesc), len(file_cervane_v1_replica_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

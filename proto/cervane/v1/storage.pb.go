@@ -565,9 +565,11 @@ type StoredRestore struct {
 	BackupIndex uint64                 `protobuf:"varint,1,opt,name=backup_index,json=backupIndex,proto3" json:"backup_index,omitempty"`
 	FirstIndex  uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	// The time of the first entry after the restore, or 0 until that entry is applied.
-	StartedAtMs   int64 `protobuf:"varint,3,opt,name=started_at_ms,json=startedAtMs,proto3" json:"started_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StartedAtMs int64 `protobuf:"varint,3,opt,name=started_at_ms,json=startedAtMs,proto3" json:"started_at_ms,omitempty"`
+	// The cursors were skipped after an accepted loss of data, and not by a restore.
+	IsAcceptedLoss bool `protobuf:"varint,4,opt,name=is_accepted_loss,json=isAcceptedLoss,proto3" json:"is_accepted_loss,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoredRestore) Reset() {
@@ -619,6 +621,13 @@ func (x *StoredRestore) GetStartedAtMs() int64 {
 		return x.StartedAtMs
 	}
 	return 0
+}
+
+func (x *StoredRestore) GetIsAcceptedLoss() bool {
+	if x != nil {
+		return x.IsAcceptedLoss
+	}
+	return false
 }
 
 // StoredTable describes an immutable file of items in key order.
@@ -1004,12 +1013,13 @@ const file_cervane_v1_storage_proto_rawDesc = "" +
 	"\astreams\x18\x05 \x03(\v2\x18.cervane.v1.StoredStreamR\astreams\x120\n" +
 	"\aid_runs\x18\f \x03(\v2\x17.cervane.v1.StoredIDRunR\x06idRuns\x12\"\n" +
 	"\rid_horizon_ms\x18\r \x01(\x03R\vidHorizonMs\x125\n" +
-	"\brestores\x18\x06 \x03(\v2\x19.cervane.v1.StoredRestoreR\brestores\"w\n" +
+	"\brestores\x18\x06 \x03(\v2\x19.cervane.v1.StoredRestoreR\brestores\"\xa1\x01\n" +
 	"\rStoredRestore\x12!\n" +
 	"\fbackup_index\x18\x01 \x01(\x04R\vbackupIndex\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\"\n" +
-	"\rstarted_at_ms\x18\x03 \x01(\x03R\vstartedAtMs\"\xb5\x01\n" +
+	"\rstarted_at_ms\x18\x03 \x01(\x03R\vstartedAtMs\x12(\n" +
+	"\x10is_accepted_loss\x18\x04 \x01(\bR\x0eisAcceptedLoss\"\xb5\x01\n" +
 	"\vStoredTable\x12*\n" +
 	"\x04file\x18\x01 \x01(\v2\x16.cervane.v1.StoredFileR\x04file\x12!\n" +
 	"\findex_offset\x18\x02 \x01(\x03R\vindexOffset\x12\x14\n" +

@@ -523,6 +523,16 @@ func (m *StoredRestore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAcceptedLoss {
+		i--
+		if m.IsAcceptedLoss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.StartedAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartedAtMs))
 		i--
@@ -1078,6 +1088,9 @@ func (m *StoredRestore) SizeVT() (n int) {
 	}
 	if m.StartedAtMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartedAtMs))
+	}
+	if m.IsAcceptedLoss {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2467,6 +2480,26 @@ func (m *StoredRestore) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAcceptedLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAcceptedLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

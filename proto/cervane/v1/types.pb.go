@@ -55,7 +55,7 @@ const (
 	ErrorCode_ERROR_CODE_OVERLOADED        ErrorCode = 19
 	// No answer arrived. The request may or may not have taken effect.
 	ErrorCode_ERROR_CODE_UNAVAILABLE ErrorCode = 20
-	// The cursor or period is older than the retained history, or a restore has undone the cursor.
+	// The cursor or period is older than the retained history, or a restore or an accepted loss has undone the cursor.
 	ErrorCode_ERROR_CODE_CURSOR_EXPIRED    ErrorCode = 21
 	ErrorCode_ERROR_CODE_CURRENCY_MISMATCH ErrorCode = 22
 	ErrorCode_ERROR_CODE_INTERNAL          ErrorCode = 23
@@ -528,7 +528,8 @@ type Error struct {
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// True if the same request, with the same ID, may succeed later.
 	Retryable bool `protobuf:"varint,3,opt,name=retryable,proto3" json:"retryable,omitempty"`
-	// Set if a restore has undone the request's cursor: the events up to backup_cursor stand, and a stream resumes there.
+	// Set if a restore or an accepted loss has undone the request's cursor: the events up to backup_cursor stand, and a
+	// stream resumes there.
 	BackupCursor uint64 `protobuf:"varint,4,opt,name=backup_cursor,json=backupCursor,proto3" json:"backup_cursor,omitempty"`
 	// Set if a ledger has rejected an attempt to post an obligation: the lowest attempt that it would consider anew.
 	NextAttempt   uint32 `protobuf:"varint,10,opt,name=next_attempt,json=nextAttempt,proto3" json:"next_attempt,omitempty"`

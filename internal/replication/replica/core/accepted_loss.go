@@ -1,10 +1,14 @@
 package core
 
 import (
+	"encoding/binary"
+	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -24,19 +28,52 @@ func (p *Position) recordAcceptedLoss(earlier []TermStart, start TermStart) {
 	}
 }
 
+// skippedCursors are those between kept and first, which lost entries may have had. The zero value is no range.
+type skippedCursors struct{ kept, first uint64 }
+
+// followsLoss returns machine.Entry.FollowsLoss, after recordTermStart for an entry of version.
+func (p *Position) followsLoss(version uint8) bool {
+	loss := getLastTermStart(p.AcceptedLosses)
+	return version >= machine.VersionLostCursors && loss.Index == p.Index && loss.Term == p.Term
+}
+
+// advanceCursor follows recordTermStart. After an accepted loss, it moves the cursor above every lost one.
+func (p *Position) advanceCursor(version uint8) (skipped skippedCursors) {
+	if p.followsLoss(version) {
+		first := storage.ConvertTimeToCursor(time.UnixMilli(getLastTermStart(p.AcceptedLosses).TimeMS))
+		if first <= p.GetCursor() || first > storage.MaxFirstCursor {
+			// The group's clock or that of an earlier restore is wrong.
+			first = p.GetCursor() + storage.MaxLogLength
+		}
+		if first <= storage.MaxFirstCursor {
+			// Cursor 1 is that of the first election, and 0 would mean no cursor to a client.
+			skipped, p.CursorOffset = skippedCursors{kept: max(p.TimedCursor, 1), first: first}, first+1-p.Index
+		}
+	}
+	p.TimedCursor = p.GetCursor()
+	return skipped
+}
+
+// GetLastCursor returns the cursor of the last entry in the log, unless that follows an accepted loss that the replica
+// has not applied.
+func (c *Core) GetLastCursor() uint64 { return c.last.index + c.applied.CursorOffset }
+
 func writeAcceptedLosses(writer io.Writer, position Position) error {
 	if position.Version < machine.VersionAcceptedLosses {
 		return nil
 	}
-	return writeTermStarts(writer, position.AcceptedLosses)
+	return errors.Join(writeTermStarts(writer, position.AcceptedLosses), binary.Write(writer, binary.LittleEndian, position.TimedCursor))
 }
 
 // readAcceptedLosses follows the restoration of p.TermStarts, from which it derives the losses of an earlier version.
 func (p *Position) readAcceptedLosses(reader io.Reader) (err error) {
 	if p.Version >= machine.VersionAcceptedLosses {
-		p.AcceptedLosses, err = readTermStarts(reader)
-		return err
+		if p.AcceptedLosses, err = readTermStarts(reader); err != nil {
+			return err
+		}
+		return binary.Read(reader, binary.LittleEndian, &p.TimedCursor)
 	}
+	p.TimedCursor = p.GetCursor()
 	for index, start := range p.TermStarts {
 		p.recordAcceptedLoss(p.TermStarts[:index], start)
 	}

@@ -131,7 +131,7 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 	}
 	if isExclusion || len(raftEntry.GetData()) == 0 {
 		// An exclusion, like Raft's first entry of a term, has no time and is hidden from the state machine.
-		history.BeginEntry(a.position.Index, a.position.TimeMS, 0)
+		history.BeginEntry(a.position.GetCursor(), a.position.TimeMS, 0)
 		return nil, history.EndEntry()
 	}
 	version := raftEntry.GetData()[0]
@@ -143,6 +143,7 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 		return nil, err
 	}
 	a.recordTermStart(raftEntry)
+	skipped := a.position.advanceCursor(version)
 	previousTimeMS := a.position.TimeMS
 	// Successive leaders' estimates differ, so monotonicity is enforced here.
 	a.position.TimeMS = max(a.position.TimeMS, logEntry.GetTimeMs())
@@ -150,12 +151,13 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 		a.position.OriginMS = a.position.TimeMS
 	}
 	entry := &machine.Entry{
-		Index:          a.position.Index,
+		Index:          a.position.GetCursor(),
 		Version:        version,
 		TimeMS:         a.position.TimeMS,
 		Entropy:        [entropyBytes]byte(logEntry.GetEntropy()),
 		Requests:       make([]machine.Request, len(logEntry.GetRequests())),
 		NeedsResponses: needsResponses,
+		FollowsLoss:    a.position.followsLoss(version),
 
 		LossAcceptedBeforeMS: getLossAcceptedBeforeMS(a.position.Term),
 	}
@@ -172,7 +174,7 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 		horizonMS -= a.position.Gaps.History.advance(previousTimeMS, entry.TimeMS, logEntry.GetTimeMs()-horizonMS)
 		a.position.Gaps.IDs.advance(previousTimeMS, entry.TimeMS, a.position.Settings.GetIdRetentionMs())
 	}
-	responses, err := a.runStateMachine(entry, horizonMS)
+	responses, err := a.runStateMachine(entry, horizonMS, skipped)
 	if err != nil {
 		return nil, err
 	}
@@ -194,7 +196,7 @@ func (a *Applier) applyOldEntry(entry *machine.Entry, horizonMS int64) error {
 	return a.store.History.EndEntry()
 }
 
-func (a *Applier) runStateMachine(entry *machine.Entry, horizonMS int64) ([][]byte, error) {
+func (a *Applier) runStateMachine(entry *machine.Entry, horizonMS int64, skipped skippedCursors) ([][]byte, error) {
 	history := a.store.History
 	history.BeginEntry(entry.Index, entry.TimeMS, machine.LimitHorizonMS(a.config.StateMachine, horizonMS))
 	if retentionMS := a.position.Settings.GetIdRetentionMs(); retentionMS > 0 {
@@ -204,11 +206,14 @@ func (a *Applier) runStateMachine(entry *machine.Entry, horizonMS int64) ([][]by
 		return nil, err
 	}
 	entry.FollowsRestore = history.CompleteRestore()
+	if skipped.first != 0 {
+		history.SkipLostCursors(skipped.kept, skipped.first)
+	}
 	a.digesting.beginEntry(history, a.position.Digest, entry.Version)
 	responses := a.config.StateMachine.Apply(entry, &a.digesting)
 	a.position.Digest = a.digesting.getDigest()
-	if entry.Index%checkpointInterval == 0 {
-		a.position.Checkpoint = Checkpoint{Index: entry.Index, Digest: a.position.Digest}
+	if a.position.Index%checkpointInterval == 0 {
+		a.position.Checkpoint = Checkpoint{Index: a.position.Index, Digest: a.position.Digest}
 	}
 	return responses, history.EndEntry()
 }
@@ -225,6 +230,8 @@ func (a *Applier) restoreSnapshot() error {
 	metadata := a.store.GetSnapshotMetadata()
 	err := a.store.ReadSnapshotState(func(reader io.Reader) error {
 		a.position, a.bytesSinceSnapshot = Position{Index: metadata.GetIndex(), Term: metadata.GetTerm()}, 0
+		cursor, _, _ := a.store.History.GetPosition()
+		a.position.CursorOffset = cursor - a.position.Index
 		a.position.Exclusion = decodeConfState(metadata.GetConfState())
 		if err := a.restoreHeader(reader); err != nil {
 			return err

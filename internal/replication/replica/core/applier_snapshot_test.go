@@ -24,6 +24,12 @@ func testSnapshotHeader(t *testing.T, version uint8, termStarts, acceptedLosses 
 	expected.Exclusion = Exclusion{blocked: newMemberSet([]uint64{2, 3}), excluded: newMemberSet([]uint64{3})}
 	expected.Version, member.applier.config.MaxVersion, expected.TermStarts = version, version, termStarts
 	expected.AcceptedLosses = acceptedLosses
+	expected.CursorOffset = 1000
+	member.store.History.BeginEntry(expected.GetCursor(), 0, 0)
+	require.NoError(t, member.store.History.EndEntry())
+	if expected.TimedCursor = expected.GetCursor(); version >= machine.VersionLostCursors {
+		expected.TimedCursor--
+	}
 	expected.Gaps = TimeGaps{History: TimeGap{SkippedMS: 5, EndMS: 6}, IDs: TimeGap{SkippedMS: 7, EndMS: 8}}
 	expected.Settings = &pb.GroupSettings{IdRetentionMs: 4}
 	// Checkpoint is only compared with peers, and the next interval replaces it.

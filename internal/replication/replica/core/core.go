@@ -97,6 +97,8 @@ type peer struct {
 	incarnation uint64
 	// recordID is the peer's element of VotingRecord.PeerRecordIDs.
 	recordID uint64
+	// isRecordCovered is the result of hasRecordedLog for the peer's last question.
+	isRecordCovered bool
 	// answer is the peer's answer in the fence's current survey.
 	answer *pb.MemberReport
 	// initialSettings are those of the peer's configuration, or nil if it has applied the group's.

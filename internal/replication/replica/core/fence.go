@@ -118,6 +118,7 @@ func (c *Core) buildQuestion(receiver *peer) *pb.MemberReport {
 	if !c.fence.isLifted {
 		question.RequiredTerm = max(question.RequiredTerm, c.fence.requiredTerm)
 		question.ComparedIndex, question.SkippedMembers = c.getCommitIndex(), uint32(c.selectSkipped())
+		question.RecordedLog = c.describeRecordedLog()
 	}
 	return question
 }
@@ -131,6 +132,7 @@ func (c *Core) receiveReport(sender *peer, report *pb.MemberReport) {
 			c.batcher.throttledUntil = c.now.Monotonic + throttleDuration
 		}
 		c.observeSkippedPeers(sender, report)
+		sender.isRecordCovered = c.hasRecordedLog(sender, report)
 		c.answerQuestion(sender, report)
 	case report.GetAskerIncarnation() == c.fence.incarnation:
 		c.observePeerClock(sender, report)
@@ -185,6 +187,7 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 			RecordId:        c.voting.id,
 			IsRecordCurrent: c.isRecordCurrent(),
 			ConfirmsRecord:  asker.recordID != 0 && asker.recordID == question.GetRecordId(),
+			HasRecordedLog:  asker.isRecordCovered,
 			RetainedTerm:    new(c.getRetainedLog().term),
 			RetainedIndex:   c.getRetainedLog().index,
 			ComparedIndex:   comparedIndex,

@@ -184,12 +184,16 @@ func (c *Core) describeDataLoss() string {
 	committed := c.getRequiredCommit()
 	hasServed := c.config.HasServedBefore || committed.TimeMS != 0
 	logs := c.listSurveyedLogs()
+	covered := c.selectCoveredByRecord()
 	var latest, latestWithCommit logPosition
-	emptyCount, latestID := 0, 0
+	emptyCount, uncoveredCount, latestID := 0, 0, 0
 	for index, log := range logs {
 		if log.GetLastTerm() == 0 {
 			if log != nil {
 				emptyCount++
+			}
+			if log != nil && !covered.hasMember(uint64(index+1)) {
+				uncoveredCount++
 			}
 			// This is a peer's getMinimumLog.
 			hasServed = hasServed || log.GetLastIndex() != 0
@@ -206,7 +210,7 @@ func (c *Core) describeDataLoss() string {
 		}
 	}
 	switch {
-	case hasServed && 2*emptyCount > c.config.MemberCount:
+	case hasServed && 2*uncoveredCount > c.config.MemberCount:
 		return fmt.Sprintf("%d of %d members have no log, and the group has no permit to start empty",
 			emptyCount, c.config.MemberCount)
 	case committed.TimeMS == LostCommitBound.TimeMS:

@@ -90,6 +90,32 @@ func TestEmptyMajorityStaysFencedUntilTheLossIsAccepted(t *testing.T) {
 	g.expectServing(2, g.members...)
 }
 
+func TestEmptyMajorityResumesOnlyIfItsRecordsShowNoLoss(t *testing.T) {
+	t.Parallel()
+	for name, isSurvivorBehind := range map[string]bool{"survivor has every commit": false, "survivor is behind": true} {
+		t.Run(name, func(t *testing.T) {
+			g := startRecordingGroup(t)
+			leader, followers := g.getRoles()
+			survivor, absent, wiped := leader, followers[0], followers[1]
+			if isSurvivorBehind {
+				survivor, absent = absent, survivor
+			}
+			g.crashMember(followers[0])
+			g.commitCommand()
+			g.config.HasServedBefore = true
+			g.startMember(survivor.getID(), survivor.disk)
+			g.startMember(wiped.getID(), vfs.NewMem())
+			g.startMember(absent.getID(), vfs.NewMem())
+			g.runFor(3 * time.Second)
+			if isSurvivorBehind {
+				g.expectDataLoss("2 of 3 members have no log", g.members...)
+			} else {
+				g.expectServing(2, g.members...)
+			}
+		})
+	}
+}
+
 // The wiped member hears the only other holder of a commit, which then loses it too.
 func TestEvidenceOfACommitOutlastsThePeerThatGaveIt(t *testing.T) {
 	g := startGroup(t, Config{})

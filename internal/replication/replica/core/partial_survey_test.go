@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 func startGroupOfFive(t *testing.T) *testGroup {
@@ -132,6 +134,35 @@ func TestOperatorContinuesWithoutAnAwaitedReplica(t *testing.T) {
 	g.runFor(5 * time.Second)
 	if !errors.Is(holder.err, storage.ErrCorrupt) {
 		t.Errorf("the absent replica has error=%v, expected ErrCorrupt", holder.err)
+	}
+}
+
+func TestCursorsOfLostEntriesAreNotUsedAgain(t *testing.T) {
+	t.Parallel()
+	g := startRecordingGroupAtVersion(t, machine.VersionLostCursors)
+	holder, rolledBack, lagging, _ := g.rollBackOneHolder()
+	keptCursor, lostCursor := lagging.core.last.index, holder.applier.GetPosition().GetCursor()
+	rolledBack.core.AcceptDataLoss(g.getInstant(), holder.getID())
+	g.runFor(longAbsence)
+	g.requireNoError(lagging.applier.BeginSnapshot()())
+	g.restartMembers(rolledBack.getID(), lagging.getID())
+	g.runFor(2 * time.Second)
+	for _, id := range []uint64{rolledBack.getID(), lagging.getID()} {
+		m := g.members[id-1]
+		readAfter := func(cursor uint64) error {
+			return m.store.History.GetReader().ReadRecords(machine.StreamEvents, cursor, func(uint64, []byte) bool { return true })
+		}
+		if index := m.applier.GetPosition().Index; index < lostCursor {
+			t.Fatalf("member %d has index=%d, expected it to have passed the lost cursor=%d", id, index, lostCursor)
+		}
+		rejection, _ := errors.AsType[*pb.Error](readAfter(lostCursor))
+		if rejection.GetBackupCursor() != keptCursor || !strings.Contains(rejection.GetMessage(), "accepted loss") {
+			t.Errorf("member %d answers cursor=%d with %v, expected backup_cursor=%d", id, lostCursor, rejection, keptCursor)
+		}
+		g.requireNoError(errors.Join(readAfter(keptCursor), readAfter(m.applier.GetPosition().GetCursor())))
+		if m.core.digests.mismatchCount > 0 {
+			t.Errorf("member %d has mismatch_count=%d, expected 0", id, m.core.digests.mismatchCount)
+		}
 	}
 }
 

@@ -138,6 +138,10 @@ type Output struct {
 // Position describes the last entry that an Applier has applied.
 type Position struct {
 	Index, Term uint64
+	// CursorOffset is the entry's cursor less its Index. It grows at each accepted loss, and a restore resets it.
+	CursorOffset uint64
+	// TimedCursor is the cursor of the last entry with a time, or that of a snapshot that has not stored it.
+	TimedCursor uint64
 	TimeMS      int64
 	// OriginMS is the time of the group's first entry, or 0 before it.
 	OriginMS int64
@@ -155,3 +159,6 @@ type Position struct {
 	// Settings is nil until the group has logged its settings. It is never modified, only replaced.
 	Settings *pb.GroupSettings
 }
+
+// GetCursor returns the position in the history, which the state machine receives as machine.Entry.Index.
+func (p Position) GetCursor() uint64 { return p.Index + p.CursorOffset }

@@ -152,3 +152,29 @@ func (c *Core) getRecordedLog() (required logPosition, isConfirmed bool) {
 	}
 	return required, confirming != 0 && c.isQuorumWith(confirming)
 }
+
+// describeRecordedLog returns nil if the replica has a log, or if its record names no history.
+func (c *Core) describeRecordedLog() *pb.RecordedLog {
+	recorded, served := c.voting.earlierLog, c.config.ServedTermStart
+	if c.HasLog() || recorded.term == 0 || served.ID == 0 {
+		return nil
+	}
+	return &pb.RecordedLog{Term: recorded.term, Index: recorded.index, TermStartIndex: served.Index, TermId: served.ID}
+}
+
+// hasRecordedLog reports whether this replica's log has every commit that the asker of question has lost with its disk.
+func (c *Core) hasRecordedLog(asker *peer, question *pb.MemberReport) bool {
+	recorded := question.GetRecordedLog()
+	return recorded != nil && asker.recordID != 0 && asker.recordID == question.GetRecordId() &&
+		c.last.coversLog(logPosition{term: recorded.Term, index: recorded.Index}) &&
+		c.findTermID(recorded.TermStartIndex) == recorded.TermId
+}
+
+// selectCoveredByRecord returns the replicas, this one included, whose lost disks are known to have held no last copy.
+func (c *Core) selectCoveredByRecord() memberSet {
+	covered := c.selectPeers(func(other *peer) bool { return other.isRecordCovered })
+	if c.selectPeers(func(other *peer) bool { return other.answer.GetHasRecordedLog() }) != 0 {
+		covered |= selectMember(c.config.MemberID)
+	}
+	return covered
+}

@@ -6,7 +6,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// restoreList holds each restore of a backup that led to this history, oldest
+// restoreList holds each restore of a backup and each accepted loss that led to this history, oldest
 // first. Positions share it, so it is replaced and never modified.
 type restoreList []*pb.StoredRestore
 
@@ -25,6 +25,17 @@ func (c *Checkpoint) Rebase(firstIndex uint64) {
 	c.position.index, c.position.restores = firstIndex, append(slices.Clone(c.position.restores), restore)
 }
 
+// SkipLostCursors marks the cursors between keptCursor and firstCursor as undone by an accepted loss. It is called
+// after the BeginEntry of a cursor above firstCursor, and not while a restore is pending.
+func (h *History) SkipLostCursors(keptCursor, firstCursor uint64) {
+	// The loss does not defer the horizon any further than the last restore does.
+	skipped := &pb.StoredRestore{BackupIndex: keptCursor, FirstIndex: firstCursor, StartedAtMs: 1, IsAcceptedLoss: true}
+	if count := len(h.entry.restores); count > 0 {
+		skipped.StartedAtMs = h.entry.restores[count-1].StartedAtMs
+	}
+	h.entry.restores = append(slices.Clone(h.entry.restores), skipped)
+}
+
 // CompleteRestore reports whether the current entry is the first since Rebase,
 // and then records its time. It is called after BeginEntry.
 func (h *History) CompleteRestore() bool {
@@ -40,16 +51,19 @@ func (h *History) CompleteRestore() bool {
 	return true
 }
 
-// checkCursorSurvived refuses a cursor whose holder may have read records that a restore has undone.
+// checkCursorSurvived refuses a cursor whose holder may have read records that a restore or an accepted loss has undone.
 func (h *History) checkCursorSurvived(cursor uint64) error {
 	h.mutex.RLock()
 	restores := h.applied.restores
 	h.mutex.RUnlock()
 	for _, restore := range restores {
 		if restore.BackupIndex < cursor && cursor < restore.FirstIndex {
+			cause := "a restore"
+			if restore.IsAcceptedLoss {
+				cause = "an accepted loss of data"
+			}
 			rejection := pb.NewError(pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED,
-				"cursor=%d is from before a restore, which undid every event after cursor=%d",
-				cursor, restore.BackupIndex)
+				"cursor=%d is from before %s, which undid every event after cursor=%d", cursor, cause, restore.BackupIndex)
 			rejection.BackupCursor = restore.BackupIndex
 			return rejection
 		}
