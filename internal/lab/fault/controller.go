@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -40,6 +41,8 @@ type Processes interface {
 	// PauseProcess suspends the process.
 	PauseProcess(id config.NodeID) (release func())
 	GetDataDirectory(id config.NodeID) string
+	// GetRecordPath returns the file of a replica's voting record.
+	GetRecordPath(id config.NodeID) string
 }
 
 // Controller is the Injector that acts on nodes. Faults may overlap.
@@ -81,6 +84,9 @@ func (c *Controller) StartFault(ctx context.Context, fault Fault) (Injection, er
 		target = target.widenToWatchers()
 	}
 	nodes, err := c.resolveTarget(ctx, target)
+	if err == nil && fault.Action == ActionDestroy && target.isWholeGroups() && c.getSettings().ArchiveCount > 0 {
+		err = c.waitUntilAttached(ctx, nodes)
+	}
 	if err != nil {
 		return Injection{}, fmt.Errorf("resolve target %s: %w", fault.Target, err)
 	}
@@ -175,6 +181,12 @@ func (c *Controller) resolveTarget(ctx context.Context, target Target) ([]config
 			return nil, fmt.Errorf("no %s among %v: %w", target.Selector, candidates, ctx.Err())
 		}
 	}
+}
+
+func (c *Controller) waitUntilAttached(ctx context.Context, ids []config.NodeID) error {
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
+	return cluster.WaitUntilAttached(ctx, ids, c.nodes.GetNodeStatuses)
 }
 
 // selectNode prefers the highest term, because a deposed leader may not know it yet.

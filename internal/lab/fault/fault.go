@@ -28,6 +28,9 @@ const (
 	ActionPause Action = "pause"
 	// ActionWipe kills the process and deletes its data.
 	ActionWipe Action = "wipe"
+	// ActionDestroy is ActionWipe with the machine: it also deletes the node's other files and its voting record. If
+	// the target is whole groups that have a log archive, it first waits until they are attached.
+	ActionDestroy Action = "destroy"
 	// ActionRollback copies the data, lets the process run for ValueMS (default
 	// 1 s), kills it and restores the copy.
 	ActionRollback Action = "rollback"
@@ -78,6 +81,7 @@ var actionParameters = map[Action]parameter{
 	ActionStop:              parameterNone,
 	ActionPause:             parameterNone,
 	ActionWipe:              parameterNone,
+	ActionDestroy:           parameterNone,
 	ActionRollback:          parameterOptionalValue,
 	ActionTornLog:           parameterNone,
 	ActionCorrupt:           parameterNone,
@@ -100,9 +104,12 @@ const defaultRollbackAge = time.Second
 
 // StopsProcess reports whether the process is down for the duration of the fault.
 func (a Action) StopsProcess() bool {
-	actions := []Action{ActionKill, ActionStop, ActionWipe, ActionRollback, ActionTornLog, ActionCorrupt}
+	actions := []Action{ActionKill, ActionStop, ActionWipe, ActionDestroy, ActionRollback, ActionTornLog, ActionCorrupt}
 	return slices.Contains(actions, a)
 }
+
+// DeletesData reports whether the node restarts with an empty disk.
+func (a Action) DeletesData() bool { return a == ActionWipe || a == ActionDestroy }
 
 // Fault is one element of faults.json.
 type Fault struct {

@@ -73,6 +73,10 @@ func (f *fakeCluster) GetDataDirectory(id config.NodeID) string {
 	return filepath.Join(f.directory, id.String(), "data")
 }
 
+func (f *fakeCluster) GetRecordPath(id config.NodeID) string {
+	return filepath.Join(f.directory, id.String()+".record")
+}
+
 func startFault(t *testing.T, controller *Controller, fault Fault) Injection {
 	t.Helper()
 	injection, err := controller.StartFault(t.Context(), fault)

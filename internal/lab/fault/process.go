@@ -35,6 +35,8 @@ func disruptProcess(
 	switch fault.Action {
 	case ActionWipe:
 		err = os.RemoveAll(directory)
+	case ActionDestroy:
+		err = errors.Join(os.RemoveAll(filepath.Dir(directory)), os.RemoveAll(processes.GetRecordPath(id)))
 	case ActionTornLog:
 		err = tearLogTail(directory)
 	case ActionCorrupt:

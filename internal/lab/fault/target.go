@@ -90,6 +90,10 @@ func parseTargetSyntax(text string) (target Target, isValid bool) {
 	return target, target.Role == config.RoleFinder
 }
 
+func (t Target) isWholeGroups() bool {
+	return t.Role.IsReplicated() && t.Member == 0 && t.Selector == SelectAll
+}
+
 // listCandidates returns the nodes among which the selector chooses.
 func (t Target) listCandidates(settings config.Settings) []config.NodeID {
 	var candidates []config.NodeID

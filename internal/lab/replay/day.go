@@ -235,7 +235,7 @@ func (d *Day) getCycleScheduledMS(cycle *pb.Cycle, startMS int64) (scheduledMS i
 // hasLastingFault reports whether a group may never return.
 func (d *Day) hasLastingFault() bool {
 	return slices.ContainsFunc(d.Faults, func(injected fault.Fault) bool {
-		return injected.DurationMS == nil || injected.Action == fault.ActionWipe
+		return injected.DurationMS == nil || injected.Action.DeletesData()
 	})
 }
 

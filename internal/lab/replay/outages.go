@@ -36,7 +36,7 @@ func disablesAt(record fault.Record, atMS int64) bool {
 
 // isFenced reports whether node, restarted by record, still waits at atMS for a
 // peer that has been disabled ever since. A replica serves only after hearing every
-// peer, and a group that was wiped whole waits for a restore unless it has a log archive.
+// peer, and a group that was wiped whole waits for its log archive, or without one for a restore.
 func (h faultHistory) isFenced(node config.NodeID, record fault.Record, atMS int64) bool {
 	if !node.Role.IsReplicated() || !record.Action.StopsProcess() || record.EndedAtMS == 0 || atMS < record.EndedAtMS {
 		return false
@@ -44,13 +44,14 @@ func (h faultHistory) isFenced(node config.NodeID, record fault.Record, atMS int
 	isPeer := func(other config.NodeID) bool {
 		return other.Role == node.Role && other.Group == node.Group && other != node
 	}
-	if record.Action == fault.ActionWipe && h.settings.ArchiveCount == 0 &&
-		(h.settings.ReplicaCount == 1 || slices.ContainsFunc(record.Nodes, isPeer)) {
+	isGroupLost := record.Action.DeletesData() && (h.settings.ReplicaCount == 1 || slices.ContainsFunc(record.Nodes, isPeer))
+	archiveID, hasArchive := h.settings.GetArchiveID(node)
+	if isGroupLost && !hasArchive {
 		return true
 	}
 	return slices.ContainsFunc(h.records, func(other fault.Record) bool {
 		return disablesAt(other, record.EndedAtMS) && disablesAt(other, atMS) &&
-			slices.ContainsFunc(other.Nodes, isPeer)
+			(slices.ContainsFunc(other.Nodes, isPeer) || isGroupLost && slices.Contains(other.Nodes, archiveID))
 	})
 }
 
@@ -118,7 +119,7 @@ func (h faultHistory) visitLostGroups(role config.Role, visit func(group uint32,
 	for _, record := range h.records {
 		wipedCounts := map[uint32]int{}
 		for _, node := range record.Nodes {
-			if record.Action != fault.ActionWipe || node.Role != role {
+			if !record.Action.DeletesData() || node.Role != role {
 				continue
 			}
 			if wipedCounts[node.Group]++; wipedCounts[node.Group] == h.settings.ReplicaCount {

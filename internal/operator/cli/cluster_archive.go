@@ -42,8 +42,8 @@ func reportArchivePlacement(command *cobra.Command, cluster *config.Cluster) {
 	}
 	for _, archive := range cluster.ListNodes(config.RoleArchive, 0) {
 		var groups []string
-		for _, id := range cluster.Settings.ListNodeIDs() {
-			if archiveID, _ := cluster.Settings.GetArchiveID(id); archiveID == archive.ID && id.Member == 1 && cluster.SharesHostWithArchive(id) {
+		for _, id := range cluster.Settings.ListGroups() {
+			if archiveID, _ := cluster.Settings.GetArchiveID(id); archiveID == archive.ID && cluster.SharesHostWithArchive(id) {
 				groups = append(groups, id.GetGroupName())
 			}
 		}

@@ -16,12 +16,22 @@ func (a *Access) WaitUntilAttached(ctx context.Context) error {
 		return nil
 	}
 	ids := slices.DeleteFunc(a.Config.Settings.ListNodeIDs(), func(id config.NodeID) bool { return !id.Role.IsReplicated() })
-	for err := checkAttached(ids, a.GetNodeStatuses(ctx, ids)); err != nil; err = checkAttached(ids, a.GetNodeStatuses(ctx, ids)) {
+	return WaitUntilAttached(ctx, ids, a.GetNodeStatuses)
+}
+
+// WaitUntilAttached returns when the groups of the replicas ids report, in one poll, that they are attached.
+func WaitUntilAttached(
+	ctx context.Context, ids []config.NodeID, getStatuses func(context.Context, []config.NodeID) map[config.NodeID]*pb.NodeStatus,
+) error {
+	for {
+		err := checkAttached(ids, getStatuses(ctx, ids))
+		if err == nil {
+			return nil
+		}
 		if !wait.SleepUnlessDone(ctx, pollInterval) {
 			return fmt.Errorf("%w: %w", err, context.Cause(ctx))
 		}
 	}
-	return nil
 }
 
 func checkAttached(ids []config.NodeID, statuses map[config.NodeID]*pb.NodeStatus) error {

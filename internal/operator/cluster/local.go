@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/node"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -215,6 +216,9 @@ func (l *Local) GetDataDirectory(id config.NodeID) string {
 	}
 	return config.GetReplicaDirectory(l.layout.getNodePath(id, dataDirectoryName))
 }
+
+// GetRecordPath returns the file of a replica's voting record. A local cluster replaces no node, so its generation is 0.
+func (l *Local) GetRecordPath(id config.NodeID) string { return node.GetRecordPath(l.Config.ID, id, 0) }
 
 // StopProcess ends a node, and keeps it down until release is called.
 func (l *Local) StopProcess(id config.NodeID, graceful bool) (release func()) {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/archivestore"
 	"github.com/cervane/cervane/internal/replication/logarchive"
 	"github.com/cervane/cervane/internal/replication/storage"
@@ -20,8 +21,12 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// archiveSnapshotFactor is the least size of a group's archived entries between two snapshots, in snapshot_bytes.
-const archiveSnapshotFactor = 2
+const (
+	// archiveSnapshotFactor is the least size of a group's archived entries between two snapshots, in snapshot_bytes.
+	archiveSnapshotFactor = 2
+	// movedGroupTimeout is the silence after which an archive drops a group that the cluster file assigns to another.
+	movedGroupTimeout = time.Minute
+)
 
 // startArchive runs a log archive. It takes its settings from the cluster file, because it must serve while no group does.
 func startArchive(e *Environment) error {
@@ -41,9 +46,31 @@ func startArchive(e *Environment) error {
 		service.WaitForCalls()
 		return store.Close()
 	})
+	e.Go("remove moved groups", func(ctx context.Context) (err error) {
+		for err == nil && wait.SleepUntilMultiple(ctx, movedGroupTimeout) {
+			err = removeMovedGroups(store, e.network.GetCluster().Settings, e.ID, time.Now().Add(-movedGroupTimeout))
+		}
+		return err
+	})
 	e.Metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "cervane_archive_size_bytes", Help: "Size of the log archive's entries and snapshots."},
 		func() float64 { return float64(store.GetSizeBytes()) }))
+	return nil
+}
+
+// removeMovedGroups drops the chains of other archives' groups that have had no entry since idleSince. Such a chain would
+// keep every later segment of the store.
+func removeMovedGroups(store *archivestore.Store, settings config.Settings, ownID config.NodeID, idleSince time.Time) error {
+	for _, group := range settings.ListGroups() {
+		archiveID, _ := settings.GetArchiveID(group)
+		state := store.GetGroup(group.GetGroupName())
+		if archiveID == ownID || !state.HasChain || state.LastAppendTime.After(idleSince) {
+			continue
+		}
+		if err := store.RemoveGroup(state.Name); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -39,7 +39,7 @@ var ShortTimeouts = []string{
 }
 
 // diskActions destroy data. They hit one replica at a time, and a group only
-// once: the loss of acknowledged data on a majority is outside the fault model.
+// once, because a group may be detached from its log archive at that time.
 var diskActions = []fault.Action{fault.ActionWipe, fault.ActionRollback, fault.ActionTornLog, fault.ActionCorrupt}
 
 // replicaActions apply to nodes with a disk, and processActions to every node.
@@ -88,6 +88,10 @@ func NewDay(parameters workload.Parameters, settings config.Settings, meanGap ti
 	for atMS := int64(firstFaultMS); atMS < draws.lengthMS; atMS += drawGapMS() {
 		day.Faults = append(day.Faults, draws.drawFault(atMS))
 	}
+	if settings.ArchiveCount > 0 {
+		day.Faults = append(day.Faults, newArchiveScheduler(parameters, settings).drawArchiveFaults(meanGap)...)
+		slices.SortStableFunc(day.Faults, func(a, b fault.Fault) int { return cmp.Compare(a.AtMS, b.AtMS) })
+	}
 	var absences []dayfile.Event
 	for index := range agentCount {
 		absences = append(absences, draws.drawAbsences(generator.GetParticipant(index))...)
@@ -123,6 +127,11 @@ func (s *scheduler) drawFault(atMS int64) fault.Fault {
 	if !strings.HasPrefix(drawn.Target, "ledger") && !strings.HasPrefix(drawn.Target, "coordinator") {
 		*drawn.DurationMS = min(*drawn.DurationMS, maxShortFaultMS)
 	}
+	s.drawValue(&drawn)
+	return drawn
+}
+
+func (s *scheduler) drawValue(drawn *fault.Fault) {
 	switch drawn.Action {
 	case fault.ActionLoss, fault.ActionDuplicate:
 		drawn.Percent = uint32(5 + s.random.IntN(46))
@@ -133,7 +142,6 @@ func (s *scheduler) drawFault(atMS int64) fault.Fault {
 	case fault.ActionDiskSlow:
 		drawn.ValueMS = 10 + s.random.Int64N(500)
 	}
-	return drawn
 }
 
 func (s *scheduler) drawTargetAndAction() (string, fault.Action) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/lab/workload"
 	"github.com/cervane/cervane/internal/server/config"
 )
@@ -15,6 +16,7 @@ func TestSchedulesAreValidRepeatableAndWithinTheFaultModel(t *testing.T) {
 	settings := config.NewStandardSettings()
 	parameters := workload.NewDefaultParameters()
 	parameters.ParticipantCount = 100
+	destructionCount := 0
 	for parameters.Seed = range 50 {
 		day, err := NewDay(parameters, settings, time.Second)
 		if err != nil {
@@ -23,12 +25,20 @@ func TestSchedulesAreValidRepeatableAndWithinTheFaultModel(t *testing.T) {
 		if repeated, _ := NewDay(parameters, settings, time.Second); !reflect.DeepEqual(day.Faults, repeated.Faults) {
 			t.Fatalf("seed=%d gave two schedules", parameters.Seed)
 		}
-		damagedGroups := map[string]bool{}
+		damagedGroups, hasDestroyedGroup := map[string]bool{}, false
 		for _, drawn := range day.Faults {
 			if err := drawn.Validate(settings); err != nil {
 				t.Errorf("seed=%d: %s: %v", parameters.Seed, drawn, err)
 			}
-			if slices.Contains(diskActions, drawn.Action) {
+			isArchive := strings.HasPrefix(drawn.Target, "archive")
+			if isArchive && hasDestroyedGroup && slices.Contains(archiveDiskActions, drawn.Action) {
+				t.Errorf("seed=%d: %s follows the destruction of a group", parameters.Seed, drawn)
+			}
+			if !isArchive && drawn.Action == fault.ActionDestroy {
+				hasDestroyedGroup = true
+				destructionCount++
+			}
+			if !isArchive && slices.Contains(diskActions, drawn.Action) {
 				group := strings.TrimSuffix(strings.TrimSuffix(drawn.Target, "/leader"), "/follower")
 				if group == drawn.Target || damagedGroups[group] {
 					t.Errorf("seed=%d: %s may destroy the data of a majority", parameters.Seed, drawn)
@@ -36,5 +46,8 @@ func TestSchedulesAreValidRepeatableAndWithinTheFaultModel(t *testing.T) {
 				damagedGroups[group] = true
 			}
 		}
+	}
+	if destructionCount == 0 {
+		t.Error("no schedule destroys a group")
 	}
 }

@@ -143,6 +143,8 @@ func (c *Core) advanceArchive() {
 
 func (a *archiveLink) startProbing() {
 	a.nextIndex, a.chainStart, a.inflight, a.inflightBytes, a.ignoredSequence = 0, nil, nil, 0, a.sequence
+	// The archive may have lost its disk.
+	a.acknowledged = archiveAppend{timeMS: a.acknowledged.timeMS}
 }
 
 func (c *Core) sendArchiveRequest(request *pb.ArchiveRequest) {
@@ -345,10 +347,17 @@ func (c *Core) getArchiveStatus() *pb.ArchiveStatus {
 	if c.archive.acknowledged.last.index < c.applied.Index && c.archive.acknowledged.timeMS != 0 {
 		status.LagMs = max(c.applied.TimeMS-c.archive.acknowledged.timeMS, 0)
 	}
-	if c.now.Monotonic >= c.lease.attachedUntil || c.archive.acknowledged.last.index < c.lease.releaseIndex {
+	if !c.isAttached() {
 		status.DetachmentReason = c.describeDetachment()
 	}
 	return status
+}
+
+// isAttached is false as soon as the archive may have failed, although the group waits for the end of the lease.
+func (c *Core) isAttached() bool {
+	a, now := &c.archive, c.now.Monotonic
+	return now < c.lease.attachedUntil && a.response.GetIsComplete() && a.acknowledged.last.index >= c.lease.releaseIndex &&
+		now-min(a.waitingSince, now) <= maxArchiveLatency
 }
 
 func (c *Core) describeDetachment() string {

@@ -1,0 +1,193 @@
+package cluster_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+var firstArchiveID = config.NodeID{Role: config.RoleArchive, Member: 1}
+
+func requireAttached(t *testing.T, access *cluster.Access) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
+	defer cancel()
+	require.NoError(t, access.WaitUntilAttached(ctx))
+}
+
+func destroyTarget(started *clustertest.Cluster, target string) {
+	_, restart := started.InjectFault(fault.Fault{Action: fault.ActionDestroy, Target: target})
+	restart()
+}
+
+func requireNextBalance(t *testing.T, api *client.Client, requestID string, expected int64) {
+	t.Helper()
+	if balance := depositOnFirstLedger(t, api, requestID).GetAccount().GetBalance(); balance != expected {
+		t.Errorf("the balance after deposit %q is %d, expected %d", requestID, balance, expected)
+	}
+}
+
+func TestDestroyedGroupsAreRebuiltUnderLoad(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "finder_count=0", "snapshot_bytes=20000")
+	api := started.NewOperatorClient()
+	running := startLoad(t, api)
+	bystanderID := config.NodeID{Role: config.RoleLedger, Group: 3, Member: 1}
+	getStartTimeMS := func() int64 {
+		return started.GetNodeStatuses(t.Context(), []config.NodeID{bystanderID})[bystanderID].GetStartedAtMs()
+	}
+	startTimeMS := getStartTimeMS()
+	for _, target := range []string{"ledger/1", "coordinator", "archive", "ledger/2", "ledger/2"} {
+		destroyTarget(started, target)
+		// The client keeps its token throughout.
+		running.waitForProgress()
+	}
+	running.requireLedgersAgree(api)
+	if actual := getStartTimeMS(); actual != startTimeMS || len(started.GetCrashes()) > 0 {
+		t.Errorf("%s has started_at_ms=%d and the crashes are %v, expected %d and none", bystanderID, actual, started.GetCrashes(), startTimeMS)
+	}
+}
+
+func TestEveryGroupIsRebuiltAfterAStopOfTheCluster(t *testing.T) {
+	t.Parallel()
+	directory, overrides := t.TempDir(), []string{"ledger_count=2", "finder_count=0"}
+	started := clustertest.StartInDirectory(t, directory, overrides...)
+	requireAttached(t, started.Access)
+	requireNextBalance(t, started.NewOperatorClient(), "first", 100)
+	requireAttached(t, started.Access)
+	started.Kill()
+	for _, id := range started.Config.Settings.ListNodeIDs() {
+		if id != firstArchiveID {
+			require.NoError(t, os.RemoveAll(filepath.Dir(started.GetDataDirectory(id))))
+			require.NoError(t, os.RemoveAll(started.GetRecordPath(id)))
+		}
+	}
+	requireNextBalance(t, clustertest.StartInDirectory(t, directory, overrides...).NewOperatorClient(), "second", 200)
+}
+
+func TestRolledBackGroupIsRebuiltAndKeepsItsOldFiles(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
+	api, copies := started.NewOperatorClient(), t.TempDir()
+	requireNextBalance(t, api, "first", 100)
+	release := killNodes(started, firstLedgerIDs)
+	for _, id := range firstLedgerIDs {
+		require.NoError(t, os.CopyFS(filepath.Join(copies, id.String()), os.DirFS(started.GetDataDirectory(id))))
+	}
+	release()
+	requireNextBalance(t, api, "second", 200)
+	requireAttached(t, started.Access)
+	release = killNodes(started, firstLedgerIDs)
+	for _, id := range firstLedgerIDs {
+		require.NoError(t, os.RemoveAll(started.GetDataDirectory(id)))
+		require.NoError(t, os.Rename(filepath.Join(copies, id.String()), started.GetDataDirectory(id)))
+	}
+	removeVotingRecords(t, started, firstLedgerIDs)
+	release()
+	requireNextBalance(t, api, "third", 300)
+	quarantines, err := filepath.Glob(filepath.Join(filepath.Dir(started.ClusterFile), "nodes/ledger-1-*/data/replica/quarantine"))
+	if err != nil || len(quarantines) == 0 {
+		t.Errorf("quarantines=%v and err=%v, expected the old files of each rebuilt replica", quarantines, err)
+	}
+}
+
+func TestSettlementContinuesWithoutTheArchive(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "finder_count=0")
+	api := started.NewOperatorClient()
+	running := startLoad(t, api)
+	for _, injected := range []fault.Fault{
+		{Action: fault.ActionPause}, {Action: fault.ActionStop}, {Action: fault.ActionPartitionOutbound},
+		{Action: fault.ActionDiskFull}, {Action: fault.ActionDiskSlow, ValueMS: 700},
+	} {
+		requireAttached(t, started.Access)
+		injected.Target = "archive"
+		_, end := started.InjectFault(injected)
+		clustertest.WaitUntil(t, func() error { return checkDetachedAndLagging(t.Context(), api) })
+		running.waitForProgress()
+		end()
+	}
+	requireAttached(t, started.Access)
+	running.requireNoFailure()
+	running.requireLedgersAgree(api)
+}
+
+func checkDetachedAndLagging(ctx context.Context, api *client.Client) error {
+	status, err := api.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
+	if err != nil {
+		return err
+	}
+	for _, replica := range status.Shards[0].Replicas {
+		if archive := replica.LogArchive; archive.GetName() == "archive-1" && !archive.Attached && archive.DetachmentReason != "" && archive.LagMs > 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("the shard has replicas=%v, expected a leader that is detached and ahead of archive-1", status.Shards[0].Replicas)
+}
+
+func TestAcceptedLossContinuesFromTheArchivesCopy(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
+	api := started.NewOperatorClient()
+	requireNextBalance(t, api, "archived", 100)
+	requireAttached(t, started.Access)
+	startArchive := started.StopProcess(firstArchiveID, false)
+	requireNextBalance(t, api, "lost", 200)
+	_, restart := started.InjectFault(fault.Fault{Action: fault.ActionWipe, Target: "ledger/1"})
+	restart()
+
+	waitForDataLoss(t, started.Access, "the log archive may hold the data")
+	_, err := started.AcceptLoss(t.Context(), []string{"ledger-1"}, nil)
+	requireErrorContaining(t, err, "the log archive may hold the data")
+	startArchive()
+	clustertest.WaitUntil(t, func() error { return checkLossBeyondArchive(t.Context(), started.Access) })
+	_, err = started.AcceptLoss(t.Context(), []string{"ledger-1"}, nil)
+	require.NoError(t, err)
+	requireNextBalance(t, api, "after the acceptance", 200)
+
+	destroyTarget(started, "ledger/1")
+	requireNextBalance(t, api, "after the next rebuild", 300)
+}
+
+// checkLossBeyondArchive returns nil once each replica of ledger 1 has a log, and still reports a witnessed commit.
+func checkLossBeyondArchive(ctx context.Context, access *cluster.Access) error {
+	statuses := access.GetNodeStatuses(ctx, firstLedgerIDs)
+	for _, id := range firstLedgerIDs {
+		reason := statuses[id].GetNotReadyReason()
+		if !strings.Contains(reason, "but the group has committed") || strings.Contains(reason, "log archive") {
+			return fmt.Errorf("%s has not_ready_reason=%q, expected a loss that the archive cannot repair", id, reason)
+		}
+	}
+	return nil
+}
+
+func TestAddedArchivesProtectEarlierWrites(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "finder_count=0", "archive_count=0", "snapshot_bytes=20000")
+	api := started.NewOperatorClient()
+	running := startLoad(t, api)
+	// The second archive takes over ledger 2 and the shard.
+	for _, target := range []string{"ledger/1", "ledger/2"} {
+		_, err := started.AddNodes(t.Context(), cluster.Addition{
+			Role: config.RoleArchive, StartTimeout: clustertest.WaitTimeout, NodeTimeout: time.Minute,
+			OnWritten: func([]config.Node) {}, OnRestarted: func(id config.NodeID) { t.Errorf("%s has restarted", id) },
+		})
+		require.NoError(t, err)
+		destroyTarget(started, target)
+		running.waitForProgress()
+		started.RequireReady()
+	}
+	running.requireLedgersAgree(api)
+}
