@@ -69,6 +69,7 @@
 - [An audit whose memory does not grow with history](streaming-audit.md)
 - [The model of the swap](swap-model.md)
 - [Timeout staggering](timeout-staggering.md)
+- [A member's tokens are revoked by epoch](token-epochs.md) (known issue)
 - [Used IDs, new attempts and write-offs](used-ids.md)
 - [Who made a cycle stale, why a debt is open, and who holds the lease](who-retracted.md)
 - [The shape of generated traffic](workload-shape.md)

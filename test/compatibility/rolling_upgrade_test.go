@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -186,7 +187,8 @@ func (f *upgradeFixture) requireService(prefix string) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), clustertest.WaitTimeout)
 	defer cancel()
 	require.NoError(f.t, f.WaitUntilReady(ctx))
-	f.tokens = append(f.tokens, sendScript(f.t, f.operator, prefix)...)
+	(&recording{Tokens: f.tokens}).requireTokenVerdicts(f.t, f.operator)
+	f.tokens = slices.Concat(f.tokens, sendScript(f.t, f.operator, prefix), revokeMemberTokens(f.t, f.operator, prefix))
 	f.prefixes = append(f.prefixes, prefix)
 	waitUntilSettled(f.t, f.operator, buildLoadRequest(int(f.postedCount.Load()+1)))
 }

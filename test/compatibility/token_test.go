@@ -49,3 +49,21 @@ func (r *recording) requireTokenVerdicts(t *testing.T, operator *client.Client) 
 		}
 	}
 }
+
+// revokeMemberTokens ends the tokens of one member by a revocation, and of another by its removal. It returns a token of each
+// from before that and from after it.
+func revokeMemberTokens(t *testing.T, operator *client.Client, prefix string) (tokens []recordedToken) {
+	revoked, removed := prefix+"revoked-member", prefix+"removed-member"
+	issueTokens := func(isRevoked bool) {
+		for _, name := range []string{revoked, removed} {
+			request := &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: name}
+			issued := requireValue(operator.IssueToken(t.Context(), request))(t)
+			tokens = append(tokens, recordedToken{Text: issued.Token, ExpiresAtMS: issued.Identity.ExpiresAtMs, IsRevoked: isRevoked})
+		}
+	}
+	issueTokens(true)
+	requireValue(operator.RevokeToken(t.Context(), &pb.RevokeTokenRequest{Participant: revoked}))(t)
+	requireValue(operator.RemoveMember(t.Context(), &pb.RemoveMemberRequest{Participant: removed}))(t)
+	issueTokens(false)
+	return tokens
+}

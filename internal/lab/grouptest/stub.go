@@ -3,6 +3,8 @@ package grouptest
 import (
 	"context"
 	"io"
+	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -101,5 +103,19 @@ func (s *stubbedQueryStream) RecvMsg(message any) error {
 	if chunk, isChunk := message.(*pb.GroupChunk); isChunk && err == nil {
 		chunk.Data = pb.Encode(s.group.AnswerQuery(s.query.GetPayload()))
 	}
+	return err
+}
+
+// RunWithLedger calls run in virtual time, with a cluster whose one ledger is behind link, and returns its error.
+func RunWithLedger(
+	t *testing.T, link grpc.ClientConnInterface, run func(context.Context, *groupclient.Cluster) *pb.Error,
+) (err error) {
+	synctest.Test(t, func(t *testing.T) {
+		client := replica.NewClient(replica.ClientConfig{Group: "ledger", Members: []grpc.ClientConnInterface{link}})
+		defer client.Close()
+		if rejection := run(t.Context(), NewTestCluster([]*replica.Client{client})); rejection != nil {
+			err = rejection
+		}
+	})
 	return err
 }

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -39,6 +43,7 @@ type tokenRequest struct {
 	scope                   auth.Scope
 	subject                 string
 	lifetime, renewalPeriod time.Duration
+	epoch                   uint64
 }
 
 func newTokenIssueCommand() *cobra.Command {
@@ -47,8 +52,12 @@ func newTokenIssueCommand() *cobra.Command {
 		Short: "Issue a token, with the cluster's key or with an operator's token",
 		Long: `Print a token for the public API. A new participant becomes a member of the network.
 
-With the cluster's files, the token is signed here, and the cluster need not be running: the name and the token are
-then registered at their first use. Without them, or with --address or --token, a gateway signs it for an operator.
+The token is for the cluster that the other commands use. With that cluster's files, no operator's token is needed, and
+the cluster need not be running: the name and the token are then registered at their first use. Without the files, or with
+--address or --token, a gateway signs the token for an operator.
+
+Each "token revoke --participant" and each removal begins a new epoch of the member's tokens. A running cluster supplies the
+epoch. Otherwise --epoch must name it, or the token is refused.
 
 A participant's token covers only its own accounts, debts and legs. An auditor's reads everything and changes nothing.
 The token's ID, which "token revoke" needs, goes to standard error.`,
@@ -62,6 +71,8 @@ The token's ID, which "token revoke" needs, goes to standard error.`,
 	flags.DurationVar(&request.lifetime, "lifetime", 24*time.Hour, "validity period")
 	flags.DurationVar(&request.renewalPeriod, "renewable-for", 0,
 		"how long the holder can keep the token valid (default: 366 days for a participant, else 0s)")
+	flags.Uint64Var(&request.epoch, "epoch", 0, "sign with the cluster's key for this `epoch` of the participant")
+	command.MarkFlagsMutuallyExclusive("epoch", "operator", "auditor")
 	command.MarkFlagsOneRequired("participant", "operator", "auditor")
 	command.MarkFlagsMutuallyExclusive("participant", "operator", "auditor")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -77,44 +88,92 @@ The token's ID, which "token revoke" needs, goes to standard error.`,
 		if !flags.Changed("renewable-for") {
 			request.renewalPeriod = auth.GetDefaultRenewalPeriod(request.scope)
 		}
-		if connection.isSignedByGateway() {
-			return connection.withSession(request.issueThroughGateway)(command, arguments)
+		if connection.hasSigningKey() {
+			return connection.withAccess(request.issueWithKey)(command, arguments)
 		}
-		return connection.withAccess(request.issueWithKey)(command, arguments)
+		if flags.Changed("epoch") {
+			return fmt.Errorf("--epoch=%d needs the cluster's files; a gateway sets the epoch by itself", request.epoch)
+		}
+		return connection.withSession(func(s *session) error { return request.issueThroughGateway(s.ctx, command, s.api) })(
+			command, arguments)
 	}
 	return command
 }
 
-// isSignedByGateway prefers the cluster's key to the environment, which often holds a participant's token.
-func (f *connectionFlags) isSignedByGateway() bool {
-	_, clusterError := os.Stat(f.getPath())
-	return f.addresses != "" || f.token != "" || clusterError != nil && os.Getenv("CERVANE_ADDRESS") != ""
+// hasSigningKey reports whether the cluster's files are those of the cluster that the other commands would use. They are
+// then preferred to $CERVANE_TOKEN, which often holds a participant's token.
+func (f *connectionFlags) hasSigningKey() bool {
+	if f.addresses != "" || f.token != "" {
+		return false
+	}
+	if f.path != "" || os.Getenv("CERVANE_ADDRESS") == "" {
+		return true
+	}
+	access, err := f.openCluster()
+	if err != nil {
+		return false
+	}
+	defer access.Close()
+	// Each cluster has its own certificate authority.
+	local, configError := access.NewClientConfig()
+	localAuthority, localError := os.ReadFile(local.CAFile)
+	remoteAuthority, remoteError := os.ReadFile(cmp.Or(f.caFile, os.Getenv("CERVANE_CA_FILE")))
+	return cmp.Or(configError, localError, remoteError) == nil && bytes.Equal(localAuthority, remoteAuthority)
 }
 
+// issueWithKey has a gateway sign a participant's token if it can, because only the ledgers know the member's epoch.
 func (r *tokenRequest) issueWithKey(command *cobra.Command, _ []string, access *cluster.Access) error {
-	token, claims, err := access.GetTokenIssuer().IssueAdminToken(r.scope, r.subject, r.lifetime, r.renewalPeriod)
-	if err == nil {
-		err = registerToken(command, access, token, claims)
-	}
+	// This also validates the flags.
+	token, claims, err := access.GetTokenIssuer().SignToken(auth.TokenTerms{
+		Scope: r.scope, Subject: r.subject, Lifetime: r.lifetime, RenewalPeriod: r.renewalPeriod,
+		Issuer: auth.AdminID.String(), Epoch: r.epoch,
+	})
 	if err != nil {
+		return err
+	}
+	clientConfig, err := access.NewClientConfig()
+	if err != nil {
+		return err
+	}
+	clientConfig.RetryTimeout = memberRetryTimeout
+	api, err := client.New(clientConfig)
+	if err != nil {
+		return err
+	}
+	defer api.Close()
+	if r.scope == auth.ScopeParticipant && !command.Flags().Changed("epoch") {
+		ctx, cancel := context.WithTimeout(command.Context(), memberCallTimeout)
+		defer cancel()
+		if err := r.issueThroughGateway(ctx, command, api); !errors.As(err, new(issueUnavailableError)) {
+			return err
+		}
+	}
+	if err := registerToken(command, api, token, claims); err != nil {
 		return err
 	}
 	return printToken(command, token, claims)
 }
 
-func (r *tokenRequest) issueThroughGateway(s *session) error {
+// issueUnavailableError is a retryable error of IssueToken.
+type issueUnavailableError struct{ error }
+
+func (e issueUnavailableError) Unwrap() error { return e.error }
+
+func (r *tokenRequest) issueThroughGateway(ctx context.Context, command *cobra.Command, api *client.Client) error {
 	// The API would replace 0 with its default.
 	if r.lifetime < time.Second {
 		return fmt.Errorf("--lifetime=%s, expected at least 1s", r.lifetime)
 	}
-	issued, err := s.api.IssueToken(s.ctx, &pb.IssueTokenRequest{
+	issued, err := api.IssueToken(ctx, &pb.IssueTokenRequest{
 		Role:    pb.TokenRole(pb.TokenRole_value[tokenRolePrefix+strings.ToUpper(string(r.scope))]),
 		Subject: r.subject, LifetimeMs: r.lifetime.Milliseconds(), RenewableMs: new(r.renewalPeriod.Milliseconds()),
 	})
-	if err != nil {
+	if client.GetError(err).GetRetryable() {
+		return issueUnavailableError{err}
+	} else if err != nil {
 		return err
 	}
-	return printIssuedToken(s.command, issued)
+	return printIssuedToken(command, issued)
 }
 
 func printIssuedToken(command *cobra.Command, issued *pb.IssueTokenResponse) error {
@@ -122,6 +181,7 @@ func printIssuedToken(command *cobra.Command, issued *pb.IssueTokenResponse) err
 	return printToken(command, issued.Token, auth.Claims{
 		TokenID: identity.TokenId, Scope: auth.Scope(formatRole(identity.Role)), Subject: identity.Subject,
 		ExpiresAt: time.UnixMilli(identity.ExpiresAtMs).UTC(), RenewableUntilMS: identity.RenewableUntilMs,
+		Epoch: identity.Epoch,
 	})
 }
 
@@ -137,36 +197,28 @@ func printToken(command *cobra.Command, token string, claims auth.Claims) error 
 	})
 }
 
-// registerToken shows the token to the cluster, and makes a participant a member, if the cluster is reachable.
-func registerToken(command *cobra.Command, access *cluster.Access, token string, claims auth.Claims) error {
-	clientConfig, err := access.NewClientConfig()
-	if err != nil {
-		return err
-	}
-	clientConfig.RetryTimeout = memberRetryTimeout
-	api, err := client.New(clientConfig)
-	if err != nil {
-		return err
-	}
-	defer api.Close()
+// registerToken shows the token to the cluster, and makes a participant a member, if the cluster is reachable. It fails if
+// the cluster refuses the token.
+func registerToken(command *cobra.Command, api *client.Client, token string, claims auth.Claims) error {
 	ctx, cancel := context.WithTimeout(command.Context(), memberCallTimeout)
 	defer cancel()
-	if claims.Scope == auth.ScopeParticipant {
+	// A gateway checks the token before it needs the registry.
+	_, err := api.WithToken(token).ListTokens(ctx, &pb.ListTokensRequest{Subject: claims.Subject, Limit: 1})
+	isParticipant, code := claims.Scope == auth.ScopeParticipant, client.GetError(err).GetCode()
+	if isParticipant && code == apierror.Unauthenticated {
+		return fmt.Errorf("the cluster refuses a token of participant=%q with --epoch=%d; without that flag, a gateway "+
+			"signs a valid one once it can issue tokens: %w", claims.Subject, claims.Epoch, err)
+	}
+	if isParticipant && err == nil {
 		_, err = api.AddMember(ctx, &pb.AddMemberRequest{Participant: claims.Subject})
 	}
-	if err == nil {
-		_, err = api.WithToken(token).ListTokens(ctx, &pb.ListTokensRequest{Subject: claims.Subject, Limit: 1})
-		if cause := client.GetError(err); cause.GetCode() == pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED &&
-			strings.Contains(cause.Message, "is revoked") {
-			return fmt.Errorf("the last revocation of %s=%q is dated after this machine's clock, and covers the new token; "+
-				"have a gateway issue it, with --token and an operator's token", claims.Scope, claims.Subject)
-		}
-	}
-	if client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT {
+	if err == nil || client.GetError(err).GetCode() == apierror.InvalidArgument {
 		return err
-	} else if err != nil {
-		fmt.Fprintf(command.ErrOrStderr(), "%s=%q is registered at the token's first use, not now: %v\n",
-			claims.Scope, claims.Subject, err)
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "%s=%q is registered at the token's first use, not now: %v\n", claims.Scope, claims.Subject, err)
+	if isParticipant && !command.Flags().Changed("epoch") {
+		fmt.Fprintln(command.ErrOrStderr(),
+			"The token has epoch 0. If the member's tokens were ever revoked, repeat the command with --epoch, or once the cluster answers.")
 	}
 	return nil
 }
@@ -272,11 +324,13 @@ func printRevocation(s *session, request *pb.RevokeTokenRequest, response *pb.Re
 		}
 		if response.Unchecked && request.Participant != "" {
 			fmt.Fprintln(writer, "Coordinator shard 1 did not answer, so a token from a clock that is ahead may stay "+
-				"valid until that shard is back.")
+				"valid. Repeat the command with another request ID when that shard is back.")
+		}
+		if response.Epoch > 0 {
+			fmt.Fprintf(writer, "Its new tokens have epoch %d.\n", response.Epoch)
 		}
 		if len(response.UnreachableLedgers) > 0 {
-			fmt.Fprintf(writer, "Ledgers %v did not record it; repeat the command when they are back.\n",
-				response.UnreachableLedgers)
+			fmt.Fprintf(writer, "Ledgers %v have not recorded it yet; the gateways copy it to them.\n", response.UnreachableLedgers)
 		}
 	})
 }

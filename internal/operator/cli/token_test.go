@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 )
 
@@ -115,4 +116,42 @@ func TestRepeatedMemberCommandPrintsADuplicate(t *testing.T) {
 			t.Errorf("%s: error=%v and output=%q, expected %q", step.commandLine, err, output, step.expected)
 		}
 	}
+}
+
+func TestTokenIssuePrintsNoTokenThatIsAlreadyRevoked(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	cluster := clustertest.StartInDirectory(t, directory, "replica_count=1", "finder_count=0", "ledger_count=1")
+	operator := newRemoteUser(t, cluster, "")
+	issueArguments := []string{"token", "issue", "--participant", "alice", "--cluster", directory}
+	expectValidToken := func(flags ...string) {
+		t.Helper()
+		newRemoteUser(t, cluster, operator.getOutput(t, append(issueArguments, flags...)...)).getOutput(t, "ledger", "list")
+	}
+	expectValidToken()
+	output := operator.getOutput(t, "token", "revoke", "--participant", "alice", "--cluster", directory)
+	if !strings.Contains(output, "epoch 1") {
+		t.Errorf("output=%q, expected epoch 1", output)
+	}
+	expectValidToken()
+	require.NoError(t, operator.checkFailure(t, "is in epoch=1", append(issueArguments, "--epoch", "2")...))
+	// Without shard 1, no gateway issues a token.
+	cluster.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "coordinator"})
+	require.NoError(t, operator.checkFailure(t, "--epoch=0", issueArguments...))
+	expectValidToken("--epoch", "1")
+}
+
+func TestTokenIssueSignsForTheClusterOfTheOtherCommands(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, "replica_count=1", "finder_count=0", "ledger_count=1")
+	config, err := cluster.NewClientConfig()
+	require.NoError(t, err)
+	operator := newRemoteUser(t, cluster, config.Token)
+	operator.getOutput(t, "cluster", "init", defaultClusterDirectory, "--hosts", "127.0.0.1", "--set", "replica_count=1")
+	newRemoteUser(t, cluster, operator.getOutput(t, "token", "issue", "--participant", "alice")).getOutput(t, "ledger", "list")
+
+	// With the files of the same cluster, the command needs no operator's token.
+	member := newRemoteUser(t, cluster, cluster.IssueParticipantToken("alice"))
+	member.environment = append(member.environment, "CERVANE_CLUSTER="+cluster.ClusterFile)
+	newRemoteUser(t, cluster, member.getOutput(t, "token", "issue", "--auditor", "audrey")).getOutput(t, "participant", "list")
 }

@@ -21,6 +21,8 @@ type Session interface {
 	AdmitWrites(ctx context.Context) *pb.Error
 	// RecheckRecord returns nil if the call may get the record with cursor that ledger has streamed.
 	RecheckRecord(ctx context.Context, ledger uint32, cursor uint64) *pb.Error
+	// RecheckResponse returns nil if the call may get data that has already arrived from a shard, a finder or a cache.
+	RecheckResponse(ctx context.Context) *pb.Error
 	// GetRevocationSequence returns wire.BatchHeader.RevocationSequence for a batch of writes to ledger. It must be
 	// read before the checks of those writes.
 	GetRevocationSequence(ledger uint32) uint64

@@ -29,6 +29,21 @@ func IsReadOnly(method string) bool {
 		func(verb string) bool { return strings.HasPrefix(method, verb) })
 }
 
+// selfCheckedReads lists the read-only methods whose responses need no Session.RecheckResponse. All data of the first
+// ones comes from a ledger, whose client rechecks the token. The others have no participant's data, and must work while
+// no ledger does.
+var selfCheckedReads = map[string]bool{
+	"GetAccount": true, "ListAccounts": true, "WatchAccount": true, "GetStatement": true, "ListPositions": true,
+	"GetObligation": true, "ListObligations": true, "WatchObligation": true, "ListPayments": true, "ListOpenLegs": true,
+	"StreamLedgerEvents": true, "StreamParticipantEvents": true,
+
+	"GetClusterStatus": true, "GetNetwork": true, "GetIdentity": true, "RenewToken": true,
+}
+
+// NeedsResponseCheck reports whether each response of method must pass Session.RecheckResponse. That includes a newly
+// added read-only method.
+func NeedsResponseCheck(method string) bool { return !selfCheckedReads[method] && IsReadOnly(method) }
+
 // AuthorizeMethod is the only check of which methods a token may call. Its handler then checks the request's fields
 // with the methods of Caller.
 func (c *Caller) AuthorizeMethod(method string) *pb.Error {

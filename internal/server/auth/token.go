@@ -12,7 +12,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -52,11 +51,13 @@ type Claims struct {
 	// A renewal is valid for LifetimeMS, but not beyond RenewableUntilMS.
 	LifetimeMS       int64 `json:"-"`
 	RenewableUntilMS int64 `json:"renewable_until_ms,omitempty"`
-	// Issuer is set by IssueAdminToken.
+	// Issuer names the admin in a token whose issue no gateway has recorded. The cluster does so at its first use.
 	Issuer string `json:"-"`
 	// AncestorIDs names the token that issued this one through a gateway, after that token's own ancestors.
 	// A revocation of any of them covers this token.
 	AncestorIDs []string `json:"-"`
+	// Epoch is that of a participant at the token's issue. Each revocation of all its tokens begins the next epoch.
+	Epoch uint64 `json:"epoch,omitempty"`
 }
 
 type jwtClaims struct {
@@ -66,6 +67,7 @@ type jwtClaims struct {
 	LifetimeMS       int64    `json:"lifetime_ms"`
 	RenewableUntilMS int64    `json:"renewable_until_ms"`
 	AncestorIDs      []string `json:"ancestors,omitempty"`
+	Epoch            uint64   `json:"epoch,omitempty"`
 }
 
 // Validate is called by the JWT parser after its own checks.
@@ -83,7 +85,7 @@ func (c jwtClaims) convertToClaims() Claims {
 	return Claims{
 		TokenID: c.ID, Scope: c.Scope, Subject: c.Subject, ExpiresAt: c.ExpiresAt.UTC(), Issuer: c.Issuer,
 		IssuedAtMS: c.IssuedAtMS, LifetimeMS: c.LifetimeMS, RenewableUntilMS: c.RenewableUntilMS,
-		AncestorIDs: c.AncestorIDs,
+		AncestorIDs: c.AncestorIDs, Epoch: c.Epoch,
 	}
 }
 
@@ -115,61 +117,56 @@ func GetDefaultRenewalPeriod(scope Scope) time.Duration {
 	return 0
 }
 
-// IssueToken returns a signed token that expires after lifetime, and its content.
+// TokenTerms describes a new token. The fields that Claims also has are copied to it.
+type TokenTerms struct {
+	Scope    Scope
+	Subject  string
+	Lifetime time.Duration
+	// RenewalPeriod is how long from now renewals can keep the token valid.
+	RenewalPeriod time.Duration
+	Issuer        string
+	AncestorIDs   []string
+	Epoch         uint64
+	// MinIssuedAtMS can postpone the time of issue, but not the expiry.
+	MinIssuedAtMS int64
+}
+
+// IssueToken is SignToken with the default renewal period, in epoch 0.
 func (i *TokenIssuer) IssueToken(scope Scope, subject string, lifetime time.Duration) (string, Claims, error) {
-	return i.IssueRenewableToken(scope, subject, lifetime, GetDefaultRenewalPeriod(scope))
+	return i.SignToken(TokenTerms{
+		Scope: scope, Subject: subject, Lifetime: lifetime, RenewalPeriod: GetDefaultRenewalPeriod(scope),
+	})
+}
+
+// SignToken returns a new token with terms, and its content.
+func (i *TokenIssuer) SignToken(terms TokenTerms) (string, Claims, error) {
+	if terms.Lifetime < time.Second || terms.Lifetime > MaxTokenLifetime {
+		return "", Claims{}, fmt.Errorf("lifetime=%s: expected 1s to %s", terms.Lifetime, MaxTokenLifetime)
+	}
+	if terms.RenewalPeriod < 0 || terms.RenewalPeriod > MaxTokenLifetime {
+		return "", Claims{}, fmt.Errorf("renewal period=%s: expected 0s to %s", terms.RenewalPeriod, MaxTokenLifetime)
+	}
+	now := time.Now()
+	claims := Claims{
+		TokenID: newTokenID(), Scope: terms.Scope, Subject: terms.Subject, ExpiresAt: now.Add(terms.Lifetime),
+		IssuedAtMS: max(now.UnixMilli(), terms.MinIssuedAtMS), LifetimeMS: terms.Lifetime.Milliseconds(),
+		Issuer: terms.Issuer, AncestorIDs: terms.AncestorIDs, Epoch: terms.Epoch,
+	}
+	if terms.RenewalPeriod > terms.Lifetime {
+		claims.RenewableUntilMS = roundUpExpiry(now.Add(terms.RenewalPeriod)).UnixMilli()
+	}
+	return i.signClaims(claims)
 }
 
 // IssueRenewableToken is IssueToken for a token that renewals can keep valid for renewalPeriod from now.
 func (i *TokenIssuer) IssueRenewableToken(
 	scope Scope, subject string, lifetime, renewalPeriod time.Duration,
 ) (string, Claims, error) {
-	if lifetime < time.Second || lifetime > MaxTokenLifetime {
-		return "", Claims{}, fmt.Errorf("lifetime=%s: expected 1s to %s", lifetime, MaxTokenLifetime)
-	}
-	if renewalPeriod < 0 || renewalPeriod > MaxTokenLifetime {
-		return "", Claims{}, fmt.Errorf("renewal period=%s: expected 0s to %s", renewalPeriod, MaxTokenLifetime)
-	}
-	now := time.Now()
-	claims := Claims{
-		TokenID: newTokenID(), Scope: scope, Subject: subject, ExpiresAt: now.Add(lifetime),
-		IssuedAtMS: now.UnixMilli(), LifetimeMS: lifetime.Milliseconds(),
-	}
-	if renewalPeriod > lifetime {
-		claims.RenewableUntilMS = roundUpExpiry(now.Add(renewalPeriod)).UnixMilli()
-	}
-	return i.signClaims(claims)
-}
-
-// IssueAdminToken is IssueRenewableToken for a token that names the admin as its issuer, because no gateway records
-// that issue. The cluster does so at the token's first use.
-func (i *TokenIssuer) IssueAdminToken(
-	scope Scope, subject string, lifetime, renewalPeriod time.Duration,
-) (string, Claims, error) {
-	_, claims, err := i.IssueRenewableToken(scope, subject, lifetime, renewalPeriod)
-	if err != nil {
-		return "", Claims{}, err
-	}
-	claims.Issuer = AdminID.String()
-	return i.signClaims(claims)
-}
-
-// IssueDerivedToken is IssueRenewableToken at the request of the token with the claims parent. Its time of
-// issue is at least minIssuedAtMS, which does not move its expiry.
-func (i *TokenIssuer) IssueDerivedToken(
-	parent Claims, scope Scope, subject string, lifetime, renewalPeriod time.Duration, minIssuedAtMS int64,
-) (string, Claims, error) {
-	_, claims, err := i.IssueRenewableToken(scope, subject, lifetime, renewalPeriod)
-	if err != nil {
-		return "", Claims{}, err
-	}
-	claims.AncestorIDs = append(slices.Clip(parent.AncestorIDs), parent.TokenID)
-	claims.IssuedAtMS = max(claims.IssuedAtMS, minIssuedAtMS)
-	return i.signClaims(claims)
+	return i.SignToken(TokenTerms{Scope: scope, Subject: subject, Lifetime: lifetime, RenewalPeriod: renewalPeriod})
 }
 
 // RenewToken signs claims again, with the latest expiry that they allow now. The
-// ID and the time of issue stay, so a revocation covers every renewal.
+// ID, the epoch and the time of issue stay, so a revocation covers every renewal.
 func (i *TokenIssuer) RenewToken(claims Claims) (string, Claims, error) {
 	expiresAtMS := min(time.Now().UnixMilli()+claims.LifetimeMS, claims.RenewableUntilMS)
 	claims.ExpiresAt = time.UnixMilli(max(expiresAtMS, claims.ExpiresAt.UnixMilli()))
@@ -189,6 +186,7 @@ func (i *TokenIssuer) signClaims(content Claims) (string, Claims, error) {
 		},
 		Scope: content.Scope, IssuedAtMS: content.IssuedAtMS,
 		LifetimeMS: content.LifetimeMS, RenewableUntilMS: content.RenewableUntilMS, AncestorIDs: content.AncestorIDs,
+		Epoch: content.Epoch,
 	}
 	if err := claims.Validate(); err != nil {
 		return "", Claims{}, err

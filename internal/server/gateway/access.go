@@ -39,17 +39,12 @@ func (g *Gateway) admitCall(request *http.Request) (ctx context.Context, endCall
 	if !strings.EqualFold(scheme, "Bearer") || token == "" {
 		return nil, nil, pb.NewError(apierror.Unauthenticated, `the header "Authorization: Bearer TOKEN" is missing`)
 	}
-	g.tokens.waitForPoll(request.Context())
-	ctx, verified, endSession, err := g.tokens.startSession(request.Context(), token)
+	method := path.Base(request.URL.Path)
+	ctx, endSession, err := g.StartSession(request.Context(), token, method)
 	if err != nil {
 		return nil, nil, err
 	}
-	client, method := &access.Caller{Claims: verified.claims, KeyContext: verified.keyContext}, path.Base(request.URL.Path)
-	client.Session = &callSession{gateway: g, gate: revocationGate{tokens: g.tokens}}
-	if access.IsReadOnly(method) {
-		client.RecheckRead = g.recheckRead
-	}
-	ctx, endQuota := access.WithCaller(ctx, client), func() {}
+	client, endQuota := access.GetCaller(ctx), func() {}
 	if err = client.AuthorizeMethod(method); err == nil && !client.SeesEverything() {
 		ctx, endQuota, err = g.quotas.StartCall(ctx, client.Claims.Subject, method)
 	}

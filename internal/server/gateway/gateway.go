@@ -26,6 +26,7 @@ import (
 	"github.com/cervane/cervane/internal/server/gateway/queries"
 	"github.com/cervane/cervane/internal/server/gateway/quota"
 	"github.com/cervane/cervane/internal/server/gateway/streams"
+	"github.com/cervane/cervane/internal/server/gateway/tokens"
 	"github.com/cervane/cervane/internal/server/gateway/writes"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -76,6 +77,7 @@ type (
 	memberService  = members.Service
 	queryService   = queries.Service
 	streamService  = streams.Service
+	tokenService   = tokens.Service
 	writeService   = writes.Service
 )
 
@@ -90,13 +92,11 @@ type Gateway struct {
 	*memberService
 	*queryService
 	*streamService
+	*tokenService
 	*writeService
 
 	config  Config
-	groups  *groupclient.Cluster
-	tokens  *tokenRegistry
 	members *members.Directory
-	actions *actions.Service
 	quotas  *quota.Table
 	metrics *metrics
 }
@@ -116,16 +116,16 @@ func New(config Config) (*Gateway, error) {
 	})
 	g := &Gateway{
 		config:  config,
-		groups:  groups,
-		tokens:  newTokenRegistry(config.TokenVerifier),
 		members: members.NewDirectory(groups, config.Cluster.ID, config.GetSettings),
 		quotas:  quota.NewTable(config.GetSettings()),
 		metrics: newMetrics(registerer),
 	}
 	g.quotas.LoadFile(config.DataDirectory, config.Logger)
-	g.actions = actions.NewService(groups, g.members, pageTokens)
-	g.actionService = g.actions
-	g.memberService = members.NewService(g.members, config.Logger)
+	g.actionService = actions.NewService(groups, g.members, pageTokens)
+	g.tokenService = tokens.NewService(tokens.Config{
+		Issuer: config.TokenIssuer, Verifier: config.TokenVerifier, GetSettings: config.GetSettings, Logger: config.Logger,
+	}, groups, g.members, g.actionService)
+	g.memberService = members.NewService(groups, g.members, g.tokenService, config.Logger)
 	g.controlService = controls.NewService(groups, g.members, g.quotas, config.GetSettings, config.Logger)
 	g.writeService = writes.NewService(groups, g.members, g.quotas, registerer)
 	g.queryService = queries.NewService(groups, pageTokens)
@@ -148,9 +148,8 @@ func New(config Config) (*Gateway, error) {
 // runBackgroundTasks returns when ctx ends.
 func (g *Gateway) runBackgroundTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
-	tasks.Go(func() { g.pollRevocations(ctx) })
-	tasks.Go(func() { g.confirmRevocationsPeriodically(ctx) })
-	tasks.Go(func() { g.recordTokensPeriodically(ctx) })
+	tasks.Go(func() { g.FollowRevocations(ctx) })
+	tasks.Go(func() { g.FlushActionsPeriodically(ctx) })
 	tasks.Go(func() { g.members.RunBackgroundTasks(ctx) })
 	tasks.Go(func() { g.TrackOutcomes(ctx) })
 	tasks.Go(func() { g.AdvanceClosesPeriodically(ctx) })

@@ -44,7 +44,7 @@ const (
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
 	callCtx, cancelCalls := context.WithCancelCause(context.WithoutCancel(ctx))
 	server := &http.Server{
-		Handler:           g.newHandler(),
+		Handler:           g.NewHandler(),
 		TLSConfig:         tlsConfig,
 		BaseContext:       func(net.Listener) context.Context { return callCtx },
 		ReadHeaderTimeout: headerTimeout,
@@ -81,9 +81,9 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener, tlsConfig *t
 	return server.Close()
 }
 
-// newHandler routes a request. Only ClearingService needs a token: the other
+// NewHandler returns the handler that Serve uses. Only ClearingService needs a token: the other
 // paths serve the schema, the gateway's readiness and the console's static files.
-func (g *Gateway) newHandler() http.Handler {
+func (g *Gateway) NewHandler() http.Handler {
 	options := connect.WithHandlerOptions(
 		httpio.WithCodecs(),
 		// Compressing a response costs more CPU time than all its other handling.
@@ -93,7 +93,7 @@ func (g *Gateway) newHandler() http.Handler {
 	newService := func(extraOptions ...connect.HandlerOption) http.Handler {
 		_, service := cervanev1connect.NewClearingServiceHandler(g, options,
 			connect.WithConditionalHandlerOptions(getSizeLimit),
-			connect.WithInterceptors(resultInterceptor{metrics: g.metrics, tokens: g.tokens}),
+			connect.WithInterceptors(resultInterceptor{metrics: g.metrics}),
 			connect.WithHandlerOptions(extraOptions...))
 		return httpio.ExplainMediaType(service)
 	}
@@ -126,12 +126,7 @@ func (g *Gateway) newAnonymousHandler(options connect.HandlerOption) http.Handle
 // CheckReadiness returns nil once the gateway can authenticate clients, has the
 // stored settings in its cluster file, and has tried to reach the registry.
 func (g *Gateway) CheckReadiness() error {
-	select {
-	case <-g.tokens.loaded:
-		return cmp.Or(g.config.CheckSettings(), g.members.CheckStarted())
-	default:
-		return errRevocationsUnknown
-	}
+	return cmp.Or(g.CheckLoaded(), g.config.CheckSettings(), g.members.CheckStarted())
 }
 
 type healthChecker struct{ gateway *Gateway }

@@ -21,7 +21,7 @@
 - [A removed look-alike was a member again after the next restore](removed-lookalike-returns.md)
 - [A confirmed removal or addition of a member was undone](removed-member-returns.md)
 - [A repeated `--request-id` printed a removal or a revocation that did not happen](repeated-removal-printed-as-new.md)
-- [Shard 1 reuses removal sequences after an accepted loss](reused-removal-sequences.md) (known issue)
+- [Shard 1 reuses removal sequences after an accepted loss](reused-removal-sequences.md)
 - [`cluster set` during an incomplete addition made every restart fail](set-during-addition.md)
 - [`RemoveMember` failed at a round trip above 1 s to shard 1](slow-link-fails-removal.md)
 - [Names with wildcard keys stalled shard 1](wildcard-bucket-stalls-shard.md)

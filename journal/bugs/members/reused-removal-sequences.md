@@ -16,8 +16,13 @@ does not show that a removed name was added again, so that member needs shard 1.
 
 **Tests.** `TestGatewayRenewsMemberNotes` and `TestReapplyKeepsAnAdditionThatFollowsARegistrysLoss`.
 
-## Still open
+## A note from the lost interval
 
 An addition in the lost interval also writes a note, whose sequence a later removal of that name may not exceed
 (`TestKnownIssueRemovalAfterARegistrysRollbackSupersedesANote`). Not tried: continue the sequence above all earlier ones after an accepted loss.
 The replicated state has no input that marks an acceptance.
+
+**Fix.** From version 7, the next sequence is at least the entry's time in milliseconds times 65,536, so it rises across a loss without
+any such input. A prefix of the term's loss epoch would do the same, but that epoch also comes from a wall clock, and no state depends on terms yet.
+
+**Test.** `TestRemovalAfterARegistrysRollbackSupersedesANote`, which fails with the rule of version 6.

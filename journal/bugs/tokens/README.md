@@ -7,14 +7,14 @@
 - [A switch after an interrupted addition of an authority locked the operator out](interrupted-authority-addition.md)
 - [An interrupted switch of the authority let its removal cut nodes off](interrupted-authority-switch.md)
 - [A new token could not be revoked by its ID](issued-token-not-listed.md)
-- [An abandoned revocation ended the replacement token](late-member-revocation.md) (known issue)
+- [An abandoned revocation ended the replacement token](late-member-revocation.md)
 - [A removed member kept a token from a fast clock](removal-without-token-list.md)
 - [A revocation by a fast clock locked a member out](revocation-by-fast-clock.md)
-- [A revocation's cutoff depended on the clocks](revocation-cutoff-clocks.md) (known issue)
-- [A revocation left tokens valid](revocation-gaps.md) (known issue)
+- [A revocation's cutoff depended on the clocks](revocation-cutoff-clocks.md)
+- [A revocation left tokens valid](revocation-gaps.md)
 - [After 50,000 removals, no token could be revoked](revocation-limit.md)
 - [A checked revocation missed a token that another gateway had not recorded](revocation-misses-unrecorded-token.md)
-- [A member's revocation outlasts a short deadline during two outages](revocation-outlasts-deadline.md) (known issue)
+- [A member's revocation outlasts a short deadline during two outages](revocation-outlasts-deadline.md)
 - [A member's revocation without the registry claimed to cover every token](revocation-without-registry.md)
 - [A revoked token worked on a gateway that reached only shards](revoked-operator-without-ledgers.md)
 - [A revoked token's read was answered when its gateway's partition ended](revoked-read-after-partition.md)

@@ -28,3 +28,5 @@ cannot know it. If it reaches none at all, its provisional revocation refuses th
 It cannot tell the repetition from a new revocation, which must act without the ledgers. `TestKnownIssueRepeatedRevocationWithoutItsLedgersEndsNoLaterToken` shows it.
 
 **Tests.** `TestRevocationThatIsDelayedBeforeItsGatewayEndsNoLaterToken` and `TestFinishedRevocationEndsNoLaterToken`.
+
+**Superseded.** [Epochs](../../decisions/token-epochs.md) replaced the dated revocation, and removed what this entry leaves open for a member's tokens.

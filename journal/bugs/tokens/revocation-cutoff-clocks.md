@@ -44,9 +44,11 @@ records none before the read of each ledger has ended.
 
 **Tests.** `TestTokenIsObservedWhileTheRegistryLoopIsBlocked` and `TestPartialObservationIsCompletedBeforeItIsRecorded`.
 
-## Still open
+## What the cut-off missed
 
 A postdated token that the call's list lacks stays valid without such a read: the revocation followed its first use within about half a
 second, no ledger answered within 1 s, the gateway stopped before the registry had the result, or the record predates version 5.
 The times covered some of these cases, but revoked later tokens. Refusing each first use until the read is recorded would stop new tokens
 whenever shard 1 is down. `TestKnownIssueMemberRevocationCoversUsedTokenWithoutAnObservation` shows it.
+
+**Superseded.** [Epochs](../../decisions/token-epochs.md) replaced the dated revocation, and removed what this entry leaves open for a member's tokens.

@@ -24,3 +24,5 @@ the same, and the cluster must accept it in E2. `TestKnownIssueMemberRevocationC
 
 **Tests.** `TestRevocationCoversDerivedTokens`, `TestRevocationWithoutRegistry`, `TestRevocationWithoutLedgersTakesEffect`
 and `TestMemberRevocationCoversTokenOfFastClock`.
+
+**Superseded.** [Epochs](../../decisions/token-epochs.md) replaced the dated revocation, and removed what this entry leaves open for a member's tokens.

@@ -1,6 +1,6 @@
 # A member's revocation outlasts a short deadline during two outages
 
-**Found by** a review of the project's own records. Still open.
+**Found by** a review of the project's own records.
 
 **Symptom.** With shard 1 and one of two ledgers killed, `RevokeToken` for a cached member answers after 7.0 s. A call with a deadline of 5 s gets no answer.
 
@@ -13,3 +13,5 @@ a deadline of 5 s. But with only a ledger paused for 3.3 s, it answered after 3.
 So a short deadline would weaken the revocation, and the change was not kept.
 
 **Test.** `TestKnownIssueRevocationWithoutShard1AndALedgerMeetsItsDeadline`.
+
+**Superseded.** [Epochs](../../decisions/token-epochs.md) replaced the dated revocation, and removed what this entry leaves open for a member's tokens.

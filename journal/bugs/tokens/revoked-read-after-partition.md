@@ -24,3 +24,17 @@ which has only a cursor and a time, is not held back.
 
 **Tests.** `TestRevokedTokenReadsNothingWhenAPartitionEnds`, `TestRevokedTokenGetsNoQueryResultBeforeThePoll`, `TestRevokedTokenGetsNoEventBeforeThePoll`,
 `TestOnlyLedgerDataIsWithheldWithoutTheRevocations` and `TestReadsAreAnsweredWithARoundTripAboveTheRevocationDelay`.
+
+## Data of shards and finders
+
+**Symptom.** A gateway that heard no ledger served cycles, explanations, members and tokens to a revoked token for as long as that lasted.
+
+**Fix.** While no poll is recent, each response of a read-only method first needs a read of any ledger's revocations, and is otherwise
+`UNAVAILABLE`. The interceptor does this for every method that is not listed as an exception, so a new method is covered. The exceptions
+read only ledgers, or return no participant's data, as the cluster's status does.
+
+**Rejected.** Storing the revocations on the shards too would not cover the finders, and adds a second kind of replica for them.
+
+**Cost.** While all ledgers are unreachable, no cycle can be read.
+
+**Tests.** `TestRevokedTokenGetsNoDataOfAShardBeforeThePoll` and `TestGatewayWithoutLedgersServesNoDataOfShardsAndFinders`.

@@ -3825,8 +3825,10 @@ type Identity struct {
 	ExpiresAtMs int64  `protobuf:"varint,4,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	// The latest expiry that RenewToken can give, or 0.
 	RenewableUntilMs int64 `protobuf:"varint,5,opt,name=renewable_until_ms,json=renewableUntilMs,proto3" json:"renewable_until_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A participant's token is valid only in this epoch of its member. Each revocation of the member begins the next one.
+	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -3890,6 +3892,13 @@ func (x *Identity) GetExpiresAtMs() int64 {
 func (x *Identity) GetRenewableUntilMs() int64 {
 	if x != nil {
 		return x.RenewableUntilMs
+	}
+	return 0
+}
+
+func (x *Identity) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -5825,15 +5834,17 @@ func (x *RevokeTokenRequest) GetRequestId() string {
 type RevokeTokenResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	TokenId string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	// The ledgers that did not record the revocation. One ledger is enough for every gateway that reaches it.
+	// The ledgers that had not recorded the revocation when the call ended. The gateways copy it to them.
 	UnreachableLedgers []uint32 `protobuf:"varint,2,rep,packed,name=unreachable_ledgers,json=unreachableLedgers,proto3" json:"unreachable_ledgers,omitempty"`
-	// True if the registry did not answer, so that only the checksum of token_id was checked. For a participant,
-	// a token that is dated after the gateway's clock can then stay valid until the registry answers again.
+	// True if the registry did not answer, so that only the checksum of token_id was checked. For a participant, it is
+	// set only until "cluster finish-upgrade": a token that is dated after the gateway's clock can then stay valid.
 	Unchecked bool `protobuf:"varint,3,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
-	// True if a call with the same participant and request_id had succeeded. The tokens issued since stay valid.
+	// True if a call with the same participant and request_id had taken effect. The tokens issued since stay valid.
 	Duplicate bool `protobuf:"varint,4,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	// As WriteResult.resent.
-	Resent        bool `protobuf:"varint,5,opt,name=resent,proto3" json:"resent,omitempty"`
+	Resent bool `protobuf:"varint,5,opt,name=resent,proto3" json:"resent,omitempty"`
+	// For a participant: the member's present epoch, which a token that is signed without a gateway must have.
+	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5901,6 +5912,13 @@ func (x *RevokeTokenResponse) GetResent() bool {
 		return x.Resent
 	}
 	return false
+}
+
+func (x *RevokeTokenResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // InjectFaultRequest has the fields of an entry of faults.json.
@@ -6321,13 +6339,14 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	" \x01(\rR\x05shard\x12\x16\n" +
 	"\x06cursor\x18\v \x01(\x04R\x06cursor\x12\x17\n" +
 	"\atime_ms\x18\f \x01(\x03R\x06timeMs\"\x14\n" +
-	"\x12GetIdentityRequest\"\xbc\x01\n" +
+	"\x12GetIdentityRequest\"\xd2\x01\n" +
 	"\bIdentity\x12)\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x15.cervane.v1.TokenRoleR\x04role\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x19\n" +
 	"\btoken_id\x18\x03 \x01(\tR\atokenId\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x03R\vexpiresAtMs\x12,\n" +
-	"\x12renewable_until_ms\x18\x05 \x01(\x03R\x10renewableUntilMs\"\x13\n" +
+	"\x12renewable_until_ms\x18\x05 \x01(\x03R\x10renewableUntilMs\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"\x13\n" +
 	"\x11GetNetworkRequest\"\x96\x01\n" +
 	"\x11LedgerDescription\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x1a\n" +
@@ -6480,13 +6499,14 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12 \n" +
 	"\vparticipant\x18\x03 \x01(\tR\vparticipant\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\tR\trequestId\"\xb5\x01\n" +
+	"request_id\x18\x04 \x01(\tR\trequestId\"\xcb\x01\n" +
 	"\x13RevokeTokenResponse\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12/\n" +
 	"\x13unreachable_ledgers\x18\x02 \x03(\rR\x12unreachableLedgers\x12\x1c\n" +
 	"\tunchecked\x18\x03 \x01(\bR\tunchecked\x12\x1c\n" +
 	"\tduplicate\x18\x04 \x01(\bR\tduplicate\x12\x16\n" +
-	"\x06resent\x18\x05 \x01(\bR\x06resent\"\xb9\x01\n" +
+	"\x06resent\x18\x05 \x01(\bR\x06resent\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"\xb9\x01\n" +
 	"\x12InjectFaultRequest\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x1f\n" +

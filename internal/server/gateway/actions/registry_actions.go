@@ -2,16 +2,21 @@ package actions
 
 import (
 	"context"
+	"time"
 
+	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/server/gateway/members"
 	"github.com/cervane/cervane/internal/server/gateway/paging"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// maxFlushedBatches keeps a command below 2 MB.
-const maxFlushedBatches = 2000
+const (
+	flushInterval = 500 * time.Millisecond
+	// maxFlushedBatches keeps a command below 2 MB.
+	maxFlushedBatches = 2000
+)
 
-// AddBatch queues batch for FlushActions.
+// AddBatch queues batch for flushActions.
 func (s *Service) AddBatch(batch *pb.ActionBatch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -27,8 +32,15 @@ func (s *Service) SendActions(ctx context.Context, batches ...*pb.ActionBatch) *
 	return err
 }
 
-// FlushActions sends the queued actions, and queues those again that the registry does not confirm.
-func (s *Service) FlushActions(ctx context.Context) {
+// FlushActionsPeriodically returns when ctx ends.
+func (s *Service) FlushActionsPeriodically(ctx context.Context) {
+	for wait.SleepUnlessDone(ctx, flushInterval) {
+		s.flushActions(ctx)
+	}
+}
+
+// flushActions sends the queued actions, and queues those again that the registry does not confirm.
+func (s *Service) flushActions(ctx context.Context) {
 	s.mutex.Lock()
 	batches := s.batches
 	s.batches = nil

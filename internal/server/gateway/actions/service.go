@@ -22,7 +22,7 @@ type Service struct {
 	batches []*pb.ActionBatch
 }
 
-// NewService returns a service whose owner calls FlushActions periodically.
+// NewService returns a service that sends no queued action until FlushActionsPeriodically is called.
 func NewService(groups *groupclient.Cluster, directory *members.Directory, pageTokens *paging.TokenCodec) *Service {
 	return &Service{groups: groups, members: directory, pageTokens: pageTokens}
 }

@@ -151,7 +151,7 @@ func (d *Directory) ResolveMembers(
 	}
 	return func(reference Reference) *pb.Error {
 		match := matches[reference.Name]
-		mayBeRemoved := match.IsRemoved || registryError != nil && d.Cache.HasRemoval(reference.Name)
+		mayBeRemoved := match.isRemoved || registryError != nil && d.Cache.HasRemoval(reference.Name)
 		switch {
 		case !isUncached[reference.Name] || match.Member == reference.Name || reference.NeedsAccount && !mayBeRemoved:
 			return nil
@@ -160,7 +160,7 @@ func (d *Directory) ResolveMembers(
 				"%s=%+q or a look-alike is being removed, or a concurrent deposit to another name has its request_id",
 				reference.Field, reference.Name)
 		case registryError == nil:
-			reference.MayRegister = reference.MayRegister && !match.IsRemoved
+			reference.MayRegister = reference.MayRegister && !match.isRemoved
 			return d.ExplainNonMember(reference, match)
 		case !reference.isAddition && d.Cache.HasNames(reference.Name):
 			return nil
@@ -178,14 +178,14 @@ func (d *Directory) MayRegister(reference Reference) bool {
 type Match struct {
 	// Member is the name itself if it is a member, else the member that it looks like, else "".
 	Member    string
-	IsRemoved bool
+	isRemoved bool
 	// isContended is true for one of pb.RegistryResult.contended_names.
 	isContended bool
 	// hasCapacity is true if the registry had fewer than registry.MaxMembers names after the addition.
 	hasCapacity bool
 	// isSkipped is true if the registry has ignored the addition, because its call had finished.
 	isSkipped bool
-	// removalSequence is that of the answer, if IsRemoved.
+	// removalSequence is that of the answer, if isRemoved.
 	removalSequence uint64
 }
 
@@ -225,8 +225,8 @@ func (d *Directory) buildMemberNames(ctx context.Context, names []string) ([]*pb
 	return members, nil
 }
 
-// RequireImport fails unless the registry holds the names of every ledger's accounts.
-func (d *Directory) RequireImport(ctx context.Context) *pb.Error {
+// requireImport fails unless the registry holds the names of every ledger's accounts.
+func (d *Directory) requireImport(ctx context.Context) *pb.Error {
 	if !d.isImported.Load() {
 		d.importAccountNames(ctx)
 		if !d.isImported.Load() {
@@ -240,7 +240,7 @@ func (d *Directory) RequireImport(ctx context.Context) *pb.Error {
 func (d *Directory) MatchNames(
 	ctx context.Context, names []string, additions map[string]Reference,
 ) (map[string]Match, *pb.Error) {
-	if err := d.RequireImport(ctx); err != nil {
+	if err := d.requireImport(ctx); err != nil {
 		return nil, err
 	}
 	matches := make(map[string]Match, len(names))
@@ -313,7 +313,7 @@ func (d *Directory) matchPage(
 	}
 	for _, name := range slices.Concat(registered.GetRemovedNames(), found.GetRemovedNames()) {
 		matches[name] = Match{
-			Member: matches[name].Member, IsRemoved: true, removalSequence: cmp.Or(registered, found).RemovalSequence,
+			Member: matches[name].Member, isRemoved: true, removalSequence: cmp.Or(registered, found).RemovalSequence,
 		}
 	}
 	for _, name := range registered.GetContendedNames() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/registry"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -23,39 +24,46 @@ func BuildCallKey(method, requestID string, participants ...string) (string, *pb
 	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%s %+q %+q", method, requestID, participants))), nil
 }
 
-// FinishCall records callKey in the registry, unless it is empty.
-func (d *Directory) FinishCall(ctx context.Context, callKey string) *pb.Error {
+// finishCall records callKey in the registry, unless it is empty.
+func (d *Directory) finishCall(ctx context.Context, callKey string) *pb.Error {
 	if callKey == "" {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, RegistryTimeout)
 	defer cancel()
 	_, err := d.ExecuteCommand(ctx, &pb.RegistryCommand{Kind: &pb.RegistryCommand_FinishCall{FinishCall: callKey}})
-	// The registry refuses the command before version 5.
-	if err == nil || err.Code == apierror.InvalidArgument {
-		return nil
+	if err != nil {
+		return pb.NewError(apierror.Unavailable, "the call is in effect, but its last step has failed: %s", err.Message)
 	}
-	return NewUnfinishedCallError(err)
+	return nil
 }
 
-// FinishMemberCall is finishCall for a call that changes one member. With subject, "cluster reapply" can omit the
+// finishMemberCall is finishCall for a call that changes one member. With subject, "cluster reapply" can omit the
 // call's key if it cannot repeat that change.
-func (d *Directory) FinishMemberCall(ctx context.Context, subject registry.CallSubject) *pb.Error {
+func (d *Directory) finishMemberCall(ctx context.Context, subject registry.CallSubject) *pb.Error {
 	if subject.CallKey == "" {
 		return nil
 	}
-	if err := d.FinishCall(ctx, subject.EncodeKey()); err != nil {
+	if err := d.finishCall(ctx, subject.EncodeKey()); err != nil {
 		return err
 	}
-	return d.FinishCall(ctx, subject.CallKey)
+	return d.finishCall(ctx, subject.CallKey)
 }
 
-// ReadCallState is readTotals that also sets IsCallFinished for callKey.
-func (d *Directory) ReadCallState(ctx context.Context, callKey string) (*pb.RegistryResult, *pb.Error) {
+// readCallState is readTotals that also sets IsCallFinished for callKey.
+func (d *Directory) readCallState(ctx context.Context, callKey string) (*pb.RegistryResult, *pb.Error) {
 	kind := &pb.RegistryQuery_FindMembers{FindMembers: &pb.MemberNames{}}
 	return d.ExecuteQuery(ctx, &pb.RegistryQuery{Kind: kind, CallKey: callKey})
 }
 
-func NewUnfinishedCallError(cause *pb.Error) *pb.Error {
-	return pb.NewError(apierror.Unavailable, "the call is in effect, but its last step has failed: %s", cause.Message)
+// IsReappliedCall reports whether "cluster reapply" has stored the key of a revocation in the registry. It returns false
+// without a quick answer, because a revocation must work without the registry.
+func (d *Directory) IsReappliedCall(ctx context.Context, callKey string) bool {
+	if callKey == "" {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, groupclient.ProbeTimeout)
+	defer cancel()
+	state, _ := d.readCallState(ctx, callKey)
+	return state.GetIsCallFinished()
 }

@@ -63,7 +63,7 @@ func (d *Directory) findOrderedReturns(
 	}
 	matches, err := d.matchPage(ctx, candidates, nil)
 	for name, match := range matches {
-		if addition := additions[name]; match.IsRemoved {
+		if addition := additions[name]; match.isRemoved {
 			addition.knownRemovalSequence = new(match.removalSequence)
 			returns[name] = addition
 		}
@@ -124,7 +124,7 @@ func (d *Directory) matchInOrder(
 	return matches, nil
 }
 
-// markRemovedPayees sets IsRemoved in matches for the names with NeedsAccount whose addition the registry has refused,
+// markRemovedPayees sets isRemoved in matches for the names with NeedsAccount whose addition the registry has refused,
 // because that refusal omits it. If the look-up fails, each counts as removed: none of them is a member.
 func (d *Directory) markRemovedPayees(
 	ctx context.Context, references []Reference, additions map[string]Reference,
@@ -133,7 +133,7 @@ func (d *Directory) markRemovedPayees(
 	var names []string
 	for _, reference := range references {
 		_, isNew := additions[reference.Name]
-		if match := matches[reference.Name]; isNew && reference.NeedsAccount && match.Member != reference.Name && !match.IsRemoved {
+		if match := matches[reference.Name]; isNew && reference.NeedsAccount && match.Member != reference.Name && !match.isRemoved {
 			names = append(names, reference.Name)
 		}
 	}
@@ -145,7 +145,7 @@ func (d *Directory) markRemovedPayees(
 	found, err := d.MatchNames(ctx, names, nil)
 	for _, name := range names {
 		match := matches[name]
-		match.IsRemoved = err != nil || found[name].IsRemoved
+		match.isRemoved = err != nil || found[name].isRemoved
 		matches[name] = match
 	}
 }

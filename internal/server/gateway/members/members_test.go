@@ -319,3 +319,33 @@ func TestGatewayRenewsMemberNotes(t *testing.T) {
 		t.Errorf("removal_sequence=%d after a renewal, expected 0 as at the addition", sequence)
 	}
 }
+
+func TestFinishedMemberCallUndoesNoLaterChange(t *testing.T) {
+	t.Parallel()
+	f, ctx := apitest.StartFixture(t, apitest.TwoGateways...), apitest.NewTestContext(t)
+	f.AddMembers(t, "alice")
+	operators := []*client.Client{f.NewGatewayClient(t, 0), f.NewGatewayClient(t, 1)}
+	for index, step := range []struct {
+		method, requestID   string
+		expectedMemberCount uint32
+	}{
+		{"AddMember", "first", 1}, {"AddMembers", "first", 1}, {"RemoveMember", "first", 0},
+		{"AddMember", "first", 0}, {"AddMembers", "first", 0},
+		{"AddMember", "second", 1}, {"RemoveMember", "first", 1}, {"RemoveMember", "second", 0},
+	} {
+		var err error
+		switch operator := operators[index%2]; step.method {
+		case "AddMember":
+			_, err = operator.AddMember(ctx, &pb.AddMemberRequest{Participant: "alice", RequestId: step.requestID})
+		case "AddMembers":
+			_, err = operator.AddMembers(ctx, &pb.AddMembersRequest{Participants: []string{"alice"}, RequestId: step.requestID})
+		case "RemoveMember":
+			_, err = operator.RemoveMember(ctx, &pb.RemoveMemberRequest{Participant: "alice", RequestId: step.requestID})
+		}
+		require.NoError(t, err)
+		listed, err := operators[0].ListMembers(ctx, &pb.ListMembersRequest{})
+		if err != nil || listed.MemberCount != step.expectedMemberCount {
+			t.Errorf("ListMembers = {%v}, %v after index=%d, step=%+v", listed, err, index, step)
+		}
+	}
+}

@@ -21,7 +21,7 @@ func (d *Directory) addRemovedNames(
 	returns := map[string]Reference{}
 	for _, member := range members {
 		name := member.Name
-		if addition, isNew := additions[name]; isNew && matches[name].IsRemoved {
+		if addition, isNew := additions[name]; isNew && matches[name].isRemoved {
 			addition.knownRemovalSequence = new(matches[name].removalSequence)
 			removedNames, returns[name] = append(removedNames, member), addition
 		}
@@ -38,9 +38,9 @@ func (d *Directory) addRemovedNames(
 	return nil
 }
 
-// UndoRemoval fails if another call has repeated the removal with removalSequence, and may have confirmed it,
+// undoRemoval fails if another call has repeated the removal with removalSequence, and may have confirmed it,
 // or if a look-alike has been added since the removal ceased to be pending.
-func (d *Directory) UndoRemoval(ctx context.Context, name string, removalSequence uint64) *pb.Error {
+func (d *Directory) undoRemoval(ctx context.Context, name string, removalSequence uint64) *pb.Error {
 	addition := newAddition(name)
 	addition.knownRemovalSequence = &removalSequence
 	matches, err := d.matchPage(ctx, []*pb.MemberName{newMemberName(name)}, map[string]Reference{name: addition})
@@ -54,8 +54,9 @@ func (d *Directory) UndoRemoval(ctx context.Context, name string, removalSequenc
 	return pb.NewError(apierror.Unavailable, "another call is removing participant=%+q", name)
 }
 
-// ConfirmRemoval lets the look-alikes of name be added. After a failure, the registry permits that at a timeout.
-func (d *Directory) ConfirmRemoval(ctx context.Context, name string, removalSequence uint64) {
+// confirmRemoval lets the look-alikes of name be added, and its tokens be issued. After a failure, the registry permits
+// that at a timeout.
+func (d *Directory) confirmRemoval(ctx context.Context, name string, removalSequence uint64) {
 	ctx, cancel := context.WithTimeout(ctx, RegistryTimeout)
 	defer cancel()
 	kind := &pb.RegistryCommand_ConfirmRemoval{ConfirmRemoval: name}

@@ -15,9 +15,9 @@ import (
 	"github.com/cervane/cervane/internal/lab/apitest"
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 func TestRefusedRemovalKeepsTokens(t *testing.T) {
@@ -62,33 +62,10 @@ func TestOwnTokenDoesNotUndoRemoval(t *testing.T) {
 	f, ctx := apitest.StartFixture(t, apitest.SingleProcessGroups...), apitest.NewTestContext(t)
 	f.AddMembers(t, "alice", "bob")
 	require.NoError(t, apitest.GetError(f.Operator.RemoveMember(ctx, &pb.RemoveMemberRequest{Participant: "alice"})))
-	err := apitest.GetError(f.NewParticipantClient("alice").PostObligation(ctx, apitest.NewPost(1, "", "1", "bob", 5).GetPost()))
+	token, _, err := f.GetTokenIssuer().SignToken(auth.TokenTerms{Scope: auth.ScopeParticipant, Subject: "alice", Lifetime: time.Hour, Epoch: 1})
+	require.NoError(t, err)
+	err = apitest.GetError(f.Operator.WithToken(token).PostObligation(ctx, apitest.NewPost(1, "", "1", "bob", 5).GetPost()))
 	apitest.ExpectError(t, err, apierror.NotFound, "not a member")
-}
-
-func TestMemberRevocationCoversTokenOfFastClock(t *testing.T) {
-	t.Parallel()
-	f, ctx := apitest.StartFixture(t, apitest.SingleProcessGroups...), apitest.NewTestContext(t)
-	f.AddMembers(t, "alice")
-	token := f.IssueTokenOfFastClock(t, "alice")
-	require.NoError(t, apitest.GetError(f.Operator.WithToken(token).GetIdentity(ctx, &pb.GetIdentityRequest{})))
-	require.NoError(t, apitest.GetError(f.Operator.RevokeToken(ctx, &pb.RevokeTokenRequest{Participant: "alice"})))
-	apitest.ExpectRevoked(t, f.Operator, token)
-}
-
-func TestKnownIssueMemberRevocationCoversUnusedTokenOfFastClock(t *testing.T) {
-	t.Parallel()
-	f, ctx := apitest.StartFixture(t, apitest.SingleProcessGroups...), apitest.NewTestContext(t)
-	f.AddMembers(t, "alice")
-	token := f.IssueTokenOfFastClock(t, "alice")
-	require.NoError(t, apitest.GetError(f.Operator.RevokeToken(ctx, &pb.RevokeTokenRequest{Participant: "alice"})))
-	_, err := f.Operator.WithToken(token).GetIdentity(ctx, &pb.GetIdentityRequest{})
-	if err == nil {
-		err = errors.New("the token is still valid")
-	} else if client.GetError(err).GetCode() == apierror.Unauthenticated {
-		err = nil
-	}
-	knownissue.ExpectFailure(t, "still valid", err)
 }
 
 func TestNamesWithLongKeysAreChecked(t *testing.T) {
@@ -185,7 +162,7 @@ func TestRemovalThatIsDelayedBeforeItsGatewayUndoesNoLaterAddition(t *testing.T)
 
 func TestRemovalAfterARegistrysRollbackSupersedesANote(t *testing.T) {
 	t.Parallel()
-	f, ctx := apitest.StartFixture(t, append(apitest.SingleProcessGroups, "ledger_count=2")...), apitest.NewTestContext(t)
+	f, ctx := apitest.StartFixture(t, append(apitest.SingleProcessGroups, "ledger_count=2", "archive_count=0")...), apitest.NewTestContext(t)
 	removeMember := func(name string) {
 		require.NoError(t, apitest.GetError(f.Operator.RemoveMember(ctx, &pb.RemoveMemberRequest{Participant: name})))
 	}

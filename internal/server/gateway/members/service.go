@@ -12,6 +12,7 @@ import (
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/registry"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -19,13 +20,15 @@ import (
 
 // Service implements the methods of ClearingService that add, list and remove members.
 type Service struct {
+	groups  *groupclient.Cluster
 	members *Directory
+	revoker Revoker
 	logger  *slog.Logger
 }
 
 // NewService returns a service without background work.
-func NewService(directory *Directory, logger *slog.Logger) *Service {
-	return &Service{members: directory, logger: logger}
+func NewService(groups *groupclient.Cluster, directory *Directory, revoker Revoker, logger *slog.Logger) *Service {
+	return &Service{groups: groups, members: directory, revoker: revoker, logger: logger}
 }
 
 // AddMembers implements ClearingService.
@@ -54,7 +57,7 @@ func (s *Service) AddMembers(ctx context.Context, request *pb.AddMembersRequest)
 			response.Rejections = append(response.Rejections, &pb.MemberRejection{Index: uint32(index), Error: err})
 		}
 	}
-	if err := s.members.FinishCall(ctx, callKey); err != nil {
+	if err := s.members.finishCall(ctx, callKey); err != nil {
 		return nil, err
 	}
 	access.LogAction(ctx, s.logger, "members added", "member_count", len(references)-len(response.Rejections))
@@ -70,7 +73,7 @@ func (s *Service) ListMembers(ctx context.Context, request *pb.ListMembersReques
 	if parseError != nil {
 		return nil, pb.NewError(apierror.InvalidArgument, "page_token=%.64q is not from ListMembers", request.PageToken)
 	}
-	if err := s.members.RequireImport(ctx); err != nil {
+	if err := s.members.requireImport(ctx); err != nil {
 		return nil, err
 	}
 	kind := &pb.RegistryQuery_MembersFromIndex{MembersFromIndex: uint32(firstIndex)}
@@ -120,7 +123,7 @@ func (s *Service) AddMember(ctx context.Context, request *pb.AddMemberRequest) (
 		return nil, err
 	}
 	subject := registry.CallSubject{CallKey: callKey, Kind: registry.AddMemberKind, Name: request.Participant}
-	if err := s.members.FinishMemberCall(ctx, subject); err != nil {
+	if err := s.members.finishMemberCall(ctx, subject); err != nil {
 		return nil, err
 	}
 	access.LogAction(ctx, s.logger, "member added", "participant", request.Participant)

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/lab/apitest"
@@ -130,5 +132,21 @@ func TestStreamIsCompressedOnlyOnRequest(t *testing.T) {
 	}
 	if !proto.Equal(batches[0], batches[1]) {
 		t.Error("the compressed batch differs from the plain one")
+	}
+}
+
+func TestWatchEndsWhenItsLedgerIsUnreachable(t *testing.T) {
+	t.Parallel()
+	f := apitest.StartFixture(t, apitest.SingleProcessGroups...)
+	f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "wire", 5))
+	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+	defer cancel()
+	account, err := f.Operator.WatchAccount(ctx, &pb.GetAccountRequest{Ledger: 1, Participant: "alice"})
+	if err != nil || !account.Receive() {
+		t.Fatalf("the watch has not begun: %v", err)
+	}
+	f.KillNodes("ledger/1")
+	if account.Receive() || client.GetError(account.Err()).GetCode() != apierror.Unavailable || ctx.Err() != nil {
+		t.Errorf("the watch has ended with %v, expected %s", account.Err(), apierror.Unavailable)
 	}
 }

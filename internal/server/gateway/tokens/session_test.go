@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -135,4 +136,75 @@ func TestRevocationDuringAnOutageOfEveryLedgerActsAndIsPassedOn(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestRevokedTokenDoesNotWriteThroughAGatewayThatMissedTheRevocation(t *testing.T) {
+	t.Parallel()
+	for _, action := range []fault.Action{fault.ActionPause, fault.ActionPartition} {
+		t.Run(string(action), func(t *testing.T) {
+			t.Parallel()
+			f := apitest.StartFixture(t, apitest.TwoGateways...)
+			f.Operator = f.NewGatewayClient(t, 0)
+			f.ApplyWrites(t, apitest.NewDeposit(1, "alice", "wire", 5))
+			token, ctx := f.IssueParticipantToken("alice"), apitest.NewTestContext(t)
+			alice, key := f.NewGatewayClient(t, 1).WithToken(token), &pb.GetAccountRequest{Ledger: 1, Participant: "alice"}
+			require.NoError(t, apitest.GetError(alice.GetAccount(ctx, key)))
+			_, endFault := f.InjectFault(fault.Fault{Action: action, Target: "gateway-2"})
+			require.NoError(t, apitest.GetError(f.Operator.RevokeToken(ctx, &pb.RevokeTokenRequest{Token: token})))
+			// The withdrawal is sent after the promised 2.5 s, and is in the gateway when that returns.
+			time.Sleep(3 * time.Second)
+			time.AfterFunc(500*time.Millisecond, endFault)
+			_, err := alice.Withdraw(ctx, &pb.FundsRequest{Ledger: 1, RequestId: "theft", Amount: 5})
+			account, readError := f.Operator.GetAccount(ctx, key)
+			if err == nil || account.GetBalance() != 5 {
+				t.Errorf("error=%v and balance=%d (%v), expected an error and 5", err, account.GetBalance(), readError)
+			}
+		})
+	}
+}
+
+func TestWritesAreAnsweredAfterTheirTokenHasEnded(t *testing.T) {
+	t.Parallel()
+	f, ctx := apitest.StartFixture(t, append(apitest.SingleProcessGroups, "ledger.2.commit_delay=2s")...), apitest.NewTestContext(t)
+	f.AddMembers(t, "alice", "bob")
+	token := f.IssueParticipantToken("alice")
+	alice := f.NewClientWithoutRetries(t).WithToken(token)
+	// Once the post on ledger 1 has applied, the one on ledger 2 has been sent.
+	newRequest := func(id string) *pb.WriteBatchRequest {
+		return &pb.WriteBatchRequest{Writes: []*pb.Write{apitest.NewPost(2, "", id, "bob", 1), apitest.NewPost(1, "", id, "bob", 1)}}
+	}
+	var calls errgroup.Group
+	calls.Go(func() error { return apitest.GetError(alice.WriteBatch(ctx, newRequest("batch"))) })
+	stream, err := alice.WriteStream(ctx)
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(newRequest("stream")))
+	for _, id := range []string{"batch", "stream"} {
+		clustertest.WaitUntil(t, func() error {
+			return apitest.GetError(f.Operator.GetObligation(ctx, &pb.GetObligationRequest{Ledger: 1, Debtor: "alice", Id: id}))
+		})
+	}
+	require.NoError(t, apitest.GetError(f.Operator.RevokeToken(ctx, &pb.RevokeTokenRequest{Token: token})))
+	if err := calls.Wait(); err != nil {
+		t.Errorf("the batch failed with %v, expected its verdicts", err)
+	}
+	for resultCount := 0; resultCount < 2; {
+		response, err := stream.Receive()
+		require.NoError(t, err)
+		resultCount += len(response.Results)
+	}
+	apitest.ExpectError(t, apitest.GetError(stream.Receive()), apierror.Unauthenticated, "revoked")
+}
+
+func TestSubmissionIsUncertainAfterItsTokenHasEnded(t *testing.T) {
+	t.Parallel()
+	f, ctx := apitest.StartFixture(t, append(apitest.SingleProcessGroups, "lock_timeout=20s")...), apitest.NewTestContext(t)
+	submission := f.PrepareCycle(t, "pending", 5, 1, 2)
+	f.WithdrawMandate(t, "pending-0")
+	token := issueOperatorToken(t, f.Operator, "olga").Token
+	olga := f.NewClientWithoutRetries(t).WithToken(token)
+	var calls errgroup.Group
+	calls.Go(func() error { return apitest.GetError(olga.SubmitCycle(ctx, submission)) })
+	f.WaitForLeg(t, "pending-0", pb.LegReserved)
+	require.NoError(t, apitest.GetError(f.Operator.RevokeToken(ctx, &pb.RevokeTokenRequest{Token: token})))
+	apitest.ExpectError(t, calls.Wait(), apierror.Unavailable, "revoked")
 }

@@ -1,21 +1,23 @@
-package gateway
+package tokens_test
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/apitest"
 	"github.com/cervane/cervane/internal/server/auth"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // expireLastPoll gives the second gateway the state that it has at the end of a partition.
-func (p *gatewayPair) expireLastPoll() {
-	p.gateways[1].tokens.lastAnswer.setStart(time.Now().Add(-2 * revocationDelay))
-}
+func (p *gatewayPair) expireLastPoll() { p.gateways[1].SetPollRecent(false) }
 
 // revokeDuringPartition revokes the token of reader, a client of the second gateway, on the first.
 func (p *gatewayPair) revokeDuringPartition(ctx context.Context, t *testing.T, reader serviceClient) {
@@ -107,20 +109,88 @@ func TestRevokedTokenGetsNoEventBeforeThePoll(t *testing.T) {
 	}
 }
 
-func TestOnlyLedgerDataIsWithheldWithoutTheRevocations(t *testing.T) {
+func TestPartialListWithoutTheRevocationsNamesItsLedgerAsUnreachable(t *testing.T) {
 	t.Parallel()
 	ctx, p := startGatewayPair(t)
 	p.depositFunds(ctx, t, "first")
+	reader := p.newListedReader(ctx, t)
 	p.expireLastPoll()
 	p.ledgerFilter.isBlocked.Store(new(func(payload []byte) bool {
 		var query pb.LedgerQuery
 		return query.UnmarshalVT(payload) == nil && query.GetStatus() != nil
 	}))
-	reader := p.newListedReader(ctx, t)
 	_, err := reader.RenewToken(ctx, &pb.RenewTokenRequest{})
 	require.NoError(t, err)
 	response, err := reader.ListAccounts(ctx, &pb.ListAccountsRequest{AllowPartial: true})
 	if len(response.GetAccounts()) != 0 || len(response.GetUnreachableLedgers()) != 1 {
 		t.Errorf("ListAccounts = {%v}, %v; expected no account and unreachable_ledgers=[1]", response, err)
 	}
+}
+
+func TestRevokedTokenGetsNoHistoryFromBeforeTheLastPoll(t *testing.T) {
+	t.Parallel()
+	ctx, p := startGatewayPair(t)
+	p.depositFunds(ctx, t, "first")
+	p.gateways[1].PollOnce(t)
+	reader := p.newListedReader(ctx, t)
+	p.revokeDuringPartition(ctx, t, reader)
+	stream, err := reader.StreamLedgerEvents(ctx, &pb.StreamLedgerEventsRequest{Ledger: 1})
+	require.NoError(t, err)
+	defer stream.Close()
+	for stream.Receive() {
+		if len(stream.Msg().Events) > 0 {
+			t.Fatalf("the stream of a revoked token has message={%v}, expected no event", stream.Msg())
+		}
+	}
+	expectCode(t, stream.Err(), connect.CodeUnauthenticated)
+}
+
+func TestRevokedTokenGetsNoDataOfAShardBeforeThePoll(t *testing.T) {
+	t.Parallel()
+	longtest.SkipIfShort(t)
+	ctx, p := startGatewayPair(t)
+	reader := p.newListedReader(ctx, t)
+	p.revokeDuringPartition(ctx, t, reader)
+	p.ledgerFilter.blockAllQueries()
+	expectCode(t, apitest.GetError(reader.ListMembers(ctx, &pb.ListMembersRequest{})), connect.CodeUnavailable)
+	p.ledgerFilter.isBlocked.Store(nil)
+	expectCode(t, apitest.GetError(reader.ListMembers(ctx, &pb.ListMembersRequest{})), connect.CodeUnauthenticated)
+	require.NoError(t, apitest.GetError(p.operators[1].ListMembers(ctx, &pb.ListMembersRequest{})))
+}
+
+func TestGatewayWithoutLedgersServesNoDataOfShardsAndFinders(t *testing.T) {
+	t.Parallel()
+	f, ctx := apitest.StartFixture(t, "replica_count=1", "ledger_count=2"), apitest.NewTestContext(t)
+	// The cycle is refused, because it has no debts.
+	f.SubmitAndExpect(t, apitest.NewSubmission("refused", 5, 1, 2), pb.CycleStatus_CYCLE_STATUS_REFUSED)
+	api, cycle := f.NewClientWithoutRetries(t), &pb.GetCycleRequest{SubmissionId: "refused"}
+	f.KillNodes("ledger/1")
+	f.KillNodes("ledger/2")
+	// The gateway's last answer from a ledger must be older than 2.5 s.
+	time.Sleep(3 * time.Second)
+	var calls sync.WaitGroup
+	for name, callMethod := range map[string]func() error{
+		"ListCycles":   func() error { return apitest.GetError(api.ListCycles(ctx, &pb.ListCyclesRequest{})) },
+		"GetCycle":     func() error { return apitest.GetError(api.GetCycle(ctx, cycle)) },
+		"WatchCycle":   func() error { return getFirstMessageError(api.WatchCycle(ctx, cycle)) },
+		"StreamCycles": func() error { return getFirstMessageError(api.StreamCycles(ctx, &pb.StreamCyclesRequest{Shard: 1})) },
+		"GetFundingAdvice": func() error {
+			return apitest.GetError(api.GetFundingAdvice(ctx, &pb.GetFundingAdviceRequest{Participant: "refused-0"}))
+		},
+	} {
+		calls.Go(func() {
+			t.Run(name, func(t *testing.T) { apitest.ExpectError(t, callMethod(), apierror.Unavailable, gateErrorText) })
+		})
+	}
+	calls.Wait()
+	require.NoError(t, apitest.GetError(api.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})))
+}
+
+func getFirstMessageError[Message any](stream *connect.ServerStreamForClient[Message], err error) error {
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	stream.Receive()
+	return stream.Err()
 }

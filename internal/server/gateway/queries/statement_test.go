@@ -1,18 +1,25 @@
-package gateway
+package queries_test
 
 import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/grpc"
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/apitest"
 	"github.com/cervane/cervane/internal/lab/grouptest"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/gateway/paging"
+	"github.com/cervane/cervane/internal/server/gateway/queries"
+	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 // expiringLedger is a connection to a mock ledger on which alice receives a payment of 1 at each time_ms from 1 to 4.
@@ -84,12 +91,17 @@ func (s *expiringStream) RecvMsg(message any) error {
 
 func TestStatementHasNoEntryWhoseObligationExpiresDuringTheRead(t *testing.T) {
 	t.Parallel()
-	ctx, p := startGatewayPair(t)
+	directory := t.TempDir()
+	require.NoError(t, auth.CreateTokenKeys(directory))
+	issuer, err := auth.LoadTokenIssuer(directory)
+	require.NoError(t, err)
+	pageTokens, err := paging.NewTokenCodec(issuer)
+	require.NoError(t, err)
+	ctx := access.WithCaller(t.Context(), &access.Caller{Claims: auth.Claims{Scope: auth.ScopeOperator}})
 	readStatement := func(ledger *expiringLedger, fromMS int64, pageToken string) (*pb.GetStatementResponse, error) {
 		client := replica.NewClient(replica.ClientConfig{Group: "ledger", Members: []grpc.ClientConnInterface{ledger}})
 		defer client.Close()
-		p.gateways[0].groups.Ledgers[0].Client = client
-		return p.operators[0].GetStatement(ctx,
+		return queries.NewService(grouptest.NewTestCluster([]*replica.Client{client}), pageTokens).GetStatement(ctx,
 			&pb.GetStatementRequest{Ledger: 1, Participant: "alice", FromMs: fromMS, UntilMs: 5, PageToken: pageToken})
 	}
 	for name, testCase := range map[string]struct {
@@ -116,6 +128,16 @@ func TestStatementHasNoEntryWhoseObligationExpiresDuringTheRead(t *testing.T) {
 	require.NoError(t, err)
 	for fromMS, pageToken := range map[int64]string{0: firstPage.NextPageToken, 1: ""} {
 		_, err := readStatement(&expiringLedger{horizonMS: 1, nextHorizonMS: 4}, fromMS, pageToken)
-		expectCode(t, err, connect.CodeOutOfRange)
+		apitest.ExpectError(t, err, apierror.CursorExpired)
 	}
+}
+
+// The link delays the answer's header and every probe by more than QueryTimeout.
+func TestKnownIssueStatementCrossesAVerySlowLink(t *testing.T) {
+	link := grouptest.SlowLink{RoundTrip: groupclient.QueryTimeout + time.Second, TransferTime: time.Minute}
+	knownissue.ExpectFailure(t, "did not answer", grouptest.RunWithLedger(t, link, func(ctx context.Context, groups *groupclient.Cluster) *pb.Error {
+		query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Statement{Statement: &pb.StatementQuery{}}}
+		_, err := groups.Ledgers[0].ExecuteQuery(ctx, query)
+		return err
+	}))
 }

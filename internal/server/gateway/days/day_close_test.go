@@ -1,4 +1,4 @@
-package gateway
+package days_test
 
 import (
 	"context"
@@ -21,8 +21,8 @@ func TestPagesOfACloseCrossASlowLink(t *testing.T) {
 		"archive":     newDayQuery(&pb.DayQuery{Kind: &pb.DayQuery_Archive{Archive: &pb.ArchiveLocation{}}}),
 	} {
 		link := grouptest.SlowLink{TransferTime: 2 * groupclient.MaxLongReadDuration}
-		if err := runOnSlowLink(t, link, func(ctx context.Context, g *Gateway) *pb.Error {
-			_, err := days.NewClosingEnvironment(g.groups).QueryLedger(ctx, 1, query)
+		if err := grouptest.RunWithLedger(t, link, func(ctx context.Context, groups *groupclient.Cluster) *pb.Error {
+			_, err := days.NewClosingEnvironment(groups).QueryLedger(ctx, 1, query)
 			return err
 		}); err != nil {
 			t.Errorf("a page of %s with transfer_time=%s returned %v, expected no error", name, link.TransferTime, err)

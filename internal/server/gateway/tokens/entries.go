@@ -1,0 +1,91 @@
+package tokens
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/settlement/ledger/revocations"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// An entry of the ledgers' revocations has a token's ID, or an ID with one of these prefixes. They are stored.
+const (
+	// epochPrefix and a member's digest name the entry with the member's epoch. It never expires.
+	epochPrefix = "epoch/"
+	// datedPrefix and a member's digest name the revocation of the member's tokens up to a time of issue. Only a cluster
+	// that logs version 6 gets new ones.
+	datedPrefix = "member/"
+	// callPrefix and a call's key name the entry that shows that a call has revoked a member after reading a quorum. It
+	// has the epoch that the call has begun, and on each ledger precedes the entry with that epoch or a later one.
+	callPrefix = "call/"
+	// attemptPrefix is callPrefix for an attempt that could not read a quorum, and so may have missed the present epoch.
+	attemptPrefix = "attempt/"
+)
+
+// expirySlack keeps an entry past its expiry, for a token that the revoked one issued just afterwards. It also
+// separates the passes that drop expired entries.
+const expirySlack = time.Hour
+
+func digestMember(participant string) string {
+	digest := sha256.Sum256([]byte(participant))
+	return hex.EncodeToString(digest[:])
+}
+
+func newEpochEntry(participant string, epoch uint64) *pb.RevokedToken {
+	return &pb.RevokedToken{TokenId: epochPrefix + digestMember(participant), Epoch: epoch, ExpiresAtMs: math.MaxInt64}
+}
+
+// newRemovalEntry never expires, because the ledgers keep the member's accounts.
+func newRemovalEntry(participant string, removalSequence uint64) *pb.RevokedToken {
+	return &pb.RevokedToken{
+		TokenId:     fmt.Sprintf("%s%s/removal/%d", datedPrefix, digestMember(participant), removalSequence),
+		ExpiresAtMs: math.MaxInt64, RemovedMember: participant, RemovalSequence: removalSequence,
+	}
+}
+
+// newActionEntry returns the entry with id that records action. No renewal of an earlier token outlasts it.
+func newActionEntry(id string, action *pb.OperatorAction) *pb.RevokedToken {
+	return &pb.RevokedToken{TokenId: id, ExpiresAtMs: action.TimeMs + auth.MaxTokenLifetime.Milliseconds(), Action: action}
+}
+
+// getLastRevokedIssueMS returns the latest time of issue that a dated entry covers, which is negative for nil.
+func getLastRevokedIssueMS(dated *pb.RevokedToken) int64 {
+	return dated.GetExpiresAtMs() - auth.MaxTokenLifetime.Milliseconds()
+}
+
+func isExpired(entry *pb.RevokedToken, now time.Time) bool {
+	return entry.ExpiresAtMs < now.Add(-expirySlack).UnixMilli()
+}
+
+// entryMap holds the greatest entry with each ID.
+type entryMap map[string]*pb.RevokedToken
+
+// addEntry reports whether entry supersedes the one with its ID.
+func (m entryMap) addEntry(entry *pb.RevokedToken) bool {
+	isGreater := revocations.Compare(entry, m[entry.TokenId]) > 0
+	if isGreater {
+		m[entry.TokenId] = entry
+	}
+	return isGreater
+}
+
+// coversToken reports whether an entry revokes the token with claims.
+func (m entryMap) coversToken(claims auth.Claims) bool {
+	if len(m) == 0 {
+		return false
+	}
+	isListed := func(tokenID string) bool { return m[tokenID] != nil }
+	if isListed(claims.TokenID) || slices.ContainsFunc(claims.AncestorIDs, isListed) {
+		return true
+	}
+	if claims.Scope != auth.ScopeParticipant {
+		return false
+	}
+	digest := digestMember(claims.Subject)
+	return claims.Epoch < m[epochPrefix+digest].GetEpoch() || claims.IssuedAtMS <= getLastRevokedIssueMS(m[datedPrefix+digest])
+}

@@ -1,0 +1,183 @@
+package tokens
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/groupclient"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// maxCachedTokens bounds the cache of verified tokens, which is emptied when full.
+	maxCachedTokens = 500_000
+	// pollWaitTimeout is as long as a write would wait for a ledger that does not answer.
+	pollWaitTimeout = 3 * time.Second
+)
+
+var (
+	errTokenExpired       = pb.NewError(apierror.Unauthenticated, "the token has expired")
+	errTokenRevoked       = pb.NewError(apierror.Unauthenticated, "the token is revoked")
+	errTokenKeyReplaced   = pb.NewError(apierror.Unauthenticated, "the key that signed the token has been replaced")
+	errRevocationsUnknown = pb.NewError(apierror.Unavailable, "the gateway cannot read the revoked tokens from any ledger")
+)
+
+// verifiedToken is valid until its claims expire or keyContext ends.
+type verifiedToken struct {
+	claims     auth.Claims
+	keyContext context.Context
+}
+
+// StartSession authenticates a call of method. Its context carries the caller, and ends when token expires, is revoked
+// or loses its key. The caller calls endSession.
+func (s *Service) StartSession(
+	parent context.Context, token, method string,
+) (ctx context.Context, endSession func(), err *pb.Error) {
+	verified, err := s.verifyToken(token)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !s.replicator.isLoaded.Load() {
+		return nil, nil, errRevocationsUnknown
+	}
+	// A gateway that was paused asks the ledgers before it trusts a token. It does not require an answer, because the
+	// cluster's status needs no ledger.
+	s.replicator.lastPoll.waitUntilRecent(parent, time.Now().Add(pollWaitTimeout))
+	if err := s.checkEpoch(parent, verified.claims); err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithCancelCause(parent)
+	started := &session{replicator: s.replicator, claims: verified.claims, cancel: cancel}
+	if !s.revocations.addSession(started) {
+		cancel(nil)
+		return nil, nil, errTokenRevoked
+	}
+	expiry := time.AfterFunc(time.Until(verified.claims.ExpiresAt), func() { cancel(errTokenExpired) })
+	stopKeyWatch := context.AfterFunc(verified.keyContext, func() { cancel(errTokenKeyReplaced) })
+	client := &access.Caller{Claims: verified.claims, KeyContext: verified.keyContext, Session: started}
+	if access.IsReadOnly(method) {
+		client.RecheckRead = started.recheckRead
+	}
+	return access.WithCaller(ctx, client), func() {
+		expiry.Stop()
+		stopKeyWatch()
+		cancel(nil)
+		s.revocations.removeSession(started)
+	}, nil
+}
+
+func (s *Service) verifyToken(token string) (verifiedToken, *pb.Error) {
+	s.mutex.Lock()
+	verified, isCached := s.verified[token]
+	s.mutex.Unlock()
+	if isCached && verified.keyContext.Err() == nil {
+		if !time.Now().Before(verified.claims.ExpiresAt) {
+			return verified, errTokenExpired
+		}
+		return verified, nil
+	}
+	verified.keyContext = s.config.Verifier.GetKeyContext()
+	var err error
+	verified.claims, err = s.config.Verifier.VerifyToken(token)
+	if err != nil {
+		return verified, pb.NewError(apierror.Unauthenticated, "verify the token: %v", err)
+	}
+	s.queueRecord(verified.claims)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.verified) >= maxCachedTokens {
+		clear(s.verified)
+	}
+	s.verified[token] = verified
+	return verified, nil
+}
+
+// checkEpoch refuses a token whose epoch has not begun, because the next revocation of its member would not end it.
+func (s *Service) checkEpoch(ctx context.Context, claims auth.Claims) *pb.Error {
+	if claims.Epoch == 0 || claims.Epoch <= s.revocations.getEpoch(claims.Subject) {
+		return nil
+	}
+	// Another gateway may have issued the token since the last poll.
+	err := s.replicator.readQuorumShared(ctx)
+	if epoch := s.revocations.getEpoch(claims.Subject); claims.Epoch > epoch {
+		return cmp.Or(err, pb.NewError(apierror.Unauthenticated, "the token has epoch=%d, but participant=%q is in epoch=%d",
+			claims.Epoch, claims.Subject, epoch))
+	}
+	return nil
+}
+
+// session is one call in progress. It implements access.Session.
+//
+// While no ledger has answered a poll within revocationDelay, the token may be revoked without this gateway's knowledge.
+// A call then sends no write, and gets data only after a read of the revocations that follows that data.
+type session struct {
+	replicator *replicator
+	claims     auth.Claims
+	cancel     context.CancelCauseFunc
+	// writeDeadline is shared by a stream's messages during one outage, and else zero.
+	writeDeadline time.Time
+	// The records up to checkedCursor precede this session's last read of the revocations, which is valid until checkExpiry.
+	checkedCursor uint64
+	checkExpiry   time.Time
+}
+
+func (s *session) AdmitWrites(ctx context.Context) *pb.Error {
+	if s.writeDeadline.IsZero() {
+		s.writeDeadline = time.Now().Add(pollWaitTimeout)
+	}
+	if !s.replicator.lastAnswer.waitUntilRecent(ctx, s.writeDeadline) {
+		return explainRecheck(ctx, errRevocationsUnknown)
+	}
+	s.writeDeadline = time.Time{}
+	return access.GetTokenEnd(ctx)
+}
+
+func (s *session) GetRevocationSequence(ledger uint32) uint64 {
+	return s.replicator.positions[ledger-1].sequence.Load()
+}
+
+// recheckRead is access.Caller.RecheckRead.
+func (s *session) recheckRead(ctx context.Context, number uint32, timeout time.Duration) *pb.Error {
+	if s.replicator.lastAnswer.isRecent() {
+		return access.GetTokenEnd(ctx)
+	}
+	ledger, err := s.replicator.groups.GetLedger(number)
+	if err == nil {
+		err = s.replicator.readLedgerShared(ctx, ledger, timeout)
+	}
+	return explainRecheck(ctx, err)
+}
+
+// RecheckRecord lets one read of the revocations cover many records.
+func (s *session) RecheckRecord(ctx context.Context, ledger uint32, cursor uint64) *pb.Error {
+	if s.replicator.lastAnswer.isRecent() || cursor <= s.checkedCursor && time.Now().Before(s.checkExpiry) {
+		return access.GetTokenEnd(ctx)
+	}
+	err := s.recheckRead(ctx, ledger, groupclient.MaxLongReadDuration)
+	if err == nil {
+		s.checkedCursor, s.checkExpiry = s.replicator.positions[ledger-1].cursor.Load(), time.Now().Add(revocationDelay)
+	}
+	return err
+}
+
+func (s *session) RecheckResponse(ctx context.Context) *pb.Error {
+	if s.replicator.lastAnswer.isRecent() {
+		return access.GetTokenEnd(ctx)
+	}
+	_, err := callLedgers(s.replicator.groups.Ledgers, func(ledger *groupclient.Ledger) *pb.Error {
+		return s.replicator.readLedgerShared(ctx, ledger, groupclient.QueryTimeout)
+	}, ledgerSet.hasAnyLedger, 0)
+	return explainRecheck(ctx, err)
+}
+
+// explainRecheck returns the error of a call whose read of the revocations has ended with readError.
+func explainRecheck(ctx context.Context, readError *pb.Error) *pb.Error {
+	if tokenEnd := access.GetTokenEnd(ctx); tokenEnd != nil || readError == nil {
+		return tokenEnd
+	}
+	return errRevocationsUnknown
+}
