@@ -210,3 +210,15 @@ func (c *Cluster) RunUntilLegs(submissionID string, count int, state pb.LegState
 	c.RunUntil(strconv.Itoa(count)+" legs of "+submissionID+" in "+state.String(), timeout,
 		func() bool { return c.CountLegs(submissionID, state) >= count })
 }
+
+// SubmitAsFinder commits submissions as one batch of a finder.
+func (c *Cluster) SubmitAsFinder(submissions ...*pb.CycleSubmission) *pb.CoordinatorResponse {
+	return c.Shard.Execute(machine.RoleFinder, &pb.CoordinatorRequest{SubmissionBatch: wire.EncodeSubmissions(submissions...)})
+}
+
+// NewExpiredCycle returns a submission that the shard refuses at admission.
+func NewExpiredCycle(submissionID, payer string) *pb.CycleSubmission {
+	return &pb.CycleSubmission{SubmissionId: submissionID, Amount: 1, DeadlineMs: 1, Legs: []*pb.Leg{
+		{Ledger: 2, Payer: payer, Payee: "hub"}, {Ledger: 1, Payer: "hub", Payee: payer},
+	}}
+}

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/server/config"
-	"github.com/cervane/cervane/internal/settlement/coordinator"
+	"github.com/cervane/cervane/internal/settlement/driver"
 )
 
 // drawAddedShards adds up to two shards, which run from the start. Each earlier shard learns of an added
@@ -23,7 +23,7 @@ func (w *world) drawAddedShards() {
 }
 
 // getCoordinatorConfig leaves out the added shards of which shard has yet to learn.
-func (w *world) getCoordinatorConfig(shard int) coordinator.Config {
+func (w *world) getCoordinatorConfig(shard int) driver.Config {
 	result := w.coordinatorConfig
 	for _, addedAt := range w.shardAdditionTimes[shard] {
 		if w.now < addedAt {

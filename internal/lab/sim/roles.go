@@ -7,6 +7,7 @@ import (
 	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
+	"github.com/cervane/cervane/internal/settlement/driver"
 	"github.com/cervane/cervane/internal/settlement/outcome"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -23,7 +24,8 @@ type coordinatorRole struct {
 	*member
 	state *coordinator.Machine
 	// driver is nil unless the member leads.
-	driver *coordinator.Driver
+	driver  *driver.Driver
+	standby driver.Standby
 	// shardCount is that of the driver's configuration.
 	shardCount int
 	isWoken    bool
@@ -38,7 +40,7 @@ func (r *coordinatorRole) startDriver() {
 	initial.LossAcceptedBeforeMS = max(initial.LossAcceptedBeforeMS, r.world.shardLossMS)
 	driverConfig := r.world.getCoordinatorConfig(initial.Shard)
 	r.shardCount = driverConfig.ShardCount
-	r.driver = coordinator.NewDriver(driverConfig, initial, r.world.now.Milliseconds())
+	r.driver, r.standby = driver.New(driverConfig, initial, r.standby, r.world.now.Milliseconds()), driver.Standby{}
 }
 
 func (r *coordinatorRole) handleNotices(record []byte) {
@@ -47,29 +49,29 @@ func (r *coordinatorRole) handleNotices(record []byte) {
 }
 
 func (r *coordinatorRole) runDriver(changes coordinator.Changes) {
-	w, driver := r.world, r.driver
+	w, leader := r.world, r.driver
 	if driverConfig := w.getCoordinatorConfig(changes.Shard); driverConfig.ShardCount != r.shardCount {
 		r.shardCount = driverConfig.ShardCount
-		driver.SetConfig(driverConfig)
+		leader.SetConfig(driverConfig)
 	}
-	driver.HandleChanges(changes, w.now.Milliseconds())
-	output := driver.Advance(w.now.Milliseconds())
+	leader.HandleChanges(changes, w.now.Milliseconds())
+	output := leader.Advance(w.now.Milliseconds())
 	for _, proposal := range output.Proposals {
 		r.submitToSelf(proposal, func([]byte) {})
 	}
 	client := caller{r.process, machine.RoleCoordinator}
 	for _, call := range output.Calls {
 		receive := func(response []byte) {
-			if r.driver == driver {
-				w.requireNoError(driver.HandleResponse(call, response, w.now.Milliseconds()))
+			if r.driver == leader {
+				w.requireNoError(leader.HandleResponse(call, response, w.now.Milliseconds()))
 				r.wakeDriver()
 			}
 		}
-		if target := w.ledgers[call.Ledger-1]; call.Kind == coordinator.CallQuery {
+		if target := w.ledgers[call.Ledger-1]; call.Kind == driver.CallQuery {
 			target.queryLinearizable(client, call.Payload, receive)
 		} else {
 			w.rules.checkCoordinatorCall(call.Ledger, w.decodeCommands(call.Payload))
-			target.submitCommand(client, call.Payload, call.Kind == coordinator.CallHighPriority, receive)
+			target.submitCommand(client, call.Payload, call.Kind == driver.CallHighPriority, receive)
 		}
 	}
 }
@@ -78,7 +80,7 @@ func (r *coordinatorRole) getStateMachine() machine.StateMachine { return r.stat
 
 func (r *coordinatorRole) onApplied() {
 	if r.driver == nil {
-		r.state.PrepareTakeover()
+		r.standby.Reserve(r.state.PrepareTakeover())
 	}
 	r.wakeDriver()
 }
@@ -90,8 +92,8 @@ func (r *coordinatorRole) onLeadership(isLeader bool) {
 		return
 	}
 	r.startDriver()
-	driver, incarnation := r.driver, r.incarnation
-	isCurrent := func() bool { return r.driver == driver && r.incarnation == incarnation }
+	leader, incarnation := r.driver, r.incarnation
+	isCurrent := func() bool { return r.driver == leader && r.incarnation == incarnation }
 	for _, source := range r.world.ledgers {
 		source.subscriptions = append(source.subscriptions, &subscription{
 			subscriber: r.process, stream: machine.StreamNotices, cursor: source.reference.index, isActive: isCurrent,
@@ -102,7 +104,7 @@ func (r *coordinatorRole) onLeadership(isLeader bool) {
 			},
 		})
 	}
-	r.runEvery(coordinator.TickIntervalMS*time.Millisecond, func() bool {
+	r.runEvery(driver.TickIntervalMS*time.Millisecond, func() bool {
 		r.wakeDriver()
 		return isCurrent()
 	})

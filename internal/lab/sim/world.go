@@ -12,6 +12,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
+	"github.com/cervane/cervane/internal/settlement/driver"
 	"github.com/cervane/cervane/internal/settlement/ledger"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -33,7 +34,7 @@ type world struct {
 	logger  *slog.Logger
 
 	settings          config.Settings
-	coordinatorConfig coordinator.Config
+	coordinatorConfig driver.Config
 	// shardAdditionTimes holds, by shard, when it learns of each later shard that was added.
 	shardAdditionTimes map[int][]time.Duration
 	maxHopCount        int

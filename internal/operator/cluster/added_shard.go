@@ -8,7 +8,7 @@ import (
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/groupclient"
-	"github.com/cervane/cervane/internal/settlement/coordinator"
+	"github.com/cervane/cervane/internal/settlement/driver"
 )
 
 // getMinAvailableDuration exceeds the time that a shard takes to report a ledger that does not answer it.
@@ -17,7 +17,7 @@ func getMinAvailableDuration(settings config.Settings) time.Duration {
 	for _, ledger := range settings.GetLedgers() {
 		maxCommitDelay = max(maxCommitDelay, ledger.CommitDelay)
 	}
-	return coordinator.UnavailableAfter + maxCommitDelay + time.Second
+	return driver.UnavailableAfter + maxCommitDelay + time.Second
 }
 
 // waitForAddedShard returns once the shard that follows storedCount, if any, has reported every ledger as available for

@@ -13,8 +13,8 @@ import (
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/settlement/lookalike"
 	"github.com/cervane/cervane/internal/settlement/registry"
-	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -174,9 +174,9 @@ func predictRemovalErrors(ledgers []*ledgerReapplication) map[string]*pb.Error {
 // predictAdditionErrors returns an error for each of names that looks like one of members, or like an earlier addition.
 func predictAdditionErrors(names, members []string) map[string]*pb.Error {
 	rejections, membersByKey := map[string]*pb.Error{}, map[string]string{}
-	var wildcardIndex swap.WildcardIndex
+	var wildcardIndex lookalike.WildcardIndex
 	for index, name := range slices.Concat(members, names) {
-		ownKeys := swap.GetLookalikeKeys(name)
+		ownKeys := lookalike.GetKeys(name)
 		keys := wildcardIndex.ExpandKeys(ownKeys)
 		keyIndex := slices.IndexFunc(keys, func(key string) bool { return membersByKey[key] != "" })
 		if index >= len(members) && keyIndex >= 0 {
@@ -185,7 +185,7 @@ func predictAdditionErrors(names, members []string) map[string]*pb.Error {
 			continue
 		}
 		if index >= len(members) && wildcardIndex.ExceedsLimit(ownKeys) {
-			rejections[name] = swap.NewWildcardLimitError("participant", name)
+			rejections[name] = lookalike.NewWildcardLimitError("participant", name)
 			continue
 		}
 		for _, key := range ownKeys {

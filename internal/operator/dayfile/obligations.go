@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cervane/cervane/internal/settlement/lookalike"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 )
@@ -46,7 +47,7 @@ func parseObligation(r *row) Obligation {
 	obligation := Obligation{Row: r.number, Debtor: r.source.options.Debtor}
 	if r.hasColumn("id") {
 		// A cell shares its memory with its whole line.
-		obligation.ID = strings.Clone(r.getName("id", swap.ValidateNewID))
+		obligation.ID = strings.Clone(r.getName("id", lookalike.ValidateNewID))
 		if strings.ContainsFunc(obligation.ID, isNumberPunctuation) && formattedNumber.MatchString(obligation.ID) {
 			r.failCheck(CheckIDFormat, "id", errFormattedID)
 		}

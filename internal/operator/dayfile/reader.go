@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/base/money"
-	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/lookalike"
 )
 
 // ReadOptions says how input files differ from the specified ones. The zero value reads those.
@@ -66,7 +66,7 @@ type Reader struct {
 	options ReadOptions
 	// names keeps one copy of each accepted name, and firstNames the first name with each look-alike key.
 	names, firstNames map[string]string
-	wildcardIndex     swap.WildcardIndex
+	wildcardIndex     lookalike.WildcardIndex
 	invalidRowCount   int
 }
 
@@ -88,14 +88,14 @@ func (r *Reader) ListNames() []string { return slices.Sorted(maps.Keys(r.names))
 // addName returns the shared copy of a new name. It refuses a look-alike of an earlier one, which would split a firm.
 func (r *Reader) addName(name string) (string, error) {
 	name = strings.Clone(name)
-	keys, isMember := swap.GetLookalikeKeys(name), r.options.IsMember
+	keys, isMember := lookalike.GetKeys(name), r.options.IsMember
 	for _, key := range r.wildcardIndex.ExpandKeys(keys) {
 		if first, found := r.firstNames[key]; found && (isMember == nil || !isMember(first) || !isMember(name)) {
 			return name, fmt.Errorf("%+q is a look-alike of %+q in an earlier row; use one spelling", name, first)
 		}
 	}
 	if r.wildcardIndex.ExceedsLimit(keys) && (isMember == nil || !isMember(name)) {
-		return name, errors.New(swap.NewWildcardLimitError("name", name).Message)
+		return name, errors.New(lookalike.NewWildcardLimitError("name", name).Message)
 	}
 	for _, key := range keys {
 		r.firstNames[key] = cmp.Or(r.firstNames[key], name)

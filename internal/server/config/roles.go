@@ -5,7 +5,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/threads"
 	"github.com/cervane/cervane/internal/netting/finder"
-	"github.com/cervane/cervane/internal/settlement/coordinator"
+	"github.com/cervane/cervane/internal/settlement/driver"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -24,8 +24,8 @@ var reservationStrategies = map[string]pb.ReservationStrategy{
 }
 
 // BuildCoordinatorConfig returns the parameters of a shard's driver.
-func (s Settings) BuildCoordinatorConfig() coordinator.Config {
-	result := coordinator.Config{
+func (s Settings) BuildCoordinatorConfig() driver.Config {
+	result := driver.Config{
 		FirstTimeout:       s.FirstTimeout,
 		ShardCount:         s.ShardCount,
 		AddedShardCount:    s.AddedShardCount,
@@ -43,7 +43,7 @@ func (s Settings) BuildCoordinatorConfig() coordinator.Config {
 	}
 	for _, ledger := range s.GetLedgers() {
 		result.Ledgers = append(result.Ledgers,
-			coordinator.LedgerConfig{Currency: ledger.Currency, CommitDelay: ledger.CommitDelay})
+			driver.LedgerConfig{Currency: ledger.Currency, CommitDelay: ledger.CommitDelay})
 	}
 	return result
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
+	"github.com/cervane/cervane/internal/settlement/driver"
 	"github.com/cervane/cervane/internal/settlement/registry"
 )
 
@@ -27,6 +28,8 @@ type coordinatorRole struct {
 	startTime   time.Time
 	// term is nil unless the replica leads. The state lock guards it.
 	term *driverTerm
+	// standby is for the next term. The state lock guards it.
+	standby driver.Standby
 	// wake has capacity 1, and says that the driver has new input.
 	wake chan struct{}
 }
@@ -61,7 +64,7 @@ func (r *coordinatorRole) wakeDriver() {
 // observeEntry runs under the state lock.
 func (r *coordinatorRole) observeEntry(*machine.Entry) {
 	if r.term == nil {
-		r.state.PrepareTakeover()
+		r.standby.Reserve(r.state.PrepareTakeover())
 	} else {
 		r.wakeDriver()
 	}
@@ -78,6 +81,7 @@ func (r *coordinatorRole) setLeadership(isLeader bool) {
 	term := &driverTerm{role: r, settings: r.environment.GetSettings()}
 	term.ctx, term.cancel = context.WithCancel(r.environment.ctx)
 	term.inherited = r.state.BeginChanges(term.inspectCycle)
+	term.standby, r.standby = r.standby, driver.Standby{}
 	r.term = term
 	r.wakeDriver()
 }
@@ -85,7 +89,7 @@ func (r *coordinatorRole) setLeadership(isLeader bool) {
 func (r *coordinatorRole) runDriver(ctx context.Context) error {
 	// A follower receives no ticks. setLeadership wakes it.
 	var ticks <-chan time.Time
-	leaderTicks := time.Tick(coordinator.TickIntervalMS * time.Millisecond)
+	leaderTicks := time.Tick(driver.TickIntervalMS * time.Millisecond)
 	for {
 		select {
 		case <-ctx.Done():

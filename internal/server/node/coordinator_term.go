@@ -10,6 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
+	"github.com/cervane/cervane/internal/settlement/driver"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -28,8 +29,9 @@ type driverTerm struct {
 	// mutex guards driver and settings. It is never held together with the state lock.
 	mutex sync.Mutex
 	// driver is nil until startDriver has built it from inherited.
-	driver    *coordinator.Driver
+	driver    *driver.Driver
 	inherited coordinator.Changes
+	standby   driver.Standby
 	// settings is the revision with which driver is configured.
 	settings *config.Settings
 }
@@ -43,7 +45,8 @@ func (t *driverTerm) startDriver() {
 		go t.followNotices(ledger + 1)
 		go t.probeQuorum(ledger + 1)
 	}
-	t.driver, t.inherited = coordinator.NewDriver(driverConfig, t.inherited, t.role.getNowMS()), coordinator.Changes{}
+	t.driver = driver.New(driverConfig, t.inherited, t.standby, t.role.getNowMS())
+	t.inherited, t.standby = coordinator.Changes{}, driver.Standby{}
 	output := t.driver.Advance(t.role.getNowMS())
 	t.mutex.Unlock()
 	t.sendOutput(output)
@@ -69,7 +72,7 @@ func (t *driverTerm) getBatchWindow() time.Duration {
 	return min(max(window, minDriverBatchWindow), maxDriverBatchWindow)
 }
 
-func (t *driverTerm) sendOutput(output coordinator.Output) {
+func (t *driverTerm) sendOutput(output driver.Output) {
 	for _, proposal := range output.Proposals {
 		// The driver repeats a proposal until it sees the effect.
 		t.role.member.Submit(proposal, replica.PriorityHigh, func([]byte, error) {})
@@ -79,7 +82,7 @@ func (t *driverTerm) sendOutput(output coordinator.Output) {
 	}
 }
 
-func (t *driverTerm) sendCall(call *coordinator.Call) {
+func (t *driverTerm) sendCall(call *driver.Call) {
 	client := t.role.environment.GetLedgerClient(call.Ledger)
 	receive := func(response []byte, err error) {
 		if err != nil {
@@ -89,13 +92,13 @@ func (t *driverTerm) sendCall(call *coordinator.Call) {
 		t.deliverInput(func(nowMS int64) error { return t.driver.HandleResponse(call, response, nowMS) })
 	}
 	switch call.Kind {
-	case coordinator.CallHighPriority:
+	case driver.CallHighPriority:
 		client.Submit(call.Payload, replica.PriorityHigh, receive)
-	case coordinator.CallNewWork:
+	case driver.CallNewWork:
 		client.Submit(call.Payload, replica.PriorityNormal, receive)
 	default:
 		go func() {
-			ctx, cancel := context.WithTimeout(t.ctx, coordinator.CallTimeoutMS*time.Millisecond)
+			ctx, cancel := context.WithTimeout(t.ctx, driver.CallTimeoutMS*time.Millisecond)
 			defer cancel()
 			receive(client.Query(ctx, call.Payload, replica.Linearizable))
 		}()

@@ -16,7 +16,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
-	"github.com/cervane/cervane/internal/settlement/coordinator"
+	"github.com/cervane/cervane/internal/settlement/driver"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -127,7 +127,7 @@ func (t *settingsTracker) listFileValues() []string {
 func (e *Environment) GetSettings() *config.Settings { return e.settings.current.Load() }
 
 // buildCoordinatorConfig keeps the refund guard on unless this node accepts faults, whatever has been stored.
-func (e *Environment) buildCoordinatorConfig(settings *config.Settings) coordinator.Config {
+func (e *Environment) buildCoordinatorConfig(settings *config.Settings) driver.Config {
 	result := settings.BuildCoordinatorConfig()
 	result.RefundGuard = result.RefundGuard || !e.options.EnableFaults
 	return result

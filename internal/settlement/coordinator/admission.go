@@ -26,12 +26,11 @@ const (
 	maxSlowdown = 100
 	// maxLagBase caps the limit that lag divides. A watcher relays no faster because max_in_flight_cycles is high.
 	maxLagBase = 100_000
+	// OffsetToleranceMS is the error up to which a logged clock offset is left as it is.
+	OffsetToleranceMS = 300
 	// clockMeasurementErrorMS covers stale readings of two clocks, as during an election.
 	clockMeasurementErrorMS = 3_000
 )
-
-// byLedger is indexed by a ledger's number.
-type byLedger[T any] [wire.MaxLedgers + 1]T
 
 // conditions is the logged policy and admission in the form that each submission reads.
 // An unmeasured ledger reads as healthy.
@@ -39,9 +38,9 @@ type conditions struct {
 	unavailable wire.LedgerSet
 	// isLagging is true if any watcher lags by more than toleratedLagMS.
 	isLagging                      bool
-	commitDelaysMS, clockOffsetsMS byLedger[int64]
+	commitDelaysMS, clockOffsetsMS wire.ByLedger[int64]
 	// watcherLagsMS is indexed by the watcher's ledger, then by the source.
-	watcherLagsMS byLedger[byLedger[int64]]
+	watcherLagsMS wire.ByLedger[wire.ByLedger[int64]]
 }
 
 // load counts the records by the status that a query reports for them.
@@ -54,7 +53,7 @@ type load struct {
 	// deferredMarkerBytes is the size of the records with deferred markers, which are part of no count.
 	deferredMarkerBytes int
 	// pendingCounts is maintained only while conditions.isLagging.
-	pendingCounts byLedger[int]
+	pendingCounts wire.ByLedger[int]
 }
 
 // timing is what the admission conditions imply for one set of ledgers.
@@ -67,8 +66,8 @@ type timing struct {
 	clockSpreadMS int64
 }
 
-// getCondition returns nil, which reads as healthy, for an unmeasured ledger.
-func getCondition(admission *pb.AdmissionConditions, ledger uint32) *pb.LedgerCondition {
+// GetCondition returns nil, which reads as healthy, for an unmeasured ledger.
+func GetCondition(admission *pb.AdmissionConditions, ledger uint32) *pb.LedgerCondition {
 	if conditions := admission.GetLedgers(); int(ledger) <= len(conditions) {
 		return conditions[ledger-1]
 	}
@@ -86,7 +85,7 @@ func (m *Machine) setConditions(policy *pb.CoordinatorPolicy, admission *pb.Admi
 	m.conditions = conditions{}
 	copy(m.conditions.commitDelaysMS[1:], m.policy.GetCommitDelaysMs())
 	for ledger := uint32(1); ledger <= wire.MaxLedgers; ledger++ {
-		condition := getCondition(m.admission, ledger)
+		condition := GetCondition(m.admission, ledger)
 		m.conditions.clockOffsetsMS[ledger] = condition.GetClockOffsetMs()
 		copy(m.conditions.watcherLagsMS[ledger][1:], condition.GetWatcherLagMs())
 		if slices.Max(m.conditions.watcherLagsMS[ledger][:]) > toleratedLagMS {
@@ -128,7 +127,7 @@ func (m *Machine) measureTiming(ledgers []uint8) timing {
 		lagMS = max(lagMS, m.getWatcherLagMS(ledger, ledgers))
 		commitDelayMS = max(commitDelayMS, m.conditions.commitDelaysMS[ledger])
 	}
-	clockDistanceMS := max(2*m.policy.MaxClockSkewMs, maxOffsetMS-minOffsetMS+2*offsetToleranceMS)
+	clockDistanceMS := max(2*m.policy.MaxClockSkewMs, maxOffsetMS-minOffsetMS+2*OffsetToleranceMS)
 	return timing{
 		latestClockMS:     m.timeMS + maxOffsetMS,
 		requiredStaggerMS: 2*lagMS + commitDelayMS + clockDistanceMS,
@@ -143,9 +142,9 @@ func (m *Machine) clampStaggerMS(requiredMS int64) int64 {
 
 // checkAdmission returns the reason to refuse a new cycle, or reasonNone.
 func (m *Machine) checkAdmission(record *Record, timing timing) pb.RefusalReason {
-	terms, ledgers := &record.terms, record.terms.GetLedgers()
+	terms, ledgers := &record.Terms, record.Terms.GetLedgers()
 	isExpired := terms.LeaseUntilMS <= terms.FirstTimeoutMS-m.policy.FirstTimeoutMs
-	if isExpired && isFinderID(terms.SubmissionID) && m.entry.Version >= machine.VersionFoundDeadlines &&
+	if isExpired && swap.IsFinderID(terms.SubmissionID) && m.entry.Version >= machine.VersionFoundDeadlines &&
 		timing.clockSpreadMS <= m.getMaxClockSpreadMS() {
 		// Its finder may have written markers with this reason.
 		return swap.ReasonAbandoned
@@ -234,20 +233,20 @@ func (m *Machine) exceedsLagLimit(terms *wire.Terms) bool {
 // getAwaitedLedgers returns the unreachable ledgers that make a cycle IN_DOUBT.
 func (r *Record) getAwaitedLedgers(unavailable wire.LedgerSet) wire.LedgerSet {
 	if unavailable == 0 {
-		return r.awaitedLedgers
+		return r.AwaitedLedgers
 	}
-	return r.awaitedLedgers | r.getLedgerSet()&unavailable
+	return r.AwaitedLedgers | r.GetLedgerSet()&unavailable
 }
 
 // countRecord adds record to the load if delta is 1, and removes it if delta is -1.
 func (m *Machine) countRecord(record *Record, delta int) {
 	switch {
-	case record.phase == phaseRetired:
-	case record.hasDeferredMarkers():
+	case record.Phase == PhaseRetired:
+	case record.HasDeferredMarkers():
 		m.load.deferredMarkerBytes += delta * (recordOverheadBytes + len(record.submission))
-	case record.isUnadmitted:
+	case record.IsUnadmitted:
 		m.load.unadmittedCount += delta
-	case record.phase == phaseCancelling:
+	case record.Phase == PhaseCancelling:
 		m.load.cancellingCount += delta
 		if record.getUnconfirmedLedgers(m.conditions.unavailable) != 0 {
 			m.load.unconfirmedCount += delta
@@ -259,7 +258,7 @@ func (m *Machine) countRecord(record *Record, delta int) {
 		if !m.conditions.isLagging {
 			return
 		}
-		for ledgers := uint64(record.getLedgerSet()); ledgers != 0; ledgers &= ledgers - 1 {
+		for ledgers := uint64(record.GetLedgerSet()); ledgers != 0; ledgers &= ledgers - 1 {
 			m.load.pendingCounts[bits.TrailingZeros64(ledgers)+1] += delta
 		}
 	}

@@ -40,7 +40,7 @@ func (m *Machine) prepareDayQuery(date uint32, result *pb.CoordinatorQueryResult
 	return func(_ machine.HistoryReader, result *pb.CoordinatorQueryResult) error {
 		defer records.Release()
 		for record := range records.iterateRecords() {
-			if record.phase == phaseUndecided && record.terms.BusinessDate <= date {
+			if record.Phase == PhaseUndecided && record.Terms.BusinessDate <= date {
 				result.Day.HasUndecidedCycles = true
 				break
 			}

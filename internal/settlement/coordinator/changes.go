@@ -4,11 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/cervane/cervane/internal/base/compact"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// Changes is the committed state that a Driver follows.
+// Changes is the committed state that a driver.Driver follows.
 type Changes struct {
 	Shard int
 	// TimeMS is the shard's clock at the last applied entry.
@@ -21,8 +20,6 @@ type Changes struct {
 	Admission *pb.AdmissionConditions
 	// Records holds each new version of a record, in commit order. It is valid until the next TakeChanges.
 	Records []Record
-	// slots is zeroed memory for the Driver. Only BeginChanges sets it.
-	slots compact.Table[cycle]
 }
 
 // BeginChanges starts collecting changes for a new Driver, and returns the
@@ -36,13 +33,12 @@ func (m *Machine) BeginChanges(inspect func(cycle *pb.Cycle)) Changes {
 	view := m.records.captureView()
 	defer view.Release()
 	m.isFollowed, m.inspect = true, inspect
-	m.changes, m.takenChanges = slices.Grow(m.standby.changes[0], m.records.slab.GetCount()), m.standby.changes[1]
+	m.changes, m.takenChanges = slices.Grow(m.standby[0], m.records.slab.GetCount()), m.standby[1]
 	for record := range view.iterateBySequence() {
 		m.publishChange(record)
 	}
-	initial := m.TakeChanges()
-	initial.slots, m.standby = m.standby.slots, standbyMemory{}
-	return initial
+	m.standby = [2][]Record{}
+	return m.TakeChanges()
 }
 
 // TakeChanges returns what was committed since the previous call.
@@ -66,4 +62,4 @@ func (m *Machine) publishChange(record *Record) {
 	}
 }
 
-func compareSequences(left, right *Record) int { return cmp.Compare(left.sequence, right.sequence) }
+func compareSequences(left, right *Record) int { return cmp.Compare(left.Sequence, right.Sequence) }

@@ -10,9 +10,9 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// attemptsPerCycle is the factor that packs a sequence and an attempt into one
+// AttemptsPerCycle is the factor that packs a sequence and an attempt into one
 // value of DriverUpdate.Reveals.
-const attemptsPerCycle = 256
+const AttemptsPerCycle = 256
 
 // applyUpdate applies the decisions that fit the present phase of their cycles
 // and ignores the others, which are repeated or come from a deposed leader.
@@ -28,13 +28,13 @@ func (m *Machine) applyUpdate(update *pb.DriverUpdate) {
 		if index%prefetchCount == 0 {
 			m.records.prefetchDecided(update.Settled[index:min(index+prefetchCount, len(update.Settled))], 1, true)
 		}
-		if record := m.records.findBySequence(sequence); record != nil && record.phase == phaseRevealed {
+		if record := m.records.findBySequence(sequence); record != nil && record.Phase == PhaseRevealed {
 			m.finishCycle(record, pb.CycleStatus_CYCLE_STATUS_SETTLED, reasonNone, nil)
 		}
 	}
 	for _, outcome := range update.Outcomes {
 		switch record := m.records.findBySequence(outcome.Sequence); {
-		case record == nil || !permitsOutcome(record.phase, outcome.Status):
+		case record == nil || !permitsOutcome(record.Phase, outcome.Status):
 		case outcome.RivalDigest != 0 && m.mayBeWithdrawn(record):
 			m.withdrawCycle(record, outcome.RivalDigest)
 		default:
@@ -42,14 +42,14 @@ func (m *Machine) applyUpdate(update *pb.DriverUpdate) {
 		}
 	}
 	for _, sequence := range update.Retired {
-		if record := m.records.findBySequence(sequence); record != nil && record.phase == phaseCancelling {
-			m.endPhase(record, phaseRetired)
+		if record := m.records.findBySequence(sequence); record != nil && record.Phase == PhaseCancelling {
+			m.endPhase(record, PhaseRetired)
 		}
 	}
 	for _, overdue := range update.Overdue {
-		if record := m.records.findBySequence(overdue.Sequence); record != nil && !record.hasOutcome() {
+		if record := m.records.findBySequence(overdue.Sequence); record != nil && !record.HasOutcome() {
 			m.countRecord(record, -1)
-			record.awaitedLedgers = wire.NewLedgerSet(overdue.AwaitedLedgers...)
+			record.AwaitedLedgers = wire.NewLedgerSet(overdue.AwaitedLedgers...)
 			m.countRecord(record, 1)
 			m.publishChange(record)
 		}
@@ -60,12 +60,12 @@ func (m *Machine) applyUpdate(update *pb.DriverUpdate) {
 func (m *Machine) applyReveals(reveals []uint64, allocations []byte) {
 	for index, packed := range reveals {
 		if index%prefetchCount == 0 {
-			m.records.prefetchDecided(reveals[index:min(index+prefetchCount, len(reveals))], attemptsPerCycle, false)
+			m.records.prefetchDecided(reveals[index:min(index+prefetchCount, len(reveals))], AttemptsPerCycle, false)
 		}
 		var revealed []byte
 		revealed, allocations = cutRevealAllocations(allocations)
-		if record := m.findUndecided(packed/attemptsPerCycle, uint32(packed%attemptsPerCycle)); record != nil {
-			record.phase, record.revealedAllocations = phaseRevealed, revealed
+		if record := m.findUndecided(packed/AttemptsPerCycle, uint32(packed%AttemptsPerCycle)); record != nil {
+			record.Phase, record.revealedAllocations = PhaseRevealed, revealed
 			m.publishChange(record)
 		}
 	}
@@ -94,7 +94,7 @@ func cutRevealAllocations(encoded []byte) (legs, rest []byte) {
 // decision, or nil. It is the only path to a decision, so they exclude each other (S2).
 func (m *Machine) findUndecided(sequence uint64, attempt uint32) *Record {
 	record := m.records.findBySequence(sequence)
-	if record == nil || record.phase != phaseUndecided || uint32(record.terms.Attempt) != attempt {
+	if record == nil || record.Phase != PhaseUndecided || uint32(record.Terms.Attempt) != attempt {
 		return nil
 	}
 	return record
@@ -104,18 +104,18 @@ func (m *Machine) findUndecided(sequence uint64, attempt uint32) *Record {
 // authority (S6), even over a shard that was restored to a time before its REVEAL.
 func permitsOutcome(phase pb.CyclePhase, status pb.CycleStatus) bool {
 	return status.IsFinal() &&
-		(phase == phaseAborted || phase == phaseRevealed && status != pb.CycleStatus_CYCLE_STATUS_REFUSED)
+		(phase == PhaseAborted || phase == PhaseRevealed && status != pb.CycleStatus_CYCLE_STATUS_REFUSED)
 }
 
 func (m *Machine) applyAbort(record *Record, abort *pb.AbortDecision) {
-	if abort.Supersede && abort.Attempt+1 < attemptsPerCycle {
+	if abort.Supersede && abort.Attempt+1 < AttemptsPerCycle {
 		m.supersededAttemptCount++
-		record.supersededHashlocks = slices.Concat(record.supersededHashlocks, record.terms.Hashlock[:])
-		record.terms.Attempt++
-		record.contendedLeg = wire.ConvertLegIndex(abort.BlockingLegIndex)
+		record.SupersededHashlocks = slices.Concat(record.SupersededHashlocks, record.Terms.Hashlock[:])
+		record.Terms.Attempt++
+		record.ContendedLeg = wire.ConvertLegIndex(abort.BlockingLegIndex)
 		m.drawSecret(record)
 	} else {
-		record.phase, record.reason = phaseAborted, abort.Reason
+		record.Phase, record.Reason = PhaseAborted, abort.Reason
 		record.blockingLeg = wire.ConvertLegIndex(abort.BlockingLegIndex)
 	}
 	m.publishChange(record)
@@ -126,26 +126,26 @@ func (m *Machine) applyAbort(record *Record, abort *pb.AbortDecision) {
 func (m *Machine) finishCycle(record *Record, status pb.CycleStatus, reason pb.RefusalReason, decision *pb.OutcomeDecision) {
 	m.reportOutcome(record, status, reason, decision)
 	m.records.releaseSubmissionID(record)
-	if status == pb.CycleStatus_CYCLE_STATUS_REFUSED && record.isUnadmitted && m.canDeferMarkers() {
-		record.reason = reason
-		m.endPhase(record, phaseCancelling)
+	if status == pb.CycleStatus_CYCLE_STATUS_REFUSED && record.IsUnadmitted && m.canDeferMarkers() {
+		record.Reason = reason
+		m.endPhase(record, PhaseCancelling)
 		return
 	}
-	if record.phase == phaseAborted && !record.isUnadmitted ||
+	if record.Phase == PhaseAborted && !record.IsUnadmitted ||
 		status == pb.CycleStatus_CYCLE_STATUS_REFUNDED && m.entry.Version >= machine.VersionUnconfirmedRefunds {
-		m.endPhase(record, phaseCancelling)
+		m.endPhase(record, PhaseCancelling)
 	} else {
-		m.endPhase(record, phaseRetired)
+		m.endPhase(record, PhaseRetired)
 	}
 }
 
 // endPhase moves record to CANCELLING, or to RETIRED, which removes it.
 func (m *Machine) endPhase(record *Record, next pb.CyclePhase) {
 	m.countRecord(record, -1)
-	record.phase = next
+	record.Phase = next
 	m.countRecord(record, 1)
 	m.publishChange(record)
-	if next == phaseRetired {
+	if next == PhaseRetired {
 		m.records.removeRecord(record)
 	}
 }

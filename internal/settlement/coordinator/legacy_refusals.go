@@ -19,8 +19,8 @@ const (
 	recordOverheadBytes = 1 << 10
 )
 
-// hasDeferredMarkers reports whether an unadmitted cycle has its outcome, and stays until the Driver retires it.
-func (r *Record) hasDeferredMarkers() bool { return r.isUnadmitted && r.phase == phaseCancelling }
+// HasDeferredMarkers reports whether an unadmitted cycle has its outcome, and stays until the Driver retires it.
+func (r *Record) HasDeferredMarkers() bool { return r.IsUnadmitted && r.Phase == PhaseCancelling }
 
 // canDeferMarkers reports whether another record may stay for its markers.
 func (m *Machine) canDeferMarkers() bool {
@@ -34,15 +34,15 @@ func (m *Machine) adoptRefusal(submission *wire.Submission, refusal *pb.DerivedR
 		return
 	}
 	record := m.records.findBySubmissionID(submission.ID)
-	if record == nil || !record.isUnadmitted || refusal.Unmarked && m.entry.Version >= machine.VersionDeferredMarkers {
+	if record == nil || !record.IsUnadmitted || refusal.Unmarked && m.entry.Version >= machine.VersionDeferredMarkers {
 		return
 	}
-	record = m.records.findBySequence(record.sequence) // Only this result may be modified.
+	record = m.records.findBySequence(record.Sequence) // Only this result may be modified.
 	if digest := submission.ComputeMarkerDigest(); m.mayBeWithdrawn(record) && digest != record.computeMarkerDigest() {
 		m.withdrawCycle(record, digest)
 		return
 	}
-	record.reason = swap.MergeRefusals(record.reason, refusal.Reason)
+	record.Reason = swap.MergeRefusals(record.Reason, refusal.Reason)
 	m.publishChange(record)
 }
 

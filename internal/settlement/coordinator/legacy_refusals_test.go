@@ -14,7 +14,7 @@ func TestDeferredMarkersAreBounded(t *testing.T) {
 	request := &pb.CoordinatorRequest{}
 	for _, id := range []string{"first", "second"} {
 		request.Refusals = append(request.Refusals, &pb.DerivedRefusal{
-			Submission: &pb.CycleSubmission{SubmissionId: id, Amount: 1, Legs: legs}, Reason: reasonContention,
+			Submission: &pb.CycleSubmission{SubmissionId: id, Amount: 1, Legs: legs}, Reason: pb.RefusalReason_REFUSAL_REASON_CONTENTION,
 		})
 	}
 	for version, expectedCount := range map[uint8]int{machine.VersionDeferredMarkers - 1: 0, machine.VersionDeferredMarkers: 1, machine.VersionShardOnlyRefusals: 0} {

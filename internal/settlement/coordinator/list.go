@@ -95,7 +95,7 @@ func (p *cyclePage) matchesParticipant(submission *wire.Submission) bool {
 // selectRecords returns the cycles in flight that match the query's filter and isSelected.
 func (p *cyclePage) selectRecords(records recordView, isSelected func(*Record) bool) (selected []*Record) {
 	for record := range records.iterateRecords() {
-		if !record.hasOutcome() && isSelected(record) && p.matchesStatus(p.view.getStatus(record)) &&
+		if !record.HasOutcome() && isSelected(record) && p.matchesStatus(p.view.getStatus(record)) &&
 			p.matchesRecordParticipant(record) {
 			selected = append(selected, new(*record))
 		}
@@ -107,7 +107,7 @@ func (p *cyclePage) matchesRecordParticipant(record *Record) bool {
 	if p.query.GetParticipant() == "" {
 		return true
 	}
-	record.decodeSubmission(&p.outcome.Submission)
+	record.DecodeSubmission(&p.outcome.Submission)
 	return p.matchesParticipant(&p.outcome.Submission)
 }
 
@@ -119,14 +119,14 @@ func (p *cyclePage) addRecords(records []*Record, describe func(*Record, *wire.R
 			return
 		}
 		p.addCycle(describe(record, &p.renderer))
-		p.position.LastSequence = record.sequence
+		p.position.LastSequence = record.Sequence
 	}
 }
 
 func (m *Machine) prepareInFlightQuery(query *pb.InFlightCyclesQuery) queryStep {
 	return m.prepareRecordPage(query, func(p *cyclePage, records recordView) error {
 		selected := p.selectRecords(records,
-			func(record *Record) bool { return record.sequence > p.position.LastSequence })
+			func(record *Record) bool { return record.Sequence > p.position.LastSequence })
 		p.addRecords(selected, p.view.describeCycle)
 		return nil
 	})

@@ -24,7 +24,7 @@ func (o cycleOrder) compareTo(other cycleOrder) int {
 }
 
 func getRecordOrder(record *Record) cycleOrder {
-	return cycleOrder{record.submittedAtMS, record.terms.SubmissionID}
+	return cycleOrder{record.SubmittedAtMS, record.Terms.SubmissionID}
 }
 
 // isUnlisted reports whether a cycle that had no outcome at the preceding step has yet to be listed.
@@ -69,7 +69,7 @@ func (p *cyclePage) addUnlistedRecords(records recordView) {
 			return
 		}
 		p.addCycle(p.view.describeCycle(record, &p.renderer))
-		step.LastSubmittedAtMs, step.LastSubmissionId = record.submittedAtMS, record.terms.SubmissionID
+		step.LastSubmittedAtMs, step.LastSubmissionId = record.SubmittedAtMS, record.Terms.SubmissionID
 	}
 	step.IsLast = true
 }

@@ -129,7 +129,7 @@ func (m *Machine) prepareSubmissionSearch(l *cycleLookup, submissionID string) f
 		record := *stored
 		return func() (*pb.Cycle, error) { return l.view.describeCycle(&record, &l.renderer), nil }
 	}
-	if !isFinderID(submissionID) {
+	if !swap.IsFinderID(submissionID) {
 		return func() (*pb.Cycle, error) { return l.findByUsedID(submissionID) }
 	}
 	search := m.index.prepareSearch(getSubmissionKey(submissionID))
@@ -145,7 +145,7 @@ func (m *Machine) prepareHashlockSearch(l *cycleLookup, hashlock []byte) func() 
 	return func() (*pb.Cycle, error) {
 		defer records.Release()
 		for record := range records.iterateRecords() {
-			if !record.hasOutcome() && hasAttempt(&record.terms.Hashlock, record.supersededHashlocks, hashlock) {
+			if !record.HasOutcome() && hasAttempt(&record.Terms.Hashlock, record.SupersededHashlocks, hashlock) {
 				return l.view.describeCycle(record, &l.renderer), nil
 			}
 		}

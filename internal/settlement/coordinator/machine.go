@@ -1,13 +1,7 @@
-// Package coordinator implements one coordinator shard. It performs no I/O.
+// Package coordinator implements the replicated state of one coordinator shard. It performs no I/O.
 //
-// Machine is the replicated state: it admits submissions, draws their secrets,
-// and holds each attempt's single REVEAL or ABORT decision and each outcome.
-// Driver runs on the leader only. It follows the Machine's committed changes,
-// sends the ledger commands that they permit, and proposes the next decisions.
-// A Driver holds nothing that its successor cannot learn again from the ledgers.
-//
-// Invariant (S2): a secret is sent only for a record in phase REVEALED, and a
-// cancellation only for an attempt that is aborted or superseded.
+// Machine admits submissions, binds each ID to its first content, draws the secrets, and holds each
+// attempt's single REVEAL or ABORT decision and each outcome. Package driver proposes those decisions.
 package coordinator
 
 import (
@@ -29,9 +23,10 @@ type Machine struct {
 	// changes collects new versions of records between BeginChanges and EndChanges.
 	// takenChanges is the previous result of TakeChanges, whose memory is reused.
 	changes, takenChanges []Record
-	standby               standbyMemory
-	isFollowed            bool
-	inspect               func(cycle *pb.Cycle)
+	// standby is zeroed memory for those two.
+	standby    [2][]Record
+	isFollowed bool
+	inspect    func(cycle *pb.Cycle)
 	applyContext
 }
 

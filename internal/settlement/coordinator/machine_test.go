@@ -19,6 +19,12 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+const (
+	settled = pb.CycleStatus_CYCLE_STATUS_SETTLED
+	refused = pb.CycleStatus_CYCLE_STATUS_REFUSED
+	pending = pb.CycleStatus_CYCLE_STATUS_PENDING
+)
+
 func TestInvalidSubmissionsChangeNothing(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	valid := cluster.PostCycle("cycle", 100, sim.NewTriangle()...)

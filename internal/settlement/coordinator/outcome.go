@@ -52,7 +52,7 @@ func (m *Machine) reportOutcome(record *Record, status pb.CycleStatus, reason pb
 
 // indexOutcome makes the outcome at offset in the record at cursor findable, once the index is flushed.
 func (m *Machine) indexOutcome(outcome *wire.Outcome, history machine.History, cursor uint64, offset uint32) {
-	if isFinderID(outcome.ID) {
+	if swap.IsFinderID(outcome.ID) {
 		m.index.addKey(getSubmissionKey(outcome.ID))
 	} else {
 		m.storeUsedID(history, outcome, cursor, offset)

@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"math/bits"
-
 	"github.com/cervane/cervane/internal/base/compact"
 )
 
@@ -10,9 +8,10 @@ import (
 // functions load the memory of prefetchCount cycles at once. See journal/decisions/coordinator-data-path.md.
 const prefetchCount = 32
 
-func prefetchSubmission(prefetcher *compact.Prefetcher, record *Record) {
+// PrefetchSubmission loads the start of the encoded submission.
+func (r *Record) PrefetchSubmission(prefetcher *compact.Prefetcher) {
 	const maxPrefetchedBytes = 512
-	compact.PrefetchRange(prefetcher, record.submission, 0, maxPrefetchedBytes)
+	compact.PrefetchRange(prefetcher, r.submission, 0, maxPrefetchedBytes)
 }
 
 // prefetchDecided loads the records of sequences, each of which is multiplied by
@@ -35,7 +34,7 @@ func (t *recordTable) prefetchDecided(sequences []uint64, factor uint64, isFinis
 		return
 	}
 	for _, record := range records {
-		prefetchSubmission(prefetcher, record)
+		record.PrefetchSubmission(prefetcher)
 		compact.PrefetchEnds(prefetcher, record.revealedAllocations)
 		t.bySubmissionID.Prefetch(prefetcher, uint64(record.idHash))
 	}
@@ -50,58 +49,4 @@ func (t *recordTable) prefetchNew(idHashes []uint32, lastSequence uint64) {
 	}
 	t.slab.PrefetchFree(&t.prefetcher, len(idHashes))
 	t.prefetcher.Flush()
-}
-
-// prefetchChanges loads the cycles that records replace, and what their next commands contain.
-func (d *Driver) prefetchChanges(records []Record) {
-	for index := range records {
-		record := &records[index]
-		compact.PrefetchWhole(&d.prefetcher, d.slots.Extend(record.slot))
-		if record.phase != phaseRetired {
-			prefetchSubmission(&d.prefetcher, record)
-		}
-		if record.phase != phaseRevealed {
-			d.byHashlock.Prefetch(&d.prefetcher, hashHashlock(&record.terms.Hashlock))
-		}
-	}
-	d.prefetcher.Flush()
-}
-
-// prefetchAnswered loads what the answers to tasks change. Only the last answer of a step needs the whole cycle.
-func (d *Driver) prefetchAnswered(tasks []task) {
-	prefetcher := &d.prefetcher
-	for _, answered := range tasks {
-		compact.Prefetch(prefetcher, answered.cycle)
-	}
-	prefetcher.Flush()
-	for _, answered := range tasks {
-		if c := answered.cycle; c.taskCount == 1 {
-			compact.PrefetchWhole(prefetcher, c)
-		} else if answered.kind == taskReserve && c.pairLegs != 0 {
-			compact.Prefetch(prefetcher, &c.allocations[answered.legs.getFirst()])
-		}
-	}
-	prefetcher.Flush()
-	for _, answered := range tasks {
-		if c := answered.cycle; answered.kind == taskReveal {
-			prefetcher.PrefetchString(c.record.terms.SubmissionID)
-		} else if answered.kind == taskReserve && c.taskCount == 1 {
-			for index := range bits.Len8(uint8(c.pairLegs)) {
-				compact.PrefetchEnds(prefetcher, c.allocations[index])
-			}
-		}
-	}
-	prefetcher.Flush()
-}
-
-// prefetchCommands loads what the commands of tasks contain.
-func (d *Driver) prefetchCommands(tasks []task) {
-	for _, next := range tasks {
-		compact.PrefetchWhole(&d.prefetcher, next.cycle)
-	}
-	d.prefetcher.Flush()
-	for _, next := range tasks {
-		d.prefetcher.PrefetchString(next.cycle.record.terms.SubmissionID)
-	}
-	d.prefetcher.Flush()
 }

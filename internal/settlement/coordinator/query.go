@@ -68,7 +68,7 @@ func (m *Machine) prepareUnfinishedQuery(query *pb.CoordinatorStatusQuery) query
 	return func(_ machine.HistoryReader, result *pb.CoordinatorQueryResult) error {
 		defer records.Release()
 		for record := range records.iterateRecords() {
-			if id := record.terms.SubmissionID; !record.hasOutcome() && record.submittedAtMS <= query.SubmittedUntilMs &&
+			if id := record.Terms.SubmissionID; !record.HasOutcome() && record.SubmittedAtMS <= query.SubmittedUntilMs &&
 				strings.HasPrefix(id, query.UnfinishedPrefix) {
 				result.UnfinishedIds = append(result.UnfinishedIds, id)
 			}

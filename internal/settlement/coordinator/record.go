@@ -12,64 +12,67 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+// The phases of a Record.
 const (
-	phaseUndecided  = pb.CyclePhase_CYCLE_PHASE_UNDECIDED
-	phaseRevealed   = pb.CyclePhase_CYCLE_PHASE_REVEALED
-	phaseAborted    = pb.CyclePhase_CYCLE_PHASE_ABORTED
-	phaseCancelling = pb.CyclePhase_CYCLE_PHASE_CANCELLING
-	phaseRetired    = pb.CyclePhase_CYCLE_PHASE_RETIRED
+	PhaseUndecided  = pb.CyclePhase_CYCLE_PHASE_UNDECIDED
+	PhaseRevealed   = pb.CyclePhase_CYCLE_PHASE_REVEALED
+	PhaseAborted    = pb.CyclePhase_CYCLE_PHASE_ABORTED
+	PhaseCancelling = pb.CyclePhase_CYCLE_PHASE_CANCELLING
+	PhaseRetired    = pb.CyclePhase_CYCLE_PHASE_RETIRED
 )
 
 // Record is the replicated state of a cycle in flight; see pb.CycleRecord. It is
 // confidential. The bytes that it refers to never change, so a copy needs no lock.
 type Record struct {
-	// sequence is 0 in an unused slot.
-	sequence uint64
-	phase    pb.CyclePhase
-	// slot is the record's index in its Machine. It differs between replicas.
-	slot int32
-	// blockingLeg and contendedLeg are leg indexes or wire.NoLeg.
-	blockingLeg, contendedLeg int8
-	// pairLegs name no obligations.
-	setOffLegs, pairLegs           legSet
-	noWait, isOrdered              bool
-	isUnadmitted, hasDistantClocks bool
-	reason                         pb.RefusalReason
+	// Sequence is 0 in an unused slot.
+	Sequence uint64
+	Phase    pb.CyclePhase
+	// Slot is the record's index in its Machine. It differs between replicas.
+	Slot int32
+	// blockingLeg and ContendedLeg are leg indexes or wire.NoLeg.
+	blockingLeg, ContendedLeg int8
+	// PairLegs name no obligations.
+	SetOffLegs, PairLegs           wire.LegSet
+	NoWait, IsOrdered              bool
+	IsUnadmitted, HasDistantClocks bool
+	Reason                         pb.RefusalReason
 	// idHash is the hash of the submission ID in this process.
 	idHash         uint32
-	awaitedLedgers wire.LedgerSet
-	terms          wire.Terms
-	secret         wire.Hash
+	AwaitedLedgers wire.LedgerSet
+	Terms          wire.Terms
+	Secret         wire.Hash
 	// submission is an encoded wire.Submission with the legs in leg index order.
 	submission []byte
 	// revealedAllocations is this cycle's part of pb.DriverUpdate.RevealAllocations, without the number of legs.
 	revealedAllocations []byte
-	supersededHashlocks []byte
-	submittedAtMS       int64
+	SupersededHashlocks []byte
+	SubmittedAtMS       int64
 }
 
-func (r *Record) hasOutcome() bool { return r.phase >= phaseCancelling }
+// HasOutcome reports whether the cycle has been finished or withdrawn.
+func (r *Record) HasOutcome() bool { return r.Phase >= PhaseCancelling }
 
-func (r *Record) getLedgerSet() wire.LedgerSet { return wire.NewLedgerSet(r.terms.GetLedgers()...) }
+// GetLedgerSet returns the ledgers of the legs.
+func (r *Record) GetLedgerSet() wire.LedgerSet { return wire.NewLedgerSet(r.Terms.GetLedgers()...) }
 
 // setSubmission encodes submission at the end of buffer, and returns the extended buffer.
 func (r *Record) setSubmission(submission *wire.Submission, buffer []byte) []byte {
 	start := len(buffer)
 	buffer = submission.AppendFields(buffer)
-	r.submission, r.noWait = buffer[start:len(buffer):len(buffer)], submission.NoWait
-	r.terms.SubmissionID = wire.GetSubmissionID(r.submission)
+	r.submission, r.NoWait = buffer[start:len(buffer):len(buffer)], submission.NoWait
+	r.Terms.SubmissionID = wire.GetSubmissionID(r.submission)
 	for index := range submission.HopCount {
 		if len(submission.Legs[index].Allocations) == 0 {
-			r.pairLegs |= 1 << index
+			r.PairLegs |= 1 << index
 		}
 	}
 	return buffer
 }
 
-// decodeSubmission overwrites submission. Its pair legs have allocations from REVEAL on.
-func (r *Record) decodeSubmission(submission *wire.Submission) {
+// DecodeSubmission overwrites submission. Its pair legs have allocations from REVEAL on.
+func (r *Record) DecodeSubmission(submission *wire.Submission) {
 	if err := submission.DecodeFields(r.submission); err != nil {
-		panic(fmt.Sprintf("decode the submission of sequence=%d: %v", r.sequence, err))
+		panic(fmt.Sprintf("decode the submission of sequence=%d: %v", r.Sequence, err))
 	}
 	for index, rest := 0, r.revealedAllocations; len(rest) > 0 && index < swap.MaxHops; index++ {
 		allocations, size := protowire.ConsumeBytes(rest)
@@ -84,12 +87,12 @@ func (r *Record) decodeSubmission(submission *wire.Submission) {
 func (r *Record) describeCycle(
 	description *wire.Outcome, status pb.CycleStatus, reason pb.RefusalReason, timeMS int64,
 ) {
-	r.decodeSubmission(&description.Submission)
-	description.Hashlock, description.SupersededHashlocks = r.terms.Hashlock, r.supersededHashlocks
-	description.FirstTimeoutMS, description.StaggerMS = r.terms.FirstTimeoutMS, r.terms.StaggerMS
-	description.SubmittedAtMS, description.FinishedAtMS = r.submittedAtMS, timeMS
-	description.Status, description.Reason, description.BusinessDate = status, reason, r.terms.BusinessDate
-	description.BlockingLeg, description.SetOffLegs = r.blockingLeg, uint8(r.setOffLegs)
+	r.DecodeSubmission(&description.Submission)
+	description.Hashlock, description.SupersededHashlocks = r.Terms.Hashlock, r.SupersededHashlocks
+	description.FirstTimeoutMS, description.StaggerMS = r.Terms.FirstTimeoutMS, r.Terms.StaggerMS
+	description.SubmittedAtMS, description.FinishedAtMS = r.SubmittedAtMS, timeMS
+	description.Status, description.Reason, description.BusinessDate = status, reason, r.Terms.BusinessDate
+	description.BlockingLeg, description.SetOffLegs = r.blockingLeg, uint8(r.SetOffLegs)
 }
 
 // hasAttempt reports whether hashlock is current or one of superseded.
@@ -113,29 +116,29 @@ type recordRenderer struct {
 
 // renderRecord returns a message that aliases r and is valid until the next call.
 func (e *recordRenderer) renderRecord(r *Record) *pb.CycleRecord {
-	r.decodeSubmission(&e.submission)
-	for index, ledger := range r.terms.Ledgers {
+	r.DecodeSubmission(&e.submission)
+	for index, ledger := range r.Terms.Ledgers {
 		e.ledgers[index] = uint32(ledger)
 	}
 	e.terms = pb.SwapTerms{
-		Hashlock: r.terms.Hashlock[:], SubmissionId: r.terms.SubmissionID, Attempt: uint32(r.terms.Attempt),
-		Amount: r.terms.Amount, Ledgers: e.ledgers[:r.terms.HopCount], FirstTimeoutMs: r.terms.FirstTimeoutMS,
-		StaggerMs: r.terms.StaggerMS, LeaseUntilMs: r.terms.LeaseUntilMS, RefundGuard: r.terms.RefundGuard,
-		BusinessDate: r.terms.BusinessDate,
+		Hashlock: r.Terms.Hashlock[:], SubmissionId: r.Terms.SubmissionID, Attempt: uint32(r.Terms.Attempt),
+		Amount: r.Terms.Amount, Ledgers: e.ledgers[:r.Terms.HopCount], FirstTimeoutMs: r.Terms.FirstTimeoutMS,
+		StaggerMs: r.Terms.StaggerMS, LeaseUntilMs: r.Terms.LeaseUntilMS, RefundGuard: r.Terms.RefundGuard,
+		BusinessDate: r.Terms.BusinessDate,
 	}
 	e.message = pb.CycleRecord{
-		Sequence: r.sequence, Phase: r.phase, Terms: &e.terms, Secret: r.secret[:],
-		Legs: e.legs.RenderLegs(&e.submission, uint8(r.setOffLegs)), NoWait: r.noWait,
-		Reservation: pb.ReservationStrategy_RESERVATION_STRATEGY_OPTIMISTIC, SubmittedAtMs: r.submittedAtMS,
-		Reason: r.reason, BlockingLegIndex: wire.BuildLegIndex(r.blockingLeg),
-		AwaitedLedgers: r.awaitedLedgers.ListLedgers(), ContendedLegIndex: wire.BuildLegIndex(r.contendedLeg),
-		Unadmitted: r.isUnadmitted, HasDistantClocks: r.hasDistantClocks,
+		Sequence: r.Sequence, Phase: r.Phase, Terms: &e.terms, Secret: r.Secret[:],
+		Legs: e.legs.RenderLegs(&e.submission, uint8(r.SetOffLegs)), NoWait: r.NoWait,
+		Reservation: pb.ReservationStrategy_RESERVATION_STRATEGY_OPTIMISTIC, SubmittedAtMs: r.SubmittedAtMS,
+		Reason: r.Reason, BlockingLegIndex: wire.BuildLegIndex(r.blockingLeg),
+		AwaitedLedgers: r.AwaitedLedgers.ListLedgers(), ContendedLegIndex: wire.BuildLegIndex(r.ContendedLeg),
+		Unadmitted: r.IsUnadmitted, HasDistantClocks: r.HasDistantClocks,
 	}
-	if r.isOrdered {
+	if r.IsOrdered {
 		e.message.Reservation = pb.ReservationStrategy_RESERVATION_STRATEGY_ORDERED
 	}
-	if len(r.supersededHashlocks) > 0 {
-		e.message.SupersededHashlocks = slices.Collect(slices.Chunk(r.supersededHashlocks, swap.SecretSize))
+	if len(r.SupersededHashlocks) > 0 {
+		e.message.SupersededHashlocks = slices.Collect(slices.Chunk(r.SupersededHashlocks, swap.SecretSize))
 	}
 	return &e.message
 }
@@ -151,15 +154,15 @@ func convertRecord(message *pb.CycleRecord) (Record, error) {
 		return Record{}, fmt.Errorf("coordinator snapshot has a malformed record for sequence=%d", message.Sequence)
 	}
 	record := Record{
-		sequence: message.Sequence, phase: message.Phase, reason: message.Reason, isUnadmitted: message.Unadmitted,
-		hasDistantClocks: message.HasDistantClocks,
+		Sequence: message.Sequence, Phase: message.Phase, Reason: message.Reason, IsUnadmitted: message.Unadmitted,
+		HasDistantClocks: message.HasDistantClocks,
 		blockingLeg:      wire.ConvertLegIndex(message.BlockingLegIndex),
-		contendedLeg:     wire.ConvertLegIndex(message.ContendedLegIndex),
-		setOffLegs:       legSet(wire.ListSetOffLegs(message.Legs)),
-		isOrdered:        message.Reservation != pb.ReservationStrategy_RESERVATION_STRATEGY_OPTIMISTIC,
-		terms:            wire.ConvertTerms(message.Terms), secret: wire.Hash(message.Secret),
-		supersededHashlocks: slices.Concat(message.SupersededHashlocks...),
-		submittedAtMS:       message.SubmittedAtMs, awaitedLedgers: wire.NewLedgerSet(message.AwaitedLedgers...),
+		ContendedLeg:     wire.ConvertLegIndex(message.ContendedLegIndex),
+		SetOffLegs:       wire.LegSet(wire.ListSetOffLegs(message.Legs)),
+		IsOrdered:        message.Reservation != pb.ReservationStrategy_RESERVATION_STRATEGY_OPTIMISTIC,
+		Terms:            wire.ConvertTerms(message.Terms), Secret: wire.Hash(message.Secret),
+		SupersededHashlocks: slices.Concat(message.SupersededHashlocks...),
+		SubmittedAtMS:       message.SubmittedAtMs, AwaitedLedgers: wire.NewLedgerSet(message.AwaitedLedgers...),
 	}
 	var submission wire.Submission
 	submission.SetMessage(&pb.CycleSubmission{

@@ -26,10 +26,10 @@ func hashSubmissionID(submissionID string) uint32 { return uint32(compact.HashSt
 // addRecord stores a copy of record, and returns it for modification.
 func (t *recordTable) addRecord(record *Record) *Record {
 	slot := t.slab.Add(*record)
-	t.bySequence.Insert(hashSequence(record.sequence), slot)
+	t.bySequence.Insert(hashSequence(record.Sequence), slot)
 	stored := t.slab.Modify(slot)
-	stored.slot, stored.idHash = slot, hashSubmissionID(record.terms.SubmissionID)
-	if !record.hasOutcome() {
+	stored.Slot, stored.idHash = slot, hashSubmissionID(record.Terms.SubmissionID)
+	if !record.HasOutcome() {
 		t.bySubmissionID.Insert(uint64(stored.idHash), slot)
 	}
 	return stored
@@ -37,18 +37,18 @@ func (t *recordTable) addRecord(record *Record) *Record {
 
 // releaseSubmissionID follows the outcome of record.
 func (t *recordTable) releaseSubmissionID(record *Record) {
-	t.bySubmissionID.Remove(uint64(record.idHash), record.slot)
+	t.bySubmissionID.Remove(uint64(record.idHash), record.Slot)
 }
 
 func (t *recordTable) removeRecord(record *Record) {
-	t.bySequence.Remove(hashSequence(record.sequence), record.slot)
-	t.slab.Remove(record.slot)
+	t.bySequence.Remove(hashSequence(record.Sequence), record.Slot)
+	t.slab.Remove(record.Slot)
 }
 
 // findBySequence returns a record for modification, or nil.
 func (t *recordTable) findBySequence(sequence uint64) *Record {
 	for slot := range t.bySequence.Find(hashSequence(sequence)) {
-		if t.slab.Get(slot).sequence == sequence {
+		if t.slab.Get(slot).Sequence == sequence {
 			return t.slab.Modify(slot)
 		}
 	}
@@ -58,7 +58,7 @@ func (t *recordTable) findBySequence(sequence uint64) *Record {
 // findBySubmissionID returns a record without an outcome for reading, or nil.
 func (t *recordTable) findBySubmissionID(submissionID string) *Record {
 	for slot := range t.bySubmissionID.Find(uint64(hashSubmissionID(submissionID))) {
-		if record := t.slab.Get(slot); record.terms.SubmissionID == submissionID {
+		if record := t.slab.Get(slot); record.Terms.SubmissionID == submissionID {
 			return record
 		}
 	}
@@ -74,7 +74,7 @@ func (t *recordTable) captureView() recordView { return recordView{t.slab.Captur
 func (v recordView) iterateRecords() iter.Seq[*Record] {
 	return func(yield func(*Record) bool) {
 		for _, record := range v.ListElements() {
-			if record.sequence != 0 && !yield(record) {
+			if record.Sequence != 0 && !yield(record) {
 				return
 			}
 		}
@@ -90,7 +90,7 @@ func (v recordView) iterateBySequence() iter.Seq[*Record] {
 	return func(yield func(*Record) bool) {
 		keys := make([]sortKey, 0, v.GetLength())
 		for record := range v.iterateRecords() {
-			keys = append(keys, sortKey{record.sequence, record.slot})
+			keys = append(keys, sortKey{record.Sequence, record.Slot})
 		}
 		slices.SortFunc(keys, func(left, right sortKey) int { return cmp.Compare(left.sequence, right.sequence) })
 		var buffer [1]Record

@@ -2,10 +2,8 @@ package coordinator
 
 import (
 	"cmp"
-	"strings"
 
 	"github.com/cervane/cervane/internal/replication/machine"
-	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -23,8 +21,6 @@ const (
 	// minRecordReadBytes is the size of a stream's block, which a read of any of its records decodes.
 	minRecordReadBytes = 64 << 10
 )
-
-func isFinderID(submissionID string) bool { return strings.HasPrefix(submissionID, swap.FinderPrefix) }
 
 func getIDKey(submissionID string) machine.IDKey {
 	return machine.NewIDKey(idSubmission, "", submissionID)
@@ -75,7 +71,7 @@ func checkRepetition(submission *wire.Submission, amount int64, noWait bool, dig
 
 func (m *Machine) answerRepetitionInFlight(submission *wire.Submission, record *Record) *pb.SubmissionResult {
 	first := &m.outcome.Submission
-	record.decodeSubmission(first)
+	record.DecodeSubmission(first)
 	conflict := checkRepetition(submission, first.Amount, first.NoWait, first.ComputeDigest())
 	return &pb.SubmissionResult{
 		Error: conflict, Duplicate: conflict == nil, Provisional: conflict != nil && m.mayBeWithdrawn(record),

@@ -10,8 +10,8 @@ import (
 func (m *Machine) drawSecret(record *Record) {
 	var seed [len(m.entry.Entropy) + 12]byte
 	position := seed[copy(seed[:], m.entry.Entropy[:]):]
-	binary.BigEndian.PutUint64(position, record.sequence)
-	binary.BigEndian.PutUint32(position[8:], uint32(record.terms.Attempt))
-	record.secret = sha256.Sum256(seed[:])
-	record.terms.Hashlock = sha256.Sum256(record.secret[:])
+	binary.BigEndian.PutUint64(position, record.Sequence)
+	binary.BigEndian.PutUint32(position[8:], uint32(record.Terms.Attempt))
+	record.Secret = sha256.Sum256(seed[:])
+	record.Terms.Hashlock = sha256.Sum256(record.Secret[:])
 }

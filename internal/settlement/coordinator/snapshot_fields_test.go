@@ -18,9 +18,9 @@ var unstoredFields = []string{
 	// Scratch space of one entry.
 	"Machine.applyContext", "outcomeIndex.pendingKeys",
 	// Stored together as a record's legs.
-	"Record.submission", "Record.revealedAllocations", "Record.pairLegs",
+	"Record.submission", "Record.revealedAllocations", "Record.PairLegs",
 	// Indexes and sums that Restore rebuilds.
-	"Record.slot", "Record.idHash", "state.conditions", "state.load",
+	"Record.Slot", "Record.idHash", "state.conditions", "state.load",
 }
 
 func TestSnapshotHoldsEveryField(t *testing.T) {

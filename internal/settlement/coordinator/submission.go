@@ -130,19 +130,19 @@ func (m *Machine) startCycle(submission *wire.Submission, refusal *pb.DerivedRef
 	}
 	isReported := refusal != nil && (!refusal.Unmarked || m.entry.Version < machine.VersionDeferredMarkers)
 	switch {
-	case isReported || isFinderID(submission.ID):
+	case isReported || swap.IsFinderID(submission.ID):
 	case m.isAdmissionHeld():
 		m.submittedCount--
 		return &pb.SubmissionResult{Error: errAdmissionHeld}
 	case reason == reasonNone || !m.canStoreUnadmitted(timing):
 	case m.load.unadmittedCount < m.getUnadmittedLimit(reason):
-		record.phase, record.reason, record.isUnadmitted = phaseAborted, reason, true
-		record.hasDistantClocks = timing.clockSpreadMS > m.getMaxClockSpreadMS()
+		record.Phase, record.Reason, record.IsUnadmitted = PhaseAborted, reason, true
+		record.HasDistantClocks = timing.clockSpreadMS > m.getMaxClockSpreadMS()
 	case m.entry.Version >= machine.VersionDeferredMarkers:
 		m.submittedCount--
 		return &pb.SubmissionResult{Error: errOverloaded}
 	}
-	if reason == reasonNone || record.isUnadmitted {
+	if reason == reasonNone || record.IsUnadmitted {
 		m.storeRecord(&record)
 		return nil
 	}
@@ -150,7 +150,7 @@ func (m *Machine) startCycle(submission *wire.Submission, refusal *pb.DerivedRef
 	defersMarkers := isReported && m.canDeferMarkers() && !m.hasUsedID(submission.ID)
 	m.reportOutcome(&record, pb.CycleStatus_CYCLE_STATUS_REFUSED, reason, nil)
 	if defersMarkers {
-		record.phase, record.reason, record.isUnadmitted = phaseCancelling, reason, true
+		record.Phase, record.Reason, record.IsUnadmitted = PhaseCancelling, reason, true
 		m.storeRecord(&record)
 	}
 	if !m.entry.NeedsResponses {
@@ -172,33 +172,20 @@ func (m *Machine) validateSubmission(submission *wire.Submission, isFromFinder b
 	switch {
 	case m.policy == nil:
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard=%d has not logged its policy yet", m.shard)
-	case isFinderID(submission.ID) != isFromFinder:
+	case swap.IsFinderID(submission.ID) != isFromFinder:
 		return pb.NewError(codeInvalid, "submission_id=%q: the prefix %q is for the finder's IDs, and for no other",
 			submission.ID, swap.FinderPrefix)
-	case submission.HopCount < swap.MinHops:
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_HOP_COUNT,
-			"cycle has %d legs, expected at least %d", submission.HopCount, swap.MinHops)
 	}
-	if err := swap.ValidateID("submission_id", submission.ID); err != nil {
-		return err
+	var ledgers [swap.MaxHops]uint8
+	for index := range submission.HopCount {
+		ledgers[index] = submission.Legs[index].Ledger
 	}
-	legs, currencies := submission.GetLegs(), m.policy.Currencies
-	for index := range legs {
-		ledger := legs[index].Ledger
-		if err := swap.ValidateLedger(uint32(ledger), len(currencies)); err != nil {
-			return err
-		}
-		if currency, expected := currencies[ledger-1], currencies[legs[0].Ledger-1]; currency != expected {
-			return pb.NewError(pb.ErrorCode_ERROR_CODE_CURRENCY_MISMATCH,
-				"legs[%d] has currency %s, expected %s as in legs[0]", index, currency, expected)
-		}
-	}
-	return swap.ValidateAmount("amount", submission.Amount)
+	return swap.ValidateCycle(submission.ID, submission.Amount, ledgers[:submission.HopCount], m.policy.Currencies)
 }
 
 // beginCycle rotates the legs of submission, and fills record with the first attempt.
 func (m *Machine) beginCycle(submission *wire.Submission, record *Record) timing {
-	terms, legs := &record.terms, submission.GetLegs()
+	terms, legs := &record.Terms, submission.GetLegs()
 	terms.HopCount = submission.HopCount
 	for index := range legs {
 		terms.Ledgers[index] = legs[index].Ledger
@@ -210,7 +197,7 @@ func (m *Machine) beginCycle(submission *wire.Submission, record *Record) timing
 		terms.Ledgers[index] = legs[index].Ledger
 	}
 	if m.policy.SetOff {
-		record.setOffLegs = legSet(setOffLegs)
+		record.SetOffLegs = wire.LegSet(setOffLegs)
 	}
 
 	timing := m.measureTiming(terms.GetLedgers())
@@ -221,9 +208,9 @@ func (m *Machine) beginCycle(submission *wire.Submission, record *Record) timing
 		terms.LeaseUntilMS, submission.DeadlineMS = min(terms.LeaseUntilMS, submission.DeadlineMS), 0
 	}
 	m.submittedCount++
-	record.sequence, record.phase, record.submittedAtMS = m.submittedCount, phaseUndecided, m.timeMS
-	record.blockingLeg, record.contendedLeg = wire.NoLeg, wire.NoLeg
-	record.isOrdered = m.policy.Reservation != pb.ReservationStrategy_RESERVATION_STRATEGY_OPTIMISTIC
+	record.Sequence, record.Phase, record.SubmittedAtMS = m.submittedCount, PhaseUndecided, m.timeMS
+	record.blockingLeg, record.ContendedLeg = wire.NoLeg, wire.NoLeg
+	record.IsOrdered = m.policy.Reservation != pb.ReservationStrategy_RESERVATION_STRATEGY_OPTIMISTIC
 	if cap(m.arena) < arenaMarginBytes {
 		m.arena = slices.Grow([]byte(nil), arenaBytes)
 	}

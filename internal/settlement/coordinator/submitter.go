@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -36,7 +37,7 @@ func (m *Machine) recordSubmitter(actor *pb.Actor, firstSequence uint64) {
 
 // findSubmitter returns the actor of the first batch with the cycle's ID at the time of its admission, or nil.
 func findSubmitter(history machine.HistoryReader, cycle *pb.Cycle) (actor *pb.Actor, err error) {
-	if isFinderID(cycle.SubmissionId) {
+	if swap.IsFinderID(cycle.SubmissionId) {
 		return nil, nil
 	}
 	idKey, timeMS := getIDKey(cycle.SubmissionId), cycle.SubmittedAtMs

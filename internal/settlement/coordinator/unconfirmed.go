@@ -9,19 +9,6 @@ import (
 // An aborted cycle is unconfirmed from its outcome until each of its ledgers is
 // available again or has confirmed the cancellation. It may hold an escrow there.
 
-// advanceRefunded cancels the legs of such a cycle that may be open, and then retires it. Only a guarded cycle has any.
-// Its refund proves that each ledger has passed the first timeout without a claim, so no marker results (S2).
-func (d *Driver) advanceRefunded(c *cycle) {
-	var open legSet
-	if c.record.terms.RefundGuard {
-		open = c.selectLegs(pb.LegUnknown, pb.LegLocked)
-	}
-	d.requestOnLedgers(c, taskCancel, open)
-	if open&^c.answered[taskCancel] == 0 {
-		d.proposeDecision(c, proposal{kind: proposalRetire})
-	}
-}
-
 // prepareCancellingQuery answers a CyclesQuery with cancelling_only.
 func (m *Machine) prepareCancellingQuery(hashlock []byte) queryStep {
 	records := m.records.captureView()
@@ -30,8 +17,8 @@ func (m *Machine) prepareCancellingQuery(hashlock []byte) queryStep {
 		isCancelling := false
 		for record := range records.iterateRecords() {
 			isCancelling = isCancelling ||
-				record.hasOutcome() && !record.isUnadmitted &&
-					hasAttempt(&record.terms.Hashlock, record.supersededHashlocks, hashlock)
+				record.HasOutcome() && !record.IsUnadmitted &&
+					hasAttempt(&record.Terms.Hashlock, record.SupersededHashlocks, hashlock)
 		}
 		result.IsCancelling = &isCancelling
 		return nil
@@ -40,10 +27,10 @@ func (m *Machine) prepareCancellingQuery(hashlock []byte) queryStep {
 
 // getUnconfirmedLedgers returns the empty set unless the cycle is unconfirmed.
 func (r *Record) getUnconfirmedLedgers(unavailable wire.LedgerSet) wire.LedgerSet {
-	if unavailable == 0 || r.phase != phaseCancelling || r.isUnadmitted {
+	if unavailable == 0 || r.Phase != PhaseCancelling || r.IsUnadmitted {
 		return 0
 	}
-	return r.getLedgerSet() & unavailable
+	return r.GetLedgerSet() & unavailable
 }
 
 // describeUnconfirmedCycle leaves out the outcome, which is only in history.
@@ -59,7 +46,7 @@ func (m *Machine) prepareUnconfirmedQuery(query *pb.InFlightCyclesQuery) querySt
 	return m.prepareRecordPage(query, func(p *cyclePage, records recordView) error {
 		var selected []*Record
 		for record := range records.iterateRecords() {
-			if record.sequence > p.position.LastSequence && record.getUnconfirmedLedgers(p.view.unavailable) != 0 &&
+			if record.Sequence > p.position.LastSequence && record.getUnconfirmedLedgers(p.view.unavailable) != 0 &&
 				p.matchesRecordParticipant(record) {
 				selected = append(selected, new(*record))
 			}

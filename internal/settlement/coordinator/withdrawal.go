@@ -13,18 +13,18 @@ const verdictReserved = 0
 
 // mayBeWithdrawn reports whether record, of a client's cycle without an outcome, may yet lose its ID.
 func (m *Machine) mayBeWithdrawn(record *Record) bool {
-	return m.entry.Version >= machine.VersionCycleWithdrawals && record.phase != phaseRevealed
+	return m.entry.Version >= machine.VersionCycleWithdrawals && record.Phase != PhaseRevealed
 }
 
 // withdrawCycle ends an aborted cycle, and reserves its ID for the submission with markerDigest.
 func (m *Machine) withdrawCycle(record *Record, markerDigest uint64) {
-	m.putID(m.history, getIDKey(record.terms.SubmissionID),
+	m.putID(m.history, getIDKey(record.Terms.SubmissionID),
 		machine.IDRecord{Digest: markerDigest, Verdict: verdictReserved})
 	m.records.releaseSubmissionID(record)
-	if record.isUnadmitted {
-		m.endPhase(record, phaseRetired)
+	if record.IsUnadmitted {
+		m.endPhase(record, PhaseRetired)
 	} else {
-		m.endPhase(record, phaseCancelling)
+		m.endPhase(record, PhaseCancelling)
 	}
 }
 
@@ -38,6 +38,6 @@ func checkReservedID(submission *wire.Submission, used machine.IDRecord) *pb.Err
 
 func (r *Record) computeMarkerDigest() uint64 {
 	var submission wire.Submission
-	r.decodeSubmission(&submission)
+	r.DecodeSubmission(&submission)
 	return submission.ComputeMarkerDigest()
 }

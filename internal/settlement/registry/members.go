@@ -8,7 +8,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
-	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/lookalike"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -16,7 +16,7 @@ import (
 type memberTable struct {
 	names, lookalikeKeys compact.StringSet
 	// wildcardIndex is derived from lookalikeKeys, so it also covers the keys that an earlier version has stored.
-	wildcardIndex swap.WildcardIndex
+	wildcardIndex lookalike.WildcardIndex
 	// keyNumbers holds the first key of each member, and furtherKeyNumbers the others, by member number.
 	keyNumbers        []int32
 	furtherKeyNumbers map[int32][]int32

@@ -8,8 +8,8 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage/memory"
+	"github.com/cervane/cervane/internal/settlement/lookalike"
 	"github.com/cervane/cervane/internal/settlement/registry"
-	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -64,8 +64,8 @@ func TestImportAddsConfusableKeysToStoredMembers(t *testing.T) {
 }
 
 func TestWildcardKeysMatchFromVersion6(t *testing.T) {
-	const name, lookalike = "McIll Hall", "\u041c\u0441\u0406\u04cf\u04cf \u041d\u0430\u04cf\u04cf"
-	for first, second := range map[string]string{name: lookalike, lookalike: name} {
+	const name, similarName = "McIll Hall", "\u041c\u0441\u0406\u04cf\u04cf \u041d\u0430\u04cf\u04cf"
+	for first, second := range map[string]string{name: similarName, similarName: name} {
 		host, history := registry.NewHost(&echoMachine{}), memory.NewHistory()
 		entry := machine.Entry{Version: 5, TimeMS: 1, NeedsResponses: true}
 		applyCommand := func(command *pb.RegistryCommand) *pb.RegistryResult {
@@ -73,7 +73,7 @@ func TestWildcardKeysMatchFromVersion6(t *testing.T) {
 			return decodeResult(t, history.Apply(host, &entry)[0])
 		}
 		addMember := func(name string) *pb.RegistryResult {
-			keys := swap.GetLookalikeKeys(name)
+			keys := lookalike.GetKeys(name)
 			names := &pb.MemberNames{Names: []*pb.MemberName{{Name: name, LookalikeKey: keys[0], ConfusableKeys: keys[1:]}}}
 			return applyCommand(&pb.RegistryCommand{Kind: &pb.RegistryCommand_RegisterMembers{RegisterMembers: names}})
 		}

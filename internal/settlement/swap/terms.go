@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -126,3 +127,6 @@ func ParseCycleID(cycleID string) ([]byte, *pb.Error) {
 	}
 	return hashlock, nil
 }
+
+// IsFinderID reports whether submissionID is that of a found cycle.
+func IsFinderID(submissionID string) bool { return strings.HasPrefix(submissionID, FinderPrefix) }

@@ -13,7 +13,7 @@ import (
 // ValidateID checks a client-chosen identifier. Control characters are
 // excluded so that an ID can be a component of a NUL-separated history key.
 func ValidateID(field, value string) *pb.Error {
-	if value != "" && len(value) <= MaxIDBytes && isPrintableASCII(value) {
+	if value != "" && len(value) <= MaxIDBytes && IsPrintableASCII(value) {
 		return nil
 	}
 	switch {
@@ -29,8 +29,8 @@ func ValidateID(field, value string) *pb.Error {
 	return nil
 }
 
-// isPrintableASCII tests four bytes at a time. The last four may overlap the preceding ones.
-func isPrintableASCII(value string) bool {
+// IsPrintableASCII tests four bytes at a time. The last four may overlap the preceding ones.
+func IsPrintableASCII(value string) bool {
 	if len(value) < 4 {
 		return !strings.ContainsFunc(value, func(symbol rune) bool { return symbol < ' ' || symbol > '~' })
 	}
@@ -180,13 +180,11 @@ func ValidateLedger(ledger uint32, ledgerCount int) *pb.Error {
 // ValidateSubmission checks that submission is a closed chain of distinct
 // participants in one currency. currencies[i] is the currency of ledger i+1.
 func ValidateSubmission(submission *pb.CycleSubmission, currencies []string) *pb.Error {
-	if err := ValidateID("submission_id", submission.GetSubmissionId()); err != nil {
-		return err
+	ledgers := make([]uint32, 0, MaxHops)
+	for _, leg := range submission.GetLegs() {
+		ledgers = append(ledgers, leg.GetLedger())
 	}
-	if err := ValidateHopCount(len(submission.Legs)); err != nil {
-		return err
-	}
-	if err := ValidateAmount("amount", submission.Amount); err != nil {
+	if err := ValidateCycle(submission.GetSubmissionId(), submission.GetAmount(), ledgers, currencies); err != nil {
 		return err
 	}
 	if submission.DeadlineMs < 0 {
@@ -194,19 +192,37 @@ func ValidateSubmission(submission *pb.CycleSubmission, currencies []string) *pb
 			submission.DeadlineMs)
 	}
 	for index := range submission.Legs {
-		if err := validateChainLeg(submission, index, currencies); err != nil {
+		if err := validateChainLeg(submission, index); err != nil {
 			return addContext(err, "legs[%d]", index)
 		}
 	}
 	return nil
 }
 
-func validateChainLeg(submission *pb.CycleSubmission, index int, currencies []string) *pb.Error {
-	legs := submission.Legs
-	leg, next := legs[index], legs[(index+1)%len(legs)]
-	if err := ValidateLedger(leg.GetLedger(), len(currencies)); err != nil {
+// ValidateCycle is the part of ValidateSubmission that a shard depends on, and that a found cycle passes too.
+// ledgers has the ledger of each leg.
+func ValidateCycle[Ledger uint8 | uint32](submissionID string, amount int64, ledgers []Ledger, currencies []string) *pb.Error {
+	if err := ValidateID("submission_id", submissionID); err != nil {
 		return err
 	}
+	if err := ValidateHopCount(len(ledgers)); err != nil {
+		return err
+	}
+	for index, ledger := range ledgers {
+		if err := ValidateLedger(uint32(ledger), len(currencies)); err != nil {
+			return addContext(err, "legs[%d]", index)
+		}
+		if currency, expected := currencies[ledger-1], currencies[ledgers[0]-1]; currency != expected {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_CURRENCY_MISMATCH,
+				"legs[%d]: ledger=%d has currency %s, expected %s as in legs[0]", index, ledger, currency, expected)
+		}
+	}
+	return ValidateAmount("amount", amount)
+}
+
+func validateChainLeg(submission *pb.CycleSubmission, index int) *pb.Error {
+	legs := submission.Legs
+	leg, next := legs[index], legs[(index+1)%len(legs)]
 	if err := ValidateLeg(leg, submission.Amount); err != nil {
 		return err
 	}
@@ -219,10 +235,6 @@ func validateChainLeg(submission *pb.CycleSubmission, index int, currencies []st
 			return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 				"payer=%q is repeated, expected distinct participants", leg.Payer)
 		}
-	}
-	if currency, expected := currencies[leg.Ledger-1], currencies[legs[0].Ledger-1]; currency != expected {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_CURRENCY_MISMATCH,
-			"ledger=%d has currency %s, expected %s as in legs[0]", leg.Ledger, currency, expected)
 	}
 	return nil
 }

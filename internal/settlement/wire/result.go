@@ -12,6 +12,9 @@ import (
 // LedgerSet has bit n-1 set if it contains ledger n.
 type LedgerSet uint64
 
+// ByLedger is indexed by a ledger's number.
+type ByLedger[T any] [MaxLedgers + 1]T
+
 // NewLedgerSet returns the set of ledgers, each from 1 to MaxLedgers.
 func NewLedgerSet[Ledger uint8 | uint32](ledgers ...Ledger) (set LedgerSet) {
 	for _, ledger := range ledgers {

@@ -8,14 +8,14 @@ import (
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/server/access"
-	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/lookalike"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // PauseLedger implements ClearingService.
 func (s *Service) PauseLedger(ctx context.Context, request *pb.PauseLedgerRequest) (*pb.PauseLedgerResponse, error) {
 	ledger, err := s.groups.GetLedger(request.Ledger)
-	if err := apierror.GetFirst(err, swap.ValidateNewID("request_id", request.RequestId)); err != nil {
+	if err := apierror.GetFirst(err, lookalike.ValidateNewID("request_id", request.RequestId)); err != nil {
 		return nil, err
 	}
 	command := &pb.SetPausedCommand{

@@ -10,6 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/server/gateway/members"
 	"github.com/cervane/cervane/internal/server/gateway/quota"
 	"github.com/cervane/cervane/internal/server/groupclient"
+	"github.com/cervane/cervane/internal/settlement/lookalike"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -87,7 +88,7 @@ func validateConfiguration(client *access.Caller, request *pb.ConfigureParticipa
 		}
 	}
 	return apierror.GetFirst(swap.ValidateParticipant("participant", request.Participant),
-		swap.ValidateNewID("request_id", request.RequestId))
+		lookalike.ValidateNewID("request_id", request.RequestId))
 }
 
 // lookUpConfiguration returns what each of ledgers knows of the request ID of change, or nil if that is not needed.

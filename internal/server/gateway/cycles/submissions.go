@@ -11,6 +11,7 @@ import (
 	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/gateway/itemstream"
+	"github.com/cervane/cervane/internal/settlement/lookalike"
 	"github.com/cervane/cervane/internal/settlement/outcome"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -141,7 +142,7 @@ func (p submissionPlan) addSubmission(index uint64, submission *pb.CycleSubmissi
 		return err
 	}
 	currencyError := p.service.groups.CheckCurrency(submission.Legs[0].Ledger, submission.Currency)
-	if err := apierror.GetFirst(currencyError, swap.ValidateNewID("submission_id", submission.SubmissionId)); err != nil {
+	if err := apierror.GetFirst(currencyError, lookalike.ValidateNewID("submission_id", submission.SubmissionId)); err != nil {
 		return err
 	}
 	if strings.HasPrefix(submission.SubmissionId, swap.FinderPrefix) {

@@ -10,6 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/closing"
+	"github.com/cervane/cervane/internal/settlement/lookalike"
 	"github.com/cervane/cervane/internal/settlement/outcome"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -185,7 +186,7 @@ func (s *Service) ListDays(ctx context.Context, request *pb.ListDaysRequest) (*p
 func (s *Service) SetCloseSchedule(
 	ctx context.Context, request *pb.SetCloseScheduleRequest,
 ) (*pb.SetCloseScheduleResponse, error) {
-	err := apierror.GetFirst(swap.ValidateNewID("request_id", request.RequestId),
+	err := apierror.GetFirst(lookalike.ValidateNewID("request_id", request.RequestId),
 		closing.ValidateSchedule(request.Schedule))
 	if err != nil {
 		return nil, err

@@ -19,8 +19,8 @@ import (
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/groupclient"
+	"github.com/cervane/cervane/internal/settlement/lookalike"
 	"github.com/cervane/cervane/internal/settlement/registry"
-	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -127,7 +127,7 @@ func (d *Directory) ResolveMembers(
 			uncachedNames, isUncached[reference.Name] = append(uncachedNames, reference.Name), true
 		}
 		if _, isListed := additions[reference.Name]; !isListed &&
-			d.MayRegister(reference) && swap.ValidateNewName(reference.Field, reference.Name) == nil {
+			d.MayRegister(reference) && lookalike.ValidateNewName(reference.Field, reference.Name) == nil {
 			names, additions[reference.Name] = append(names, reference.Name), reference
 		}
 	}
@@ -190,13 +190,13 @@ type Match struct {
 }
 
 func newMemberName(name string) *pb.MemberName {
-	keys := swap.GetLookalikeKeys(name)
+	keys := lookalike.GetKeys(name)
 	for index, key := range keys {
 		// Normalization can make a key 11 times as long as its name.
 		if len(key) > maxLookalikeKeyBytes {
 			keys[index] = fmt.Sprintf("\x00%x", sha256.Sum256([]byte(key)))
 			// Gateways of earlier releases compare only the first digest.
-			if digest, canMatch := swap.DigestKeepingWildcards(key); canMatch && !slices.Contains(keys, digest) {
+			if digest, canMatch := lookalike.DigestKeepingWildcards(key); canMatch && !slices.Contains(keys, digest) {
 				keys = append(keys, digest)
 			}
 		}
@@ -340,11 +340,11 @@ func (d *Directory) ExplainNonMember(reference Reference, match Match) *pb.Error
 	case !d.MayRegister(reference):
 		return pb.NewError(apierror.NotFound, "%s=%+q is not a member of the network", reference.Field, reference.Name)
 	}
-	if err := swap.ValidateNewName(reference.Field, reference.Name); err != nil {
+	if err := lookalike.ValidateNewName(reference.Field, reference.Name); err != nil {
 		return err
 	}
 	if match.hasCapacity {
-		return swap.NewWildcardLimitError(reference.Field, reference.Name)
+		return lookalike.NewWildcardLimitError(reference.Field, reference.Name)
 	}
 	return pb.NewError(apierror.Overloaded, "the network has its maximum of %d members and cannot add %s=%+q",
 		registry.MaxMembers, reference.Field, reference.Name)
@@ -406,7 +406,7 @@ func (d *Directory) PreviewMembers(ctx context.Context, references []Reference) 
 		// A member's own token does not undo its removal.
 		reference.MayRegister = reference.MayRegister && !d.Cache.HasRemoval(reference.Name)
 		if err.GetCode() == apierror.NotFound && d.MayRegister(reference) {
-			return swap.ValidateNewName(reference.Field, reference.Name)
+			return lookalike.ValidateNewName(reference.Field, reference.Name)
 		} else if err.GetCode() == apierror.NotFound {
 			return d.ExplainNonMember(reference, Match{})
 		}

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/cervane/cervane/internal/server/access"
-	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/lookalike"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -18,7 +18,7 @@ func listLookalikeKeys(member *pb.MemberName) []string {
 // lookalikeKeySet holds the look-alike keys of several names.
 type lookalikeKeySet struct {
 	namesByKey    map[string]string
-	wildcardIndex swap.WildcardIndex
+	wildcardIndex lookalike.WildcardIndex
 }
 
 func (s *lookalikeKeySet) addKeys(member *pb.MemberName) {

@@ -21,7 +21,7 @@ import (
 const (
 	// MemberPollInterval is the delay until a gateway learns of a removal. A new name is read on demand.
 	MemberPollInterval = 500 * time.Millisecond
-	// lookalikeRulesVersion rises with each change of swap.GetLookalikeKeys, so that stored members get the new keys.
+	// lookalikeRulesVersion rises with each change of lookalike.GetKeys, so that stored members get the new keys.
 	lookalikeRulesVersion = 6
 )
 

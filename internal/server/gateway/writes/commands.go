@@ -5,6 +5,7 @@ import (
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/settlement/lookalike"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -58,7 +59,7 @@ func routePost(client *access.Caller, request *pb.PostObligationRequest) (routed
 		Attempt: request.Attempt,
 	}
 	err := client.ResolveOwner("debtor", &post.Debtor)
-	err = apierror.GetFirst(err, swap.ValidateNewID("id", post.ID),
+	err = apierror.GetFirst(err, lookalike.ValidateNewID("id", post.ID),
 		swap.ValidateDebt(post.Debtor, post.Creditor, post.Amount))
 	post.Attributes = wire.Attributes{Reference: request.Reference, CounterpartyID: request.CounterpartyId}
 	if err == nil && request.ValueDate != "" {
@@ -79,7 +80,7 @@ func routeAmendment(client *access.Caller, request *pb.AmendObligationRequest) (
 		swap.ValidateID("id", command.Id),
 		dateError,
 		swap.ValidateAmendment(command.Amount, command.ValueDate),
-		swap.ValidateNewID("request_id", command.RequestId))
+		lookalike.ValidateNewID("request_id", command.RequestId))
 	command.Operator = access.GetOperatorName(client)
 	kind := &pb.LedgerCommand_Amend{Amend: command}
 	return routedCommand{
@@ -92,7 +93,7 @@ func routeCancellation(client *access.Caller, request *pb.CancelObligationReques
 	err := apierror.GetFirst(
 		client.ResolveOwner("debtor", &command.Debtor),
 		swap.ValidateID("id", command.Id),
-		swap.ValidateNewID("request_id", command.RequestId))
+		lookalike.ValidateNewID("request_id", command.RequestId))
 	command.Operator = access.GetOperatorName(client)
 	kind := &pb.LedgerCommand_CancelObligation{CancelObligation: command}
 	return routedCommand{ledger: request.Ledger, command: &pb.LedgerCommand{Kind: kind}}, err
@@ -130,7 +131,7 @@ func finishTransfer(
 ) (routedCommand, *pb.Error) {
 	err := apierror.GetFirst(partyError,
 		swap.ValidateTransfer(command.Payer, command.Payee, command.Amount),
-		swap.ValidateNewID("request_id", command.RequestId))
+		lookalike.ValidateNewID("request_id", command.RequestId))
 	kind := &pb.LedgerCommand_Transfer{Transfer: command}
 	return routedCommand{ledger: ledger, currency: currency, command: &pb.LedgerCommand{Kind: kind}}, err
 }
@@ -148,7 +149,7 @@ func routePayment(client *access.Caller, request *pb.PayObligationRequest) (rout
 		amountError = pb.NewError(apierror.InvalidArgument, "amount=%d and in_full=true, expected only one", request.Amount)
 	}
 	err := apierror.GetFirst(client.ResolveOwner("debtor", &command.Debtor), swap.ValidateID("id", command.Id),
-		amountError, swap.ValidateNewID("request_id", command.RequestId))
+		amountError, lookalike.ValidateNewID("request_id", command.RequestId))
 	kind := &pb.LedgerCommand_PayObligation{PayObligation: command}
 	return routedCommand{
 		ledger: request.Ledger, currency: request.Currency, command: &pb.LedgerCommand{Kind: kind},
@@ -163,7 +164,7 @@ func routeHold(client *access.Caller, request *pb.HoldObligationRequest) (routed
 	err := client.ResolveOwner("party", &command.Party)
 	command.Debtor = cmp.Or(request.Debtor, command.Party)
 	err = apierror.GetFirst(err, swap.ValidateID("debtor", command.Debtor), swap.ValidateID("id", command.Id),
-		swap.ValidateNewID("request_id", command.RequestId))
+		lookalike.ValidateNewID("request_id", command.RequestId))
 	kind := &pb.LedgerCommand_HoldObligation{HoldObligation: command}
 	return routedCommand{ledger: request.Ledger, command: &pb.LedgerCommand{Kind: kind}}, err
 }
