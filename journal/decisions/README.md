@@ -5,6 +5,7 @@
 - [Backup and restore across independent groups](backup.md)
 - [Batch windows](batch-windows.md)
 - [Bounded reads, exact lists and final statements](bounded-reads.md)
+- [One calendar for value dates and closes](calendar-time-zone.md)
 - [Close of day](close-of-day.md)
 - [The close pays inside the ledger](close-payments.md)
 - [Columnar history](columnar-history.md)

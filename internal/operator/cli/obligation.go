@@ -142,7 +142,7 @@ func newObligationPostCommand(connection *connectionFlags) *cobra.Command {
 	addAmountFlag(command, &amount, "the debt")
 	command.Flags().StringVar(&request.Debtor, "debtor", "", "the debtor's `ID` (default: the token's participant)")
 	command.Flags().StringVar(&request.Creditor, "creditor", "", "the creditor's `ID`")
-	command.Flags().StringVar(&request.ValueDate, "value-date", "", "the first day of netting, as `YYYY-MM-DD` in UTC")
+	command.Flags().StringVar(&request.ValueDate, "value-date", "", "the first day of netting, as `YYYY-MM-DD` in the calendar's time zone")
 	command.Flags().StringVar(&request.Reference, "reference", "", "free `text` for the creditor")
 	command.Flags().StringVar(&request.CounterpartyId, "counterparty-id", "", "the creditor's own `ID` of the debt")
 	markFlagsRequired(command, "ledger", "creditor")

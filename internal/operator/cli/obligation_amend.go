@@ -29,7 +29,7 @@ func newObligationAmendCommand(connection *connectionFlags) *cobra.Command {
 		})
 	addOptionalAmountFlag(command, &amountText, "the new total")
 	command.Flags().StringVar(&request.ValueDate, "value-date", "",
-		"the new first day of netting, as `YYYY-MM-DD` in UTC")
+		"the new first day of netting, as `YYYY-MM-DD` in the calendar's time zone")
 	command.MarkFlagsOneRequired("amount", "value-date")
 	return command
 }

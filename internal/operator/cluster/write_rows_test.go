@@ -202,6 +202,8 @@ var writeRows = []writeRow{
 
 // exemptKinds maps the reason for which a kind needs no row to those kinds.
 var exemptKinds = map[string][]string{
+	"a gateway derives it from the schedule":                        {"DayCommand.store_time_zone"},
+	"it concerns one gap in the time of the cluster that logged it": {"ConfirmTime", "DayCommand.confirm_time"},
 	"it is a request ID, which TestReapplyKeepsTheRequestIDsOfMemberCalls repeats": {
 		"RegistryCommand.finish_call", "RegistryCommand.call_key",
 	},

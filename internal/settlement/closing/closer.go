@@ -27,6 +27,10 @@ type Closer struct {
 	closedDate uint32
 	// partlyResumedAtMS is when skipsPausedLedgers first saw a resumed ledger, on the clock of ledger 1, or 0.
 	partlyResumedAtMS int64
+	// hasReloadedTimeZone is true once the closer has compared the stored offsets with its machine's data.
+	hasReloadedTimeZone bool
+	// awaitsTimeConfirmation is true if ledger 1 last had an unconfirmed gap in its time.
+	awaitsTimeConfirmation bool
 	// failures is indexed by ledger - 1.
 	failures []statementFailure
 }
@@ -46,6 +50,9 @@ func NewCloser(environment Environment, name string) *Closer {
 
 // GetClosedDate returns the last date that the closer has seen closed, or 0.
 func (c *Closer) GetClosedDate() uint32 { return c.closedDate }
+
+// AwaitsTimeConfirmation reports whether, at the last AdvanceCutOffs, dates closed only by a command.
+func (c *Closer) AwaitsTimeConfirmation() bool { return c.awaitsTimeConfirmation }
 
 // AdvanceCloses does what can be done without waiting, and reports whether a close is in progress.
 // It is called periodically, also after an error.
@@ -99,10 +106,11 @@ func (c *Closer) readProgress(ctx context.Context) (p progress, err *pb.Error) {
 // its own, it waits neither for an unreachable shard nor for the statements of an earlier day.
 func (c *Closer) AdvanceCutOffs(ctx context.Context) (isInProgress bool, err *pb.Error) {
 	p, err := c.readProgress(ctx)
-	if err != nil {
-		return false, cmp.Or(err, c.cutOffReachableLedgers(ctx, p.calendar))
-	}
 	calendar := p.calendar
+	c.followCalendar(ctx, calendar)
+	if err != nil {
+		return false, cmp.Or(err, c.cutOffReachableLedgers(ctx, calendar))
+	}
 	if p.uncut != nil {
 		if calendar.awaitsRepeatedCutOff(p.uncut) && !c.skipsPausedLedgers(calendar, p.uncut) {
 			return true, c.cutOffLaterLedgers(ctx, p)
@@ -112,11 +120,25 @@ func (c *Closer) AdvanceCutOffs(ctx context.Context) (isInProgress bool, err *pb
 	// A restored cluster is paused while its lost writes, and the closes between them, are repeated.
 	date, scheduleErr := findDueDate(calendar.States[0], calendar.timeMS)
 	if date > calendar.getLastDate() && calendar.pausedCount < len(calendar.States) {
+		if gap := calendar.States[0].UnconfirmedTimeGap; gap != nil {
+			return false, newTimeGapError(date, gap)
+		}
 		due := &pb.LedgerDay{Date: date, PayDue: scheduleErr == nil && calendar.States[0].Schedule.GetPayDue()}
 		_, err := BeginClose(ctx, c.environment, due)
 		return true, err
 	}
 	return false, scheduleErr
+}
+
+// followCalendar takes a calendar that may be partial. After an error, its next call publishes the time zone again.
+func (c *Closer) followCalendar(ctx context.Context, calendar *Calendar) {
+	if first := calendar.States[0]; first != nil {
+		c.awaitsTimeConfirmation = first.UnconfirmedTimeGap != nil
+		// Only a new gateway can have newer time-zone data. Gateways with different data would otherwise take turns.
+		if calendar.publishTimeZone(ctx, c.environment, !c.hasReloadedTimeZone) == nil {
+			c.hasReloadedTimeZone = true
+		}
+	}
 }
 
 // skipsPausedLedgers reports whether day, which a backup holds without its cut-off, continues although some ledgers are

@@ -64,7 +64,7 @@ type Calendar struct {
 	completeFromMS int64
 	fromDate       uint32
 	pausedCount    int
-	// minVersion is the lowest version of the ledgers' rules.
+	// minVersion is the lowest version of the rules of the ledgers that have answered.
 	minVersion uint32
 }
 
@@ -102,7 +102,9 @@ func readPartialCalendar(ctx context.Context, environment Environment, fromDate 
 	for _, result := range results {
 		calendar.States = append(calendar.States, result.GetDay().GetState())
 		calendar.completeFromMS = max(calendar.completeFromMS, result.GetCompleteFromMs())
-		calendar.minVersion = min(calendar.minVersion, result.GetDay().GetVersion())
+		if result != nil {
+			calendar.minVersion = min(calendar.minVersion, result.Day.GetVersion())
+		}
 		if result.GetDay().GetIsPaused() {
 			calendar.pausedCount++
 		}
@@ -268,10 +270,14 @@ func advanceDay(
 
 // CheckAddedLedger fails while the added ledger with number must accept no write: until each close has either cut it
 // off, or been fenced without it. Otherwise a cycle of the next day could fund one of its transfers of the closing day.
+// It also gives the ledger the calendar's time zone.
 // It requires that the ledger has been announced to ledger 1, so that every later close covers it from the start.
 func CheckAddedLedger(ctx context.Context, environment Environment, number uint32) *pb.Error {
 	calendar, err := ReadCalendar(ctx, environment, 0)
 	if err != nil {
+		return err
+	}
+	if err := calendar.publishTimeZone(ctx, environment, false); err != nil {
 		return err
 	}
 	for _, date := range calendar.listDates() {

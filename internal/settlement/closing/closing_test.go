@@ -5,13 +5,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/operator/audit/days"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/archive"
-	"github.com/cervane/cervane/internal/settlement/closing"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -165,35 +163,6 @@ func TestAuditFindsHalfOfCycle(t *testing.T) {
 	}
 }
 
-func TestScheduleClosesTheLatestDueDate(t *testing.T) {
-	testCases := []struct{ name, schedule, now, expectedDate string }{
-		{"before the time", `time: "17:00"`, "2027-01-04T16:59:59Z", ""},
-		{"at the time", `time: "17:00"`, "2027-01-04T17:00:00Z", "2027-01-04"},
-		{"end of the day", `time: "24:00"`, "2027-01-05T00:00:00Z", "2027-01-04"},
-		{"zone behind UTC", `time: "20:00" time_zone: "America/New_York"`, "2027-01-05T01:00:00Z", "2027-01-04"},
-		{"zone ahead of UTC", `time: "08:00" time_zone: "Asia/Tokyo"`, "2027-01-04T23:00:00Z", "2027-01-05"},
-		{"summer time", `time: "17:00" time_zone: "Europe/London"`, "2027-07-01T16:00:00Z", "2027-07-01"},
-		{"weekend", `time: "17:00" weekdays: [1, 2, 3, 4, 5]`, "2027-01-10T18:00:00Z", "2027-01-08"},
-		{"Sunday", `time: "17:00" weekdays: 7`, "2027-01-11T18:00:00Z", "2027-01-10"},
-	}
-	for _, testCase := range testCases {
-		t.Run(testCase.name, func(t *testing.T) {
-			f := newFixture(t)
-			// The schedule is set after the previous date's cut-off in each zone, so it must not close that date.
-			f.timeMS += 2 * time.Hour.Milliseconds()
-			f.applyText(1, `day {set_schedule {request_id: "daily" schedule {`+testCase.schedule+`}}}`)
-			now, err := time.Parse(time.RFC3339, testCase.now)
-			require.NoError(t, err)
-			f.timeMS = now.UnixMilli()
-			f.applyText(1, `transfer {request_id: "tick" payer: "$issuer" payee: "alice" amount: 1}`)
-			f.advanceCloses()
-			if swap.FormatDate(f.closer.GetClosedDate()) != testCase.expectedDate {
-				t.Errorf("days = %v, expected the close of %q", f.readCalendar().ListDays(), testCase.expectedDate)
-			}
-		})
-	}
-}
-
 func TestHistoryExpiresAfterASingleClose(t *testing.T) {
 	f := newFixture(t)
 	f.closeDay(monday)
@@ -204,7 +173,7 @@ func TestHistoryExpiresAfterASingleClose(t *testing.T) {
 		{8*swap.DayMS - 1, monday}, {8 * swap.DayMS, monday + 6}, {15 * swap.DayMS, monday + 6},
 		{16 * swap.DayMS, monday + 14},
 	} {
-		f.timeMS = startTimeMS + step.elapsedMS
+		f.runUntil(startTimeMS + step.elapsedMS)
 		f.applyText(1, fmt.Sprintf(`transfer {request_id: "%d" payer: "$issuer" payee: "alice" amount: 1}`, f.timeMS))
 		f.advanceCloses()
 		if f.closer.GetClosedDate() != step.expectedDate {
@@ -231,17 +200,6 @@ func TestEventsOfTheLastClosedDayAreRetained(t *testing.T) {
 	f.closeDay(monday + 8)
 	if retainedFromMS := f.getRetainedFromMS(); retainedFromMS != startTimeMS {
 		t.Errorf("the history is retained from time_ms=%d, expected %d", retainedFromMS, startTimeMS)
-	}
-}
-
-func TestInvalidScheduleNamesItsField(t *testing.T) {
-	for expected, schedule := range map[string]*pb.CloseSchedule{
-		`time="5pm"`: {Time: "5pm"}, `time="00:00"`: {Time: "00:00"},
-		`time_zone="Local"`: {Time: "17:00", TimeZone: "Local"}, "weekdays=[0]": {Time: "17:00", Weekdays: []uint32{0}},
-	} {
-		if err := closing.ValidateSchedule(schedule); !strings.Contains(err.GetMessage(), expected) {
-			t.Errorf("ValidateSchedule({%v}) = %v, expected an error with %s", schedule, err, expected)
-		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/prototext"
 
@@ -122,6 +123,16 @@ func (f *fixture) claimLeg(number uint32, id string) {
 		Terms: wire.Terms{SubmissionID: id}}
 	if state := f.applySwapCommand(number, claim); state != pb.LegClaimed {
 		f.t.Fatalf("the leg of id=%s has state=%s, expected %s", id, state, pb.LegClaimed)
+	}
+}
+
+// runUntil advances the time of every ledger without a gap.
+func (f *fixture) runUntil(timeMS int64) {
+	for f.timeMS < timeMS {
+		f.timeMS = min(f.timeMS+time.Hour.Milliseconds()-1, timeMS)
+		for index := range f.ledgers {
+			f.applyPayload(uint32(index+1), machine.RoleGateway, nil)
+		}
 	}
 }
 

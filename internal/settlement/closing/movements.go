@@ -51,6 +51,7 @@ type debtChange struct {
 type debtAttributes struct {
 	references debtReferences
 	dueAtMS    int64
+	valueDate  uint32
 	isHeld     bool
 }
 
@@ -225,7 +226,8 @@ func (c *dayCollector) trackDebt(cursor uint64, debtor uint32, obligation *journ
 	if hasAttributes {
 		change.attributes = &debtAttributes{
 			references: debtReferences{strings.Clone(obligation.Reference), strings.Clone(obligation.CounterpartyID)},
-			dueAtMS:    obligation.DueAtMS, isHeld: obligation.IsHeldByDebtor || obligation.IsHeldByCreditor,
+			dueAtMS:    obligation.DueAtMS, valueDate: obligation.ValueDate,
+			isHeld: obligation.IsHeldByDebtor || obligation.IsHeldByCreditor,
 		}
 	}
 	c.debtChanges[key] = change

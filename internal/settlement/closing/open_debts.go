@@ -5,6 +5,7 @@ import (
 	"math"
 	"strings"
 
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -16,6 +17,7 @@ type openDebt struct {
 	amount, dueAtMS int64
 	// debtor and creditor are indexes of debtTable.names.
 	debtor, creditor          uint32
+	valueDate                 uint32
 	idLength, referenceLength uint16
 	isHeld, hasPayments       bool
 }
@@ -77,6 +79,8 @@ func readOpenDebts(ctx context.Context, environment Environment, ledger uint32) 
 				debtor: table.addName(source.Debtor), creditor: table.addName(source.Creditor),
 				isHeld: source.HeldByDebtor || source.HeldByCreditor, hasPayments: source.Settled > 0,
 			}
+			// The ledger has formatted the date.
+			debt.valueDate, _ = swap.ParseDate("value_date", source.ValueDate)
 			debt.setText(source.Id, debtReferences{source.Reference, source.CounterpartyId})
 			table.debts = append(table.debts, debt)
 		}

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/calendar"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -22,7 +22,7 @@ func (c *dayCollector) selectUnpaidDebts(table *debtTable, accounts []*pb.Accoun
 		if later != nil {
 			debt.amount += later.amount
 		}
-		if debt.sequence <= c.postedCount && swap.IsDueInClose(debt.dueAtMS, c.day.Date, c.day.CutOffAtMs) {
+		if debt.sequence <= c.postedCount && calendar.IsDueInClose(debt.valueDate, debt.dueAtMS, c.day.Date, c.day.CutOffAtMs) {
 			unpaid = append(unpaid, debt)
 		}
 	}
@@ -41,7 +41,7 @@ func (c *dayCollector) selectUnpaidDebts(table *debtTable, accounts []*pb.Accoun
 	for key, later := range c.laterPayments {
 		if closed := later.closed; closed != nil {
 			debt := openDebt{
-				sequence: closed.Sequence, dueAtMS: closed.DueAtMS,
+				sequence: closed.Sequence, dueAtMS: closed.DueAtMS, valueDate: closed.ValueDate,
 				isHeld:   closed.IsHeldByDebtor || closed.IsHeldByCreditor,
 				debtor:   table.addName(accounts[key.debtor].Participant),
 				creditor: table.addName(accounts[later.creditor].Participant),
@@ -57,7 +57,7 @@ func (c *dayCollector) selectUnpaidDebts(table *debtTable, accounts []*pb.Accoun
 func (d *openDebt) applyChange(change debtChange) {
 	d.amount, d.hasPayments = change.unsettledAmount, change.hasPayments
 	if attributes := change.attributes; attributes != nil {
-		d.dueAtMS, d.isHeld = attributes.dueAtMS, attributes.isHeld
+		d.valueDate, d.dueAtMS, d.isHeld = attributes.valueDate, attributes.dueAtMS, attributes.isHeld
 		d.setText(d.getID(), attributes.references)
 	}
 }

@@ -34,18 +34,15 @@ func (l *Ledger) applyDayCommand(command *pb.LedgerCommand) *pb.LedgerResult {
 	case *pb.DayCommand_Seal:
 		return l.sealDay(kind.Seal)
 	case *pb.DayCommand_SetSchedule:
-		storesAction := command.GetDay().StoresAction || l.getReapplication(command) != nil
-		if l.version >= machine.VersionDayActions {
-			command.GetDay().StoresAction = false
+		return l.setSchedule(command)
+	case *pb.DayCommand_StoreTimeZone:
+		if l.version >= machine.VersionCalendarTimeZone {
+			return l.storeTimeZone(kind.StoreTimeZone)
 		}
-		return l.applyOnce(swap.CloseOperator, kind.SetSchedule.RequestId, command, func() *pb.LedgerResult {
-			state := l.replaceDayState()
-			state.Schedule, state.ScheduleSetAtMs = kind.SetSchedule.Schedule, l.timeMS
-			if storesAction {
-				l.addScheduleAction(kind.SetSchedule.Schedule)
-			}
-			return &pb.LedgerResult{}
-		})
+	case *pb.DayCommand_ConfirmTime:
+		if l.version >= machine.VersionTimeGapConfirmation {
+			return l.confirmTimeGap(kind.ConfirmTime.GetGapUntilMs())
+		}
 	case *pb.DayCommand_ConfirmActions:
 		if l.version >= machine.VersionDayActions {
 			return l.confirmDayActions(kind.ConfirmActions)
@@ -66,6 +63,8 @@ func (l *Ledger) replaceDayState() *pb.DayState {
 		ArchiveCursor: previous.GetArchiveCursor(), RetainsHistory: previous.GetRetainsHistory(),
 		Schedule: previous.GetSchedule(), ScheduleSetAtMs: previous.GetScheduleSetAtMs(),
 		UnrecordedActions: previous.GetUnrecordedActions(), LastActionBatchId: previous.GetLastActionBatchId(),
+		TimeZone: previous.GetTimeZone(), UnscheduledTimeZone: previous.GetUnscheduledTimeZone(),
+		UnconfirmedTimeGap: previous.GetUnconfirmedTimeGap(),
 	}
 	return l.days
 }

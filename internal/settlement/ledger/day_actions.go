@@ -18,11 +18,12 @@ func (l *Ledger) addCloseAction(day *pb.LedgerDay) {
 	}
 }
 
-func (l *Ledger) addScheduleAction(schedule *pb.CloseSchedule) {
+// addOperatorAction is addDayAction for the actor of the current batch.
+func (l *Ledger) addOperatorAction(action *pb.OperatorAction) {
 	role, tokenID := l.actor.GetToken()
 	// The actor's strings alias the log entry.
 	actor := &pb.Actor{Subject: strings.Clone(l.actor.Subject), TokenId: strings.Clone(tokenID), Role: role}
-	l.addDayAction(swap.DescribeSchedule(schedule), actor)
+	l.addDayAction(action, actor)
 }
 
 // addDayAction commits action together with its command, so that no failure of a gateway or a shard separates them.

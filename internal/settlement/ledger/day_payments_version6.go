@@ -207,9 +207,9 @@ func (l *Ledger) findDueObligation(debtorName, id string, date uint32) *obligati
 
 func (l *Ledger) isPayableInClose(debt obligationRef, date uint32) bool {
 	source := debt.getRecord()
+	dueAtMS := source.getAttributes(debt.getText()).DueAtMS
 	return source.getNettableAmount() != 0 && l.canPayInClose(source.debtor, source.creditor) &&
-		(l.version < machine.VersionOrderedClosePayments ||
-			swap.IsDueInClose(source.getAttributes(debt.getText()).DueAtMS, date, l.timeMS))
+		(l.version < machine.VersionOrderedClosePayments || dueAtMS <= l.timeMS && dueAtMS < (int64(date)+1)*swap.DayMS)
 }
 
 func (l *Ledger) canPayInClose(debtor, creditor int32) bool {

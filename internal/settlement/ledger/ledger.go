@@ -147,6 +147,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 		l.suspendPayments()
 	}
 	l.revocations.AdvanceTime(l.version, l.timeMS, entry.TimeMS)
+	l.recordTimeGap(entry.TimeMS)
 	l.advanceTime(entry.TimeMS)
 	l.markObligationsDue()
 	l.expirePauseLease()

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -176,6 +177,10 @@ func (l *Ledger) hasOpenObligations(count int) bool {
 
 // acceptPost opens the obligation of a post that has passed every check, and whose parties have their numbers.
 func (l *Ledger) acceptPost(write *preparedWrite, debtor int32) {
+	// Without a zone, addPosted selects the start of the date in UTC, and this goroutine need not read the attributes.
+	if attributes := &write.Post.Attributes; l.days.GetTimeZone() != nil && attributes.ValueDate != 0 {
+		attributes.DueAtMS = cmp.Or(attributes.DueAtMS, l.getDueTimeMS(attributes.ValueDate))
+	}
 	l.debts.lastSequence++
 	if l.defersDebts {
 		operation := l.records.block.batches[getPartitionNumber(debtor)].addOperation(compact.None, nil, moveNone)

@@ -25,6 +25,8 @@ func (l *Ledger) readDays(query *pb.DayQuery, result *pb.LedgerQueryResult) hist
 		Days: l.days.GetDays()[max(index-1, 0):], RetainsHistory: l.days.GetRetainsHistory(),
 		Schedule: l.days.GetSchedule(), ScheduleSetAtMs: l.days.GetScheduleSetAtMs(),
 		UnrecordedActions: l.days.GetUnrecordedActions(), LastActionBatchId: l.days.GetLastActionBatchId(),
+		TimeZone: l.days.GetTimeZone(), UnscheduledTimeZone: l.days.GetUnscheduledTimeZone(),
+		UnconfirmedTimeGap: l.days.GetUnconfirmedTimeGap(),
 	}
 	result.Day.IsPaused, result.Day.CanStoreActions = l.paused, l.version >= machine.VersionDayActions
 	result.Day.IsPausedWithoutLease, result.Day.Version = l.paused && l.resumeAtMS == 0, uint32(l.version)

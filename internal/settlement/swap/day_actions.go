@@ -15,12 +15,22 @@ func DescribeClose(day *pb.LedgerDay) *pb.OperatorAction {
 	}
 }
 
-// DescribeSchedule returns the action of setting schedule, which may be nil, without its time and actor.
-func DescribeSchedule(schedule *pb.CloseSchedule) *pb.OperatorAction {
+// DescribeSchedule returns the action of request, without its time and actor.
+func DescribeSchedule(request *pb.SetCloseScheduleRequest) *pb.OperatorAction {
 	action := &pb.OperatorAction{Kind: pb.ActionKind_ACTION_KIND_SCHEDULE_CLOSE, Details: "off"}
-	if schedule != nil {
+	if schedule := request.Schedule; schedule != nil {
 		action.Details = fmt.Sprintf("time=%s time_zone=%s weekdays=%v pay_due=%t",
 			schedule.Time, cmp.Or(schedule.TimeZone, "UTC"), schedule.Weekdays, schedule.PayDue)
+	} else if request.TimeZone != "" {
+		action.Details += " time_zone=" + request.TimeZone
 	}
 	return action
+}
+
+// DescribeTimeConfirmation returns the action of confirming the time after gap, without its time and actor.
+func DescribeTimeConfirmation(gap *pb.TimeGap) *pb.OperatorAction {
+	return &pb.OperatorAction{
+		Kind:    pb.ActionKind_ACTION_KIND_CONFIRM_TIME,
+		Details: fmt.Sprintf("gap_from_ms=%d gap_until_ms=%d", gap.FromMs, gap.UntilMs),
+	}
 }

@@ -54,7 +54,7 @@ Both fail `TestHistoryExpiresAfterASingleClose` and `TestUnreadableScheduleIsAnE
 no due debt is paid and history grows without a bound until an operator acts. Every limit trades one broken promise for another, so it was not kept.
 After the reboots, only a time source outside the cluster separates the two executions.
 
-`TestScheduleClosesAndPaysAfterAnOutageOfDays` is A, and `TestKnownIssueStartWithEveryClockAheadClosesNoDate` is B. They run the same function, so at most one can pass.
+Version 7 [waits for a confirmation](../../decisions/calendar-time-zone.md#after-a-gap-in-time) after all. Until then one test was A and an expected failure was B, and both ran the same function.
 That function models no monotonic clock, so it shows nothing about a restart without a reboot.
 A second prototype closed the date but paid nothing if the last cut-off was 96 h old. A then left a funded due debt unpaid, after outages of 5 and 30 days.
 

@@ -2599,6 +2599,42 @@ func (x *SetCloseScheduleResponse) GetResent() bool {
 	return false
 }
 
+type ConfirmTimeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmTimeResponse) Reset() {
+	*x = ConfirmTimeResponse{}
+	mi := &file_cervane_v1_api_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmTimeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmTimeResponse) ProtoMessage() {}
+
+func (x *ConfirmTimeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmTimeResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmTimeResponse) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{33}
+}
+
 type ListDaysRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty starts at the first close.
@@ -2610,7 +2646,7 @@ type ListDaysRequest struct {
 
 func (x *ListDaysRequest) Reset() {
 	*x = ListDaysRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[33]
+	mi := &file_cervane_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2658,7 @@ func (x *ListDaysRequest) String() string {
 func (*ListDaysRequest) ProtoMessage() {}
 
 func (x *ListDaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[33]
+	mi := &file_cervane_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2671,7 @@ func (x *ListDaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDaysRequest.ProtoReflect.Descriptor instead.
 func (*ListDaysRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListDaysRequest) GetFromDate() string {
@@ -2656,15 +2692,19 @@ type ListDaysResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Days  []*BusinessDay         `protobuf:"bytes,1,rep,name=days,proto3" json:"days,omitempty"`
 	// The from_date of the next page, or empty.
-	NextFromDate  string         `protobuf:"bytes,2,opt,name=next_from_date,json=nextFromDate,proto3" json:"next_from_date,omitempty"`
-	Schedule      *CloseSchedule `protobuf:"bytes,3,opt,name=schedule,proto3" json:"schedule,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextFromDate string         `protobuf:"bytes,2,opt,name=next_from_date,json=nextFromDate,proto3" json:"next_from_date,omitempty"`
+	Schedule     *CloseSchedule `protobuf:"bytes,3,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	// The zone in which value dates start. Empty means UTC.
+	TimeZone string `protobuf:"bytes,4,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	// While this is present, dates close only by CloseDay. See ConfirmTime.
+	UnconfirmedTimeGap *TimeGap `protobuf:"bytes,5,opt,name=unconfirmed_time_gap,json=unconfirmedTimeGap,proto3" json:"unconfirmed_time_gap,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListDaysResponse) Reset() {
 	*x = ListDaysResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[34]
+	mi := &file_cervane_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2716,7 @@ func (x *ListDaysResponse) String() string {
 func (*ListDaysResponse) ProtoMessage() {}
 
 func (x *ListDaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[34]
+	mi := &file_cervane_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2729,7 @@ func (x *ListDaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDaysResponse.ProtoReflect.Descriptor instead.
 func (*ListDaysResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListDaysResponse) GetDays() []*BusinessDay {
@@ -2713,6 +2753,20 @@ func (x *ListDaysResponse) GetSchedule() *CloseSchedule {
 	return nil
 }
 
+func (x *ListDaysResponse) GetTimeZone() string {
+	if x != nil {
+		return x.TimeZone
+	}
+	return ""
+}
+
+func (x *ListDaysResponse) GetUnconfirmedTimeGap() *TimeGap {
+	if x != nil {
+		return x.UnconfirmedTimeGap
+	}
+	return nil
+}
+
 type GetDayStatementRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Participant string                 `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
@@ -2728,7 +2782,7 @@ type GetDayStatementRequest struct {
 
 func (x *GetDayStatementRequest) Reset() {
 	*x = GetDayStatementRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[35]
+	mi := &file_cervane_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2794,7 @@ func (x *GetDayStatementRequest) String() string {
 func (*GetDayStatementRequest) ProtoMessage() {}
 
 func (x *GetDayStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[35]
+	mi := &file_cervane_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2807,7 @@ func (x *GetDayStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetDayStatementRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetDayStatementRequest) GetParticipant() string {
@@ -2804,7 +2858,7 @@ type GetDayStatementResponse struct {
 
 func (x *GetDayStatementResponse) Reset() {
 	*x = GetDayStatementResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[36]
+	mi := &file_cervane_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2816,7 +2870,7 @@ func (x *GetDayStatementResponse) String() string {
 func (*GetDayStatementResponse) ProtoMessage() {}
 
 func (x *GetDayStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[36]
+	mi := &file_cervane_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2829,7 +2883,7 @@ func (x *GetDayStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetDayStatementResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetDayStatementResponse) GetAccounts() []*AccountStatement {
@@ -2862,7 +2916,7 @@ type GetArchiveSignatureRequest struct {
 
 func (x *GetArchiveSignatureRequest) Reset() {
 	*x = GetArchiveSignatureRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[37]
+	mi := &file_cervane_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +2928,7 @@ func (x *GetArchiveSignatureRequest) String() string {
 func (*GetArchiveSignatureRequest) ProtoMessage() {}
 
 func (x *GetArchiveSignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[37]
+	mi := &file_cervane_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +2941,7 @@ func (x *GetArchiveSignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetArchiveSignatureRequest.ProtoReflect.Descriptor instead.
 func (*GetArchiveSignatureRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetArchiveSignatureRequest) GetDate() string {
@@ -2911,7 +2965,7 @@ type ArchiveSignature struct {
 
 func (x *ArchiveSignature) Reset() {
 	*x = ArchiveSignature{}
-	mi := &file_cervane_v1_api_proto_msgTypes[38]
+	mi := &file_cervane_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +2977,7 @@ func (x *ArchiveSignature) String() string {
 func (*ArchiveSignature) ProtoMessage() {}
 
 func (x *ArchiveSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[38]
+	mi := &file_cervane_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +2990,7 @@ func (x *ArchiveSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveSignature.ProtoReflect.Descriptor instead.
 func (*ArchiveSignature) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ArchiveSignature) GetDigests() []byte {
@@ -2974,7 +3028,7 @@ type GetArchiveBlockRequest struct {
 
 func (x *GetArchiveBlockRequest) Reset() {
 	*x = GetArchiveBlockRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[39]
+	mi := &file_cervane_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2986,7 +3040,7 @@ func (x *GetArchiveBlockRequest) String() string {
 func (*GetArchiveBlockRequest) ProtoMessage() {}
 
 func (x *GetArchiveBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[39]
+	mi := &file_cervane_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2999,7 +3053,7 @@ func (x *GetArchiveBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetArchiveBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetArchiveBlockRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetArchiveBlockRequest) GetDate() string {
@@ -3041,7 +3095,7 @@ type GetArchiveBlockResponse struct {
 
 func (x *GetArchiveBlockResponse) Reset() {
 	*x = GetArchiveBlockResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[40]
+	mi := &file_cervane_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3053,7 +3107,7 @@ func (x *GetArchiveBlockResponse) String() string {
 func (*GetArchiveBlockResponse) ProtoMessage() {}
 
 func (x *GetArchiveBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[40]
+	mi := &file_cervane_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3066,7 +3120,7 @@ func (x *GetArchiveBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetArchiveBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetArchiveBlockResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetArchiveBlockResponse) GetContent() []byte {
@@ -3100,7 +3154,7 @@ type ListOpenLegsRequest struct {
 
 func (x *ListOpenLegsRequest) Reset() {
 	*x = ListOpenLegsRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[41]
+	mi := &file_cervane_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3112,7 +3166,7 @@ func (x *ListOpenLegsRequest) String() string {
 func (*ListOpenLegsRequest) ProtoMessage() {}
 
 func (x *ListOpenLegsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[41]
+	mi := &file_cervane_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +3179,7 @@ func (x *ListOpenLegsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenLegsRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenLegsRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListOpenLegsRequest) GetLedger() uint32 {
@@ -3183,7 +3237,7 @@ type OpenLeg struct {
 
 func (x *OpenLeg) Reset() {
 	*x = OpenLeg{}
-	mi := &file_cervane_v1_api_proto_msgTypes[42]
+	mi := &file_cervane_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3195,7 +3249,7 @@ func (x *OpenLeg) String() string {
 func (*OpenLeg) ProtoMessage() {}
 
 func (x *OpenLeg) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[42]
+	mi := &file_cervane_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3208,7 +3262,7 @@ func (x *OpenLeg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenLeg.ProtoReflect.Descriptor instead.
 func (*OpenLeg) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *OpenLeg) GetTerms() *SwapTerms {
@@ -3260,7 +3314,7 @@ type ListOpenLegsResponse struct {
 
 func (x *ListOpenLegsResponse) Reset() {
 	*x = ListOpenLegsResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[43]
+	mi := &file_cervane_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3326,7 @@ func (x *ListOpenLegsResponse) String() string {
 func (*ListOpenLegsResponse) ProtoMessage() {}
 
 func (x *ListOpenLegsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[43]
+	mi := &file_cervane_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3339,7 @@ func (x *ListOpenLegsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenLegsResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenLegsResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListOpenLegsResponse) GetLegs() []*OpenLeg {
@@ -3330,7 +3384,7 @@ type LockLegRequest struct {
 
 func (x *LockLegRequest) Reset() {
 	*x = LockLegRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[44]
+	mi := &file_cervane_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3342,7 +3396,7 @@ func (x *LockLegRequest) String() string {
 func (*LockLegRequest) ProtoMessage() {}
 
 func (x *LockLegRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[44]
+	mi := &file_cervane_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3355,7 +3409,7 @@ func (x *LockLegRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockLegRequest.ProtoReflect.Descriptor instead.
 func (*LockLegRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LockLegRequest) GetLedger() uint32 {
@@ -3407,7 +3461,7 @@ type ClaimLegRequest struct {
 
 func (x *ClaimLegRequest) Reset() {
 	*x = ClaimLegRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[45]
+	mi := &file_cervane_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3419,7 +3473,7 @@ func (x *ClaimLegRequest) String() string {
 func (*ClaimLegRequest) ProtoMessage() {}
 
 func (x *ClaimLegRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[45]
+	mi := &file_cervane_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3432,7 +3486,7 @@ func (x *ClaimLegRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimLegRequest.ProtoReflect.Descriptor instead.
 func (*ClaimLegRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ClaimLegRequest) GetLedger() uint32 {
@@ -3472,7 +3526,7 @@ type LegResponse struct {
 
 func (x *LegResponse) Reset() {
 	*x = LegResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[46]
+	mi := &file_cervane_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3484,7 +3538,7 @@ func (x *LegResponse) String() string {
 func (*LegResponse) ProtoMessage() {}
 
 func (x *LegResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[46]
+	mi := &file_cervane_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3497,7 +3551,7 @@ func (x *LegResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegResponse.ProtoReflect.Descriptor instead.
 func (*LegResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LegResponse) GetLegs() []*LegStatus {
@@ -3525,7 +3579,7 @@ type StreamParticipantEventsRequest struct {
 
 func (x *StreamParticipantEventsRequest) Reset() {
 	*x = StreamParticipantEventsRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[47]
+	mi := &file_cervane_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3591,7 @@ func (x *StreamParticipantEventsRequest) String() string {
 func (*StreamParticipantEventsRequest) ProtoMessage() {}
 
 func (x *StreamParticipantEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[47]
+	mi := &file_cervane_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3604,7 @@ func (x *StreamParticipantEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamParticipantEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamParticipantEventsRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *StreamParticipantEventsRequest) GetParticipant() string {
@@ -3601,7 +3655,7 @@ type StreamLedgerEventsRequest struct {
 
 func (x *StreamLedgerEventsRequest) Reset() {
 	*x = StreamLedgerEventsRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[48]
+	mi := &file_cervane_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3613,7 +3667,7 @@ func (x *StreamLedgerEventsRequest) String() string {
 func (*StreamLedgerEventsRequest) ProtoMessage() {}
 
 func (x *StreamLedgerEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[48]
+	mi := &file_cervane_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3626,7 +3680,7 @@ func (x *StreamLedgerEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamLedgerEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamLedgerEventsRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *StreamLedgerEventsRequest) GetLedger() uint32 {
@@ -3662,7 +3716,7 @@ type StreamCyclesRequest struct {
 
 func (x *StreamCyclesRequest) Reset() {
 	*x = StreamCyclesRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[49]
+	mi := &file_cervane_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3674,7 +3728,7 @@ func (x *StreamCyclesRequest) String() string {
 func (*StreamCyclesRequest) ProtoMessage() {}
 
 func (x *StreamCyclesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[49]
+	mi := &file_cervane_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3687,7 +3741,7 @@ func (x *StreamCyclesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCyclesRequest.ProtoReflect.Descriptor instead.
 func (*StreamCyclesRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *StreamCyclesRequest) GetShard() uint32 {
@@ -3724,7 +3778,7 @@ type StreamCyclesResponse struct {
 
 func (x *StreamCyclesResponse) Reset() {
 	*x = StreamCyclesResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[50]
+	mi := &file_cervane_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3736,7 +3790,7 @@ func (x *StreamCyclesResponse) String() string {
 func (*StreamCyclesResponse) ProtoMessage() {}
 
 func (x *StreamCyclesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[50]
+	mi := &file_cervane_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3749,7 +3803,7 @@ func (x *StreamCyclesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCyclesResponse.ProtoReflect.Descriptor instead.
 func (*StreamCyclesResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *StreamCyclesResponse) GetCycles() []*Cycle {
@@ -3788,7 +3842,7 @@ type GetIdentityRequest struct {
 
 func (x *GetIdentityRequest) Reset() {
 	*x = GetIdentityRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[51]
+	mi := &file_cervane_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3800,7 +3854,7 @@ func (x *GetIdentityRequest) String() string {
 func (*GetIdentityRequest) ProtoMessage() {}
 
 func (x *GetIdentityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[51]
+	mi := &file_cervane_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3813,7 +3867,7 @@ func (x *GetIdentityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIdentityRequest.ProtoReflect.Descriptor instead.
 func (*GetIdentityRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 type Identity struct {
@@ -3833,7 +3887,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_cervane_v1_api_proto_msgTypes[52]
+	mi := &file_cervane_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3845,7 +3899,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[52]
+	mi := &file_cervane_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3858,7 +3912,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Identity) GetRole() TokenRole {
@@ -3911,7 +3965,7 @@ type GetNetworkRequest struct {
 
 func (x *GetNetworkRequest) Reset() {
 	*x = GetNetworkRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[53]
+	mi := &file_cervane_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3923,7 +3977,7 @@ func (x *GetNetworkRequest) String() string {
 func (*GetNetworkRequest) ProtoMessage() {}
 
 func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[53]
+	mi := &file_cervane_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3936,7 +3990,7 @@ func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*GetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 type LedgerDescription struct {
@@ -3952,7 +4006,7 @@ type LedgerDescription struct {
 
 func (x *LedgerDescription) Reset() {
 	*x = LedgerDescription{}
-	mi := &file_cervane_v1_api_proto_msgTypes[54]
+	mi := &file_cervane_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3964,7 +4018,7 @@ func (x *LedgerDescription) String() string {
 func (*LedgerDescription) ProtoMessage() {}
 
 func (x *LedgerDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[54]
+	mi := &file_cervane_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3977,7 +4031,7 @@ func (x *LedgerDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerDescription.ProtoReflect.Descriptor instead.
 func (*LedgerDescription) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *LedgerDescription) GetLedger() uint32 {
@@ -4025,7 +4079,7 @@ type Network struct {
 
 func (x *Network) Reset() {
 	*x = Network{}
-	mi := &file_cervane_v1_api_proto_msgTypes[55]
+	mi := &file_cervane_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4037,7 +4091,7 @@ func (x *Network) String() string {
 func (*Network) ProtoMessage() {}
 
 func (x *Network) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[55]
+	mi := &file_cervane_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4050,7 +4104,7 @@ func (x *Network) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Network.ProtoReflect.Descriptor instead.
 func (*Network) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Network) GetLedgers() []*LedgerDescription {
@@ -4110,7 +4164,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[56]
+	mi := &file_cervane_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4122,7 +4176,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[56]
+	mi := &file_cervane_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4135,7 +4189,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 // ReplicaInfo is one member of a group. Only name and address are set if it is not reachable.
@@ -4163,7 +4217,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_cervane_v1_api_proto_msgTypes[57]
+	mi := &file_cervane_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4175,7 +4229,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[57]
+	mi := &file_cervane_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4188,7 +4242,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ReplicaInfo) GetName() string {
@@ -4293,7 +4347,7 @@ type LogArchiveInfo struct {
 
 func (x *LogArchiveInfo) Reset() {
 	*x = LogArchiveInfo{}
-	mi := &file_cervane_v1_api_proto_msgTypes[58]
+	mi := &file_cervane_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4305,7 +4359,7 @@ func (x *LogArchiveInfo) String() string {
 func (*LogArchiveInfo) ProtoMessage() {}
 
 func (x *LogArchiveInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[58]
+	mi := &file_cervane_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4318,7 +4372,7 @@ func (x *LogArchiveInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogArchiveInfo.ProtoReflect.Descriptor instead.
 func (*LogArchiveInfo) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *LogArchiveInfo) GetName() string {
@@ -4370,7 +4424,7 @@ type LedgerInfo struct {
 
 func (x *LedgerInfo) Reset() {
 	*x = LedgerInfo{}
-	mi := &file_cervane_v1_api_proto_msgTypes[59]
+	mi := &file_cervane_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4382,7 +4436,7 @@ func (x *LedgerInfo) String() string {
 func (*LedgerInfo) ProtoMessage() {}
 
 func (x *LedgerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[59]
+	mi := &file_cervane_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4395,7 +4449,7 @@ func (x *LedgerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerInfo.ProtoReflect.Descriptor instead.
 func (*LedgerInfo) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *LedgerInfo) GetDescription() *LedgerDescription {
@@ -4438,7 +4492,7 @@ type ShardInfo struct {
 
 func (x *ShardInfo) Reset() {
 	*x = ShardInfo{}
-	mi := &file_cervane_v1_api_proto_msgTypes[60]
+	mi := &file_cervane_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4450,7 +4504,7 @@ func (x *ShardInfo) String() string {
 func (*ShardInfo) ProtoMessage() {}
 
 func (x *ShardInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[60]
+	mi := &file_cervane_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4463,7 +4517,7 @@ func (x *ShardInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardInfo.ProtoReflect.Descriptor instead.
 func (*ShardInfo) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ShardInfo) GetShard() uint32 {
@@ -4499,7 +4553,7 @@ type FinderInfo struct {
 
 func (x *FinderInfo) Reset() {
 	*x = FinderInfo{}
-	mi := &file_cervane_v1_api_proto_msgTypes[61]
+	mi := &file_cervane_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4511,7 +4565,7 @@ func (x *FinderInfo) String() string {
 func (*FinderInfo) ProtoMessage() {}
 
 func (x *FinderInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[61]
+	mi := &file_cervane_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4524,7 +4578,7 @@ func (x *FinderInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinderInfo.ProtoReflect.Descriptor instead.
 func (*FinderInfo) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *FinderInfo) GetName() string {
@@ -4561,7 +4615,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cervane_v1_api_proto_msgTypes[62]
+	mi := &file_cervane_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4573,7 +4627,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[62]
+	mi := &file_cervane_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4586,7 +4640,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ClusterStatus) GetTimeMs() int64 {
@@ -4629,7 +4683,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[63]
+	mi := &file_cervane_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4641,7 +4695,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[63]
+	mi := &file_cervane_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4654,7 +4708,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *AddMemberRequest) GetParticipant() string {
@@ -4679,7 +4733,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[64]
+	mi := &file_cervane_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4691,7 +4745,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[64]
+	mi := &file_cervane_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4704,7 +4758,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 type AddMembersRequest struct {
@@ -4719,7 +4773,7 @@ type AddMembersRequest struct {
 
 func (x *AddMembersRequest) Reset() {
 	*x = AddMembersRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[65]
+	mi := &file_cervane_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4731,7 +4785,7 @@ func (x *AddMembersRequest) String() string {
 func (*AddMembersRequest) ProtoMessage() {}
 
 func (x *AddMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[65]
+	mi := &file_cervane_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4744,7 +4798,7 @@ func (x *AddMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMembersRequest.ProtoReflect.Descriptor instead.
 func (*AddMembersRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *AddMembersRequest) GetParticipants() []string {
@@ -4771,7 +4825,7 @@ type MemberRejection struct {
 
 func (x *MemberRejection) Reset() {
 	*x = MemberRejection{}
-	mi := &file_cervane_v1_api_proto_msgTypes[66]
+	mi := &file_cervane_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4783,7 +4837,7 @@ func (x *MemberRejection) String() string {
 func (*MemberRejection) ProtoMessage() {}
 
 func (x *MemberRejection) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[66]
+	mi := &file_cervane_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4796,7 +4850,7 @@ func (x *MemberRejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRejection.ProtoReflect.Descriptor instead.
 func (*MemberRejection) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *MemberRejection) GetIndex() uint32 {
@@ -4823,7 +4877,7 @@ type AddMembersResponse struct {
 
 func (x *AddMembersResponse) Reset() {
 	*x = AddMembersResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[67]
+	mi := &file_cervane_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4835,7 +4889,7 @@ func (x *AddMembersResponse) String() string {
 func (*AddMembersResponse) ProtoMessage() {}
 
 func (x *AddMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[67]
+	mi := &file_cervane_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4848,7 +4902,7 @@ func (x *AddMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMembersResponse.ProtoReflect.Descriptor instead.
 func (*AddMembersResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *AddMembersResponse) GetRejections() []*MemberRejection {
@@ -4870,7 +4924,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[68]
+	mi := &file_cervane_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4882,7 +4936,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[68]
+	mi := &file_cervane_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4895,7 +4949,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RemoveMemberRequest) GetParticipant() string {
@@ -4924,7 +4978,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[69]
+	mi := &file_cervane_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4936,7 +4990,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[69]
+	mi := &file_cervane_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4949,7 +5003,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *RemoveMemberResponse) GetDuplicate() bool {
@@ -4978,7 +5032,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[70]
+	mi := &file_cervane_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4990,7 +5044,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[70]
+	mi := &file_cervane_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5003,7 +5057,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListMembersRequest) GetLimit() uint32 {
@@ -5036,7 +5090,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cervane_v1_api_proto_msgTypes[71]
+	mi := &file_cervane_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5048,7 +5102,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[71]
+	mi := &file_cervane_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5061,7 +5115,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Member) GetParticipant() string {
@@ -5082,7 +5136,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[72]
+	mi := &file_cervane_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5094,7 +5148,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[72]
+	mi := &file_cervane_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5107,7 +5161,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ListMembersResponse) GetMembers() []*Member {
@@ -5152,7 +5206,7 @@ type ConfigureParticipantRequest struct {
 
 func (x *ConfigureParticipantRequest) Reset() {
 	*x = ConfigureParticipantRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[73]
+	mi := &file_cervane_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5164,7 +5218,7 @@ func (x *ConfigureParticipantRequest) String() string {
 func (*ConfigureParticipantRequest) ProtoMessage() {}
 
 func (x *ConfigureParticipantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[73]
+	mi := &file_cervane_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5177,7 +5231,7 @@ func (x *ConfigureParticipantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureParticipantRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureParticipantRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ConfigureParticipantRequest) GetRequestId() string {
@@ -5242,7 +5296,7 @@ type ConfigureParticipantResponse struct {
 
 func (x *ConfigureParticipantResponse) Reset() {
 	*x = ConfigureParticipantResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[74]
+	mi := &file_cervane_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5254,7 +5308,7 @@ func (x *ConfigureParticipantResponse) String() string {
 func (*ConfigureParticipantResponse) ProtoMessage() {}
 
 func (x *ConfigureParticipantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[74]
+	mi := &file_cervane_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5267,7 +5321,7 @@ func (x *ConfigureParticipantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureParticipantResponse.ProtoReflect.Descriptor instead.
 func (*ConfigureParticipantResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ConfigureParticipantResponse) GetAccounts() []*Account {
@@ -5309,7 +5363,7 @@ type PauseLedgerRequest struct {
 
 func (x *PauseLedgerRequest) Reset() {
 	*x = PauseLedgerRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[75]
+	mi := &file_cervane_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5321,7 +5375,7 @@ func (x *PauseLedgerRequest) String() string {
 func (*PauseLedgerRequest) ProtoMessage() {}
 
 func (x *PauseLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[75]
+	mi := &file_cervane_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5334,7 +5388,7 @@ func (x *PauseLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseLedgerRequest.ProtoReflect.Descriptor instead.
 func (*PauseLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{75}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *PauseLedgerRequest) GetRequestId() string {
@@ -5391,7 +5445,7 @@ type PauseLedgerResponse struct {
 
 func (x *PauseLedgerResponse) Reset() {
 	*x = PauseLedgerResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[76]
+	mi := &file_cervane_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5403,7 +5457,7 @@ func (x *PauseLedgerResponse) String() string {
 func (*PauseLedgerResponse) ProtoMessage() {}
 
 func (x *PauseLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[76]
+	mi := &file_cervane_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5416,7 +5470,7 @@ func (x *PauseLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseLedgerResponse.ProtoReflect.Descriptor instead.
 func (*PauseLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{76}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *PauseLedgerResponse) GetDuplicate() bool {
@@ -5449,7 +5503,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[77]
+	mi := &file_cervane_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5461,7 +5515,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[77]
+	mi := &file_cervane_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5474,7 +5528,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{77}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *IssueTokenRequest) GetRole() TokenRole {
@@ -5515,7 +5569,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[78]
+	mi := &file_cervane_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5527,7 +5581,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[78]
+	mi := &file_cervane_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5540,7 +5594,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{78}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *IssueTokenResponse) GetToken() string {
@@ -5565,7 +5619,7 @@ type RenewTokenRequest struct {
 
 func (x *RenewTokenRequest) Reset() {
 	*x = RenewTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[79]
+	mi := &file_cervane_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5577,7 +5631,7 @@ func (x *RenewTokenRequest) String() string {
 func (*RenewTokenRequest) ProtoMessage() {}
 
 func (x *RenewTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[79]
+	mi := &file_cervane_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5590,7 +5644,7 @@ func (x *RenewTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewTokenRequest.ProtoReflect.Descriptor instead.
 func (*RenewTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{79}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{80}
 }
 
 type ListTokensRequest struct {
@@ -5604,7 +5658,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[80]
+	mi := &file_cervane_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5616,7 +5670,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[80]
+	mi := &file_cervane_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5629,7 +5683,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{80}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListTokensRequest) GetSubject() string {
@@ -5664,7 +5718,7 @@ type ListedToken struct {
 
 func (x *ListedToken) Reset() {
 	*x = ListedToken{}
-	mi := &file_cervane_v1_api_proto_msgTypes[81]
+	mi := &file_cervane_v1_api_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5676,7 +5730,7 @@ func (x *ListedToken) String() string {
 func (*ListedToken) ProtoMessage() {}
 
 func (x *ListedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[81]
+	mi := &file_cervane_v1_api_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5689,7 +5743,7 @@ func (x *ListedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedToken.ProtoReflect.Descriptor instead.
 func (*ListedToken) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{81}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListedToken) GetIdentity() *Identity {
@@ -5716,7 +5770,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[82]
+	mi := &file_cervane_v1_api_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5728,7 +5782,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[82]
+	mi := &file_cervane_v1_api_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5741,7 +5795,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{82}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ListTokensResponse) GetTokens() []*ListedToken {
@@ -5775,7 +5829,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[83]
+	mi := &file_cervane_v1_api_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5787,7 +5841,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[83]
+	mi := &file_cervane_v1_api_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5800,7 +5854,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{83}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *RevokeTokenRequest) GetToken() string {
@@ -5851,7 +5905,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[84]
+	mi := &file_cervane_v1_api_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5863,7 +5917,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[84]
+	mi := &file_cervane_v1_api_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5876,7 +5930,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{84}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *RevokeTokenResponse) GetTokenId() string {
@@ -5939,7 +5993,7 @@ type InjectFaultRequest struct {
 
 func (x *InjectFaultRequest) Reset() {
 	*x = InjectFaultRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[85]
+	mi := &file_cervane_v1_api_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5951,7 +6005,7 @@ func (x *InjectFaultRequest) String() string {
 func (*InjectFaultRequest) ProtoMessage() {}
 
 func (x *InjectFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[85]
+	mi := &file_cervane_v1_api_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5964,7 +6018,7 @@ func (x *InjectFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectFaultRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{85}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *InjectFaultRequest) GetAction() string {
@@ -6017,7 +6071,7 @@ type InjectFaultResponse struct {
 
 func (x *InjectFaultResponse) Reset() {
 	*x = InjectFaultResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[86]
+	mi := &file_cervane_v1_api_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6029,7 +6083,7 @@ func (x *InjectFaultResponse) String() string {
 func (*InjectFaultResponse) ProtoMessage() {}
 
 func (x *InjectFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[86]
+	mi := &file_cervane_v1_api_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6042,7 +6096,7 @@ func (x *InjectFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectFaultResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{86}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{87}
 }
 
 var File_cervane_v1_api_proto protoreflect.FileDescriptor
@@ -6246,14 +6300,17 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\apay_due\x18\x02 \x01(\bR\x06payDue\"P\n" +
 	"\x18SetCloseScheduleResponse\x12\x1c\n" +
 	"\tduplicate\x18\x01 \x01(\bR\tduplicate\x12\x16\n" +
-	"\x06resent\x18\x02 \x01(\bR\x06resent\"D\n" +
+	"\x06resent\x18\x02 \x01(\bR\x06resent\"\x15\n" +
+	"\x13ConfirmTimeResponse\"D\n" +
 	"\x0fListDaysRequest\x12\x1b\n" +
 	"\tfrom_date\x18\x01 \x01(\tR\bfromDate\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x9c\x01\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x80\x02\n" +
 	"\x10ListDaysResponse\x12+\n" +
 	"\x04days\x18\x01 \x03(\v2\x17.cervane.v1.BusinessDayR\x04days\x12$\n" +
 	"\x0enext_from_date\x18\x02 \x01(\tR\fnextFromDate\x125\n" +
-	"\bschedule\x18\x03 \x01(\v2\x19.cervane.v1.CloseScheduleR\bschedule\"\xce\x01\n" +
+	"\bschedule\x18\x03 \x01(\v2\x19.cervane.v1.CloseScheduleR\bschedule\x12\x1b\n" +
+	"\ttime_zone\x18\x04 \x01(\tR\btimeZone\x12E\n" +
+	"\x14unconfirmed_time_gap\x18\x05 \x01(\v2\x13.cervane.v1.TimeGapR\x12unconfirmedTimeGap\"\xce\x01\n" +
 	"\x16GetDayStatementRequest\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12\x1b\n" +
 	"\tfrom_date\x18\x02 \x01(\tR\bfromDate\x12!\n" +
@@ -6528,7 +6585,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TOKEN_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +
 	"\x13TOKEN_ROLE_OPERATOR\x10\x02\x12\x16\n" +
-	"\x12TOKEN_ROLE_AUDITOR\x10\x032\xee$\n" +
+	"\x12TOKEN_ROLE_AUDITOR\x10\x032\xc3%\n" +
 	"\x0fClearingService\x12Q\n" +
 	"\x0ePostObligation\x12!.cervane.v1.PostObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Z\n" +
 	"\x0fPostObligations\x12\".cervane.v1.PostObligationsRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12[\n" +
@@ -6565,7 +6622,8 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\fGetStatement\x12\x1f.cervane.v1.GetStatementRequest\x1a .cervane.v1.GetStatementResponse\"\x03\x90\x02\x01\x12k\n" +
 	"\x13ListOperatorActions\x12&.cervane.v1.ListOperatorActionsRequest\x1a'.cervane.v1.ListOperatorActionsResponse\"\x03\x90\x02\x01\x12E\n" +
 	"\bCloseDay\x12\x1b.cervane.v1.CloseDayRequest\x1a\x17.cervane.v1.BusinessDay\"\x03\x90\x02\x02\x12b\n" +
-	"\x10SetCloseSchedule\x12#.cervane.v1.SetCloseScheduleRequest\x1a$.cervane.v1.SetCloseScheduleResponse\"\x03\x90\x02\x02\x12J\n" +
+	"\x10SetCloseSchedule\x12#.cervane.v1.SetCloseScheduleRequest\x1a$.cervane.v1.SetCloseScheduleResponse\"\x03\x90\x02\x02\x12S\n" +
+	"\vConfirmTime\x12\x1e.cervane.v1.ConfirmTimeRequest\x1a\x1f.cervane.v1.ConfirmTimeResponse\"\x03\x90\x02\x02\x12J\n" +
 	"\bListDays\x12\x1b.cervane.v1.ListDaysRequest\x1a\x1c.cervane.v1.ListDaysResponse\"\x03\x90\x02\x01\x12_\n" +
 	"\x0fGetDayStatement\x12\".cervane.v1.GetDayStatementRequest\x1a#.cervane.v1.GetDayStatementResponse\"\x03\x90\x02\x01\x12`\n" +
 	"\x13GetArchiveSignature\x12&.cervane.v1.GetArchiveSignatureRequest\x1a\x1c.cervane.v1.ArchiveSignature\"\x03\x90\x02\x01\x12_\n" +
@@ -6612,7 +6670,7 @@ func file_cervane_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
+var file_cervane_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
 var file_cervane_v1_api_proto_goTypes = []any{
 	(CycleSelection)(0),                    // 0: cervane.v1.CycleSelection
 	(TokenRole)(0),                         // 1: cervane.v1.TokenRole
@@ -6649,90 +6707,93 @@ var file_cervane_v1_api_proto_goTypes = []any{
 	(*GetStatementResponse)(nil),           // 32: cervane.v1.GetStatementResponse
 	(*CloseDayRequest)(nil),                // 33: cervane.v1.CloseDayRequest
 	(*SetCloseScheduleResponse)(nil),       // 34: cervane.v1.SetCloseScheduleResponse
-	(*ListDaysRequest)(nil),                // 35: cervane.v1.ListDaysRequest
-	(*ListDaysResponse)(nil),               // 36: cervane.v1.ListDaysResponse
-	(*GetDayStatementRequest)(nil),         // 37: cervane.v1.GetDayStatementRequest
-	(*GetDayStatementResponse)(nil),        // 38: cervane.v1.GetDayStatementResponse
-	(*GetArchiveSignatureRequest)(nil),     // 39: cervane.v1.GetArchiveSignatureRequest
-	(*ArchiveSignature)(nil),               // 40: cervane.v1.ArchiveSignature
-	(*GetArchiveBlockRequest)(nil),         // 41: cervane.v1.GetArchiveBlockRequest
-	(*GetArchiveBlockResponse)(nil),        // 42: cervane.v1.GetArchiveBlockResponse
-	(*ListOpenLegsRequest)(nil),            // 43: cervane.v1.ListOpenLegsRequest
-	(*OpenLeg)(nil),                        // 44: cervane.v1.OpenLeg
-	(*ListOpenLegsResponse)(nil),           // 45: cervane.v1.ListOpenLegsResponse
-	(*LockLegRequest)(nil),                 // 46: cervane.v1.LockLegRequest
-	(*ClaimLegRequest)(nil),                // 47: cervane.v1.ClaimLegRequest
-	(*LegResponse)(nil),                    // 48: cervane.v1.LegResponse
-	(*StreamParticipantEventsRequest)(nil), // 49: cervane.v1.StreamParticipantEventsRequest
-	(*StreamLedgerEventsRequest)(nil),      // 50: cervane.v1.StreamLedgerEventsRequest
-	(*StreamCyclesRequest)(nil),            // 51: cervane.v1.StreamCyclesRequest
-	(*StreamCyclesResponse)(nil),           // 52: cervane.v1.StreamCyclesResponse
-	(*GetIdentityRequest)(nil),             // 53: cervane.v1.GetIdentityRequest
-	(*Identity)(nil),                       // 54: cervane.v1.Identity
-	(*GetNetworkRequest)(nil),              // 55: cervane.v1.GetNetworkRequest
-	(*LedgerDescription)(nil),              // 56: cervane.v1.LedgerDescription
-	(*Network)(nil),                        // 57: cervane.v1.Network
-	(*GetClusterStatusRequest)(nil),        // 58: cervane.v1.GetClusterStatusRequest
-	(*ReplicaInfo)(nil),                    // 59: cervane.v1.ReplicaInfo
-	(*LogArchiveInfo)(nil),                 // 60: cervane.v1.LogArchiveInfo
-	(*LedgerInfo)(nil),                     // 61: cervane.v1.LedgerInfo
-	(*ShardInfo)(nil),                      // 62: cervane.v1.ShardInfo
-	(*FinderInfo)(nil),                     // 63: cervane.v1.FinderInfo
-	(*ClusterStatus)(nil),                  // 64: cervane.v1.ClusterStatus
-	(*AddMemberRequest)(nil),               // 65: cervane.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),              // 66: cervane.v1.AddMemberResponse
-	(*AddMembersRequest)(nil),              // 67: cervane.v1.AddMembersRequest
-	(*MemberRejection)(nil),                // 68: cervane.v1.MemberRejection
-	(*AddMembersResponse)(nil),             // 69: cervane.v1.AddMembersResponse
-	(*RemoveMemberRequest)(nil),            // 70: cervane.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),           // 71: cervane.v1.RemoveMemberResponse
-	(*ListMembersRequest)(nil),             // 72: cervane.v1.ListMembersRequest
-	(*Member)(nil),                         // 73: cervane.v1.Member
-	(*ListMembersResponse)(nil),            // 74: cervane.v1.ListMembersResponse
-	(*ConfigureParticipantRequest)(nil),    // 75: cervane.v1.ConfigureParticipantRequest
-	(*ConfigureParticipantResponse)(nil),   // 76: cervane.v1.ConfigureParticipantResponse
-	(*PauseLedgerRequest)(nil),             // 77: cervane.v1.PauseLedgerRequest
-	(*PauseLedgerResponse)(nil),            // 78: cervane.v1.PauseLedgerResponse
-	(*IssueTokenRequest)(nil),              // 79: cervane.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),             // 80: cervane.v1.IssueTokenResponse
-	(*RenewTokenRequest)(nil),              // 81: cervane.v1.RenewTokenRequest
-	(*ListTokensRequest)(nil),              // 82: cervane.v1.ListTokensRequest
-	(*ListedToken)(nil),                    // 83: cervane.v1.ListedToken
-	(*ListTokensResponse)(nil),             // 84: cervane.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),             // 85: cervane.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),            // 86: cervane.v1.RevokeTokenResponse
-	(*InjectFaultRequest)(nil),             // 87: cervane.v1.InjectFaultRequest
-	(*InjectFaultResponse)(nil),            // 88: cervane.v1.InjectFaultResponse
-	nil,                                    // 89: cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	(*Error)(nil),                          // 90: cervane.v1.Error
-	(*Obligation)(nil),                     // 91: cervane.v1.Obligation
-	(*Account)(nil),                        // 92: cervane.v1.Account
-	(ObligationState)(0),                   // 93: cervane.v1.ObligationState
-	(*CycleSubmission)(nil),                // 94: cervane.v1.CycleSubmission
-	(*Cycle)(nil),                          // 95: cervane.v1.Cycle
-	(CycleStatus)(0),                       // 96: cervane.v1.CycleStatus
-	(ObligationEligibility)(0),             // 97: cervane.v1.ObligationEligibility
-	(*ObligationPayment)(nil),              // 98: cervane.v1.ObligationPayment
-	(*Position)(nil),                       // 99: cervane.v1.Position
-	(*ObligationExplanation)(nil),          // 100: cervane.v1.ObligationExplanation
-	(*Statement)(nil),                      // 101: cervane.v1.Statement
-	(*BusinessDay)(nil),                    // 102: cervane.v1.BusinessDay
-	(*CloseSchedule)(nil),                  // 103: cervane.v1.CloseSchedule
-	(StatementFormat)(0),                   // 104: cervane.v1.StatementFormat
-	(*AccountStatement)(nil),               // 105: cervane.v1.AccountStatement
-	(*SwapTerms)(nil),                      // 106: cervane.v1.SwapTerms
-	(*Leg)(nil),                            // 107: cervane.v1.Leg
-	(*LegStatus)(nil),                      // 108: cervane.v1.LegStatus
-	(*AcceptedLoss)(nil),                   // 109: cervane.v1.AcceptedLoss
-	(*LedgerStatus)(nil),                   // 110: cervane.v1.LedgerStatus
-	(*CoordinatorStatus)(nil),              // 111: cervane.v1.CoordinatorStatus
-	(*FinderStatus)(nil),                   // 112: cervane.v1.FinderStatus
-	(*GetFundingAdviceRequest)(nil),        // 113: cervane.v1.GetFundingAdviceRequest
-	(*ListOperatorActionsRequest)(nil),     // 114: cervane.v1.ListOperatorActionsRequest
-	(*SetCloseScheduleRequest)(nil),        // 115: cervane.v1.SetCloseScheduleRequest
-	(*FundingAdvice)(nil),                  // 116: cervane.v1.FundingAdvice
-	(*ListOperatorActionsResponse)(nil),    // 117: cervane.v1.ListOperatorActionsResponse
-	(*LedgerEventBatch)(nil),               // 118: cervane.v1.LedgerEventBatch
+	(*ConfirmTimeResponse)(nil),            // 35: cervane.v1.ConfirmTimeResponse
+	(*ListDaysRequest)(nil),                // 36: cervane.v1.ListDaysRequest
+	(*ListDaysResponse)(nil),               // 37: cervane.v1.ListDaysResponse
+	(*GetDayStatementRequest)(nil),         // 38: cervane.v1.GetDayStatementRequest
+	(*GetDayStatementResponse)(nil),        // 39: cervane.v1.GetDayStatementResponse
+	(*GetArchiveSignatureRequest)(nil),     // 40: cervane.v1.GetArchiveSignatureRequest
+	(*ArchiveSignature)(nil),               // 41: cervane.v1.ArchiveSignature
+	(*GetArchiveBlockRequest)(nil),         // 42: cervane.v1.GetArchiveBlockRequest
+	(*GetArchiveBlockResponse)(nil),        // 43: cervane.v1.GetArchiveBlockResponse
+	(*ListOpenLegsRequest)(nil),            // 44: cervane.v1.ListOpenLegsRequest
+	(*OpenLeg)(nil),                        // 45: cervane.v1.OpenLeg
+	(*ListOpenLegsResponse)(nil),           // 46: cervane.v1.ListOpenLegsResponse
+	(*LockLegRequest)(nil),                 // 47: cervane.v1.LockLegRequest
+	(*ClaimLegRequest)(nil),                // 48: cervane.v1.ClaimLegRequest
+	(*LegResponse)(nil),                    // 49: cervane.v1.LegResponse
+	(*StreamParticipantEventsRequest)(nil), // 50: cervane.v1.StreamParticipantEventsRequest
+	(*StreamLedgerEventsRequest)(nil),      // 51: cervane.v1.StreamLedgerEventsRequest
+	(*StreamCyclesRequest)(nil),            // 52: cervane.v1.StreamCyclesRequest
+	(*StreamCyclesResponse)(nil),           // 53: cervane.v1.StreamCyclesResponse
+	(*GetIdentityRequest)(nil),             // 54: cervane.v1.GetIdentityRequest
+	(*Identity)(nil),                       // 55: cervane.v1.Identity
+	(*GetNetworkRequest)(nil),              // 56: cervane.v1.GetNetworkRequest
+	(*LedgerDescription)(nil),              // 57: cervane.v1.LedgerDescription
+	(*Network)(nil),                        // 58: cervane.v1.Network
+	(*GetClusterStatusRequest)(nil),        // 59: cervane.v1.GetClusterStatusRequest
+	(*ReplicaInfo)(nil),                    // 60: cervane.v1.ReplicaInfo
+	(*LogArchiveInfo)(nil),                 // 61: cervane.v1.LogArchiveInfo
+	(*LedgerInfo)(nil),                     // 62: cervane.v1.LedgerInfo
+	(*ShardInfo)(nil),                      // 63: cervane.v1.ShardInfo
+	(*FinderInfo)(nil),                     // 64: cervane.v1.FinderInfo
+	(*ClusterStatus)(nil),                  // 65: cervane.v1.ClusterStatus
+	(*AddMemberRequest)(nil),               // 66: cervane.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),              // 67: cervane.v1.AddMemberResponse
+	(*AddMembersRequest)(nil),              // 68: cervane.v1.AddMembersRequest
+	(*MemberRejection)(nil),                // 69: cervane.v1.MemberRejection
+	(*AddMembersResponse)(nil),             // 70: cervane.v1.AddMembersResponse
+	(*RemoveMemberRequest)(nil),            // 71: cervane.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),           // 72: cervane.v1.RemoveMemberResponse
+	(*ListMembersRequest)(nil),             // 73: cervane.v1.ListMembersRequest
+	(*Member)(nil),                         // 74: cervane.v1.Member
+	(*ListMembersResponse)(nil),            // 75: cervane.v1.ListMembersResponse
+	(*ConfigureParticipantRequest)(nil),    // 76: cervane.v1.ConfigureParticipantRequest
+	(*ConfigureParticipantResponse)(nil),   // 77: cervane.v1.ConfigureParticipantResponse
+	(*PauseLedgerRequest)(nil),             // 78: cervane.v1.PauseLedgerRequest
+	(*PauseLedgerResponse)(nil),            // 79: cervane.v1.PauseLedgerResponse
+	(*IssueTokenRequest)(nil),              // 80: cervane.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),             // 81: cervane.v1.IssueTokenResponse
+	(*RenewTokenRequest)(nil),              // 82: cervane.v1.RenewTokenRequest
+	(*ListTokensRequest)(nil),              // 83: cervane.v1.ListTokensRequest
+	(*ListedToken)(nil),                    // 84: cervane.v1.ListedToken
+	(*ListTokensResponse)(nil),             // 85: cervane.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),             // 86: cervane.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),            // 87: cervane.v1.RevokeTokenResponse
+	(*InjectFaultRequest)(nil),             // 88: cervane.v1.InjectFaultRequest
+	(*InjectFaultResponse)(nil),            // 89: cervane.v1.InjectFaultResponse
+	nil,                                    // 90: cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	(*Error)(nil),                          // 91: cervane.v1.Error
+	(*Obligation)(nil),                     // 92: cervane.v1.Obligation
+	(*Account)(nil),                        // 93: cervane.v1.Account
+	(ObligationState)(0),                   // 94: cervane.v1.ObligationState
+	(*CycleSubmission)(nil),                // 95: cervane.v1.CycleSubmission
+	(*Cycle)(nil),                          // 96: cervane.v1.Cycle
+	(CycleStatus)(0),                       // 97: cervane.v1.CycleStatus
+	(ObligationEligibility)(0),             // 98: cervane.v1.ObligationEligibility
+	(*ObligationPayment)(nil),              // 99: cervane.v1.ObligationPayment
+	(*Position)(nil),                       // 100: cervane.v1.Position
+	(*ObligationExplanation)(nil),          // 101: cervane.v1.ObligationExplanation
+	(*Statement)(nil),                      // 102: cervane.v1.Statement
+	(*BusinessDay)(nil),                    // 103: cervane.v1.BusinessDay
+	(*CloseSchedule)(nil),                  // 104: cervane.v1.CloseSchedule
+	(*TimeGap)(nil),                        // 105: cervane.v1.TimeGap
+	(StatementFormat)(0),                   // 106: cervane.v1.StatementFormat
+	(*AccountStatement)(nil),               // 107: cervane.v1.AccountStatement
+	(*SwapTerms)(nil),                      // 108: cervane.v1.SwapTerms
+	(*Leg)(nil),                            // 109: cervane.v1.Leg
+	(*LegStatus)(nil),                      // 110: cervane.v1.LegStatus
+	(*AcceptedLoss)(nil),                   // 111: cervane.v1.AcceptedLoss
+	(*LedgerStatus)(nil),                   // 112: cervane.v1.LedgerStatus
+	(*CoordinatorStatus)(nil),              // 113: cervane.v1.CoordinatorStatus
+	(*FinderStatus)(nil),                   // 114: cervane.v1.FinderStatus
+	(*GetFundingAdviceRequest)(nil),        // 115: cervane.v1.GetFundingAdviceRequest
+	(*ListOperatorActionsRequest)(nil),     // 116: cervane.v1.ListOperatorActionsRequest
+	(*SetCloseScheduleRequest)(nil),        // 117: cervane.v1.SetCloseScheduleRequest
+	(*ConfirmTimeRequest)(nil),             // 118: cervane.v1.ConfirmTimeRequest
+	(*FundingAdvice)(nil),                  // 119: cervane.v1.FundingAdvice
+	(*ListOperatorActionsResponse)(nil),    // 120: cervane.v1.ListOperatorActionsResponse
+	(*LedgerEventBatch)(nil),               // 121: cervane.v1.LedgerEventBatch
 }
 var file_cervane_v1_api_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.PostObligationsRequest.obligations:type_name -> cervane.v1.PostObligationRequest
@@ -6744,177 +6805,180 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	9,   // 6: cervane.v1.Write.withdraw:type_name -> cervane.v1.FundsRequest
 	6,   // 7: cervane.v1.Write.pay:type_name -> cervane.v1.PayObligationRequest
 	7,   // 8: cervane.v1.Write.hold:type_name -> cervane.v1.HoldObligationRequest
-	90,  // 9: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
-	91,  // 10: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
-	92,  // 11: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
-	93,  // 12: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
+	91,  // 9: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
+	92,  // 10: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
+	93,  // 11: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
+	94,  // 12: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
 	10,  // 13: cervane.v1.WriteBatchRequest.writes:type_name -> cervane.v1.Write
 	11,  // 14: cervane.v1.WriteBatchResponse.results:type_name -> cervane.v1.WriteResult
-	94,  // 15: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
-	90,  // 16: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
-	95,  // 17: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
+	95,  // 15: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
+	91,  // 16: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
+	96,  // 17: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
 	15,  // 18: cervane.v1.SubmitCyclesResponse.results:type_name -> cervane.v1.SubmitResult
-	96,  // 19: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
+	97,  // 19: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
 	0,   // 20: cervane.v1.ListCyclesRequest.selection:type_name -> cervane.v1.CycleSelection
-	95,  // 21: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
-	93,  // 22: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
-	97,  // 23: cervane.v1.ListObligationsRequest.eligibility:type_name -> cervane.v1.ObligationEligibility
-	91,  // 24: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
-	98,  // 25: cervane.v1.ListPaymentsResponse.payments:type_name -> cervane.v1.ObligationPayment
-	99,  // 26: cervane.v1.ListPositionsResponse.positions:type_name -> cervane.v1.Position
-	91,  // 27: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
-	100, // 28: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
-	92,  // 29: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
-	101, // 30: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
-	102, // 31: cervane.v1.ListDaysResponse.days:type_name -> cervane.v1.BusinessDay
-	103, // 32: cervane.v1.ListDaysResponse.schedule:type_name -> cervane.v1.CloseSchedule
-	104, // 33: cervane.v1.GetDayStatementRequest.format:type_name -> cervane.v1.StatementFormat
-	105, // 34: cervane.v1.GetDayStatementResponse.accounts:type_name -> cervane.v1.AccountStatement
-	106, // 35: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
-	107, // 36: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
-	108, // 37: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
-	44,  // 38: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
-	108, // 39: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
-	89,  // 40: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	95,  // 41: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
-	1,   // 42: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
-	56,  // 43: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
-	109, // 44: cervane.v1.ReplicaInfo.accepted_losses:type_name -> cervane.v1.AcceptedLoss
-	60,  // 45: cervane.v1.ReplicaInfo.log_archive:type_name -> cervane.v1.LogArchiveInfo
-	56,  // 46: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
-	59,  // 47: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	110, // 48: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
-	59,  // 49: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	111, // 50: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
-	112, // 51: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
-	61,  // 52: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
-	62,  // 53: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
-	63,  // 54: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
-	90,  // 55: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
-	68,  // 56: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
-	73,  // 57: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
-	92,  // 58: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
-	1,   // 59: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
-	54,  // 60: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
-	54,  // 61: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
-	83,  // 62: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
-	2,   // 63: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
-	3,   // 64: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
-	3,   // 65: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
-	4,   // 66: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
-	5,   // 67: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
-	6,   // 68: cervane.v1.ClearingService.PayObligation:input_type -> cervane.v1.PayObligationRequest
-	7,   // 69: cervane.v1.ClearingService.HoldObligation:input_type -> cervane.v1.HoldObligationRequest
-	8,   // 70: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
-	9,   // 71: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
-	9,   // 72: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
-	12,  // 73: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
-	12,  // 74: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
-	94,  // 75: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
-	14,  // 76: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
-	14,  // 77: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
-	17,  // 78: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
-	18,  // 79: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
-	17,  // 80: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
-	20,  // 81: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
-	21,  // 82: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
-	20,  // 83: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
-	23,  // 84: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
-	25,  // 85: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
-	113, // 86: cervane.v1.ClearingService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
-	20,  // 87: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
-	28,  // 88: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
-	29,  // 89: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
-	28,  // 90: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
-	31,  // 91: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
-	114, // 92: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
-	33,  // 93: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
-	115, // 94: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
-	35,  // 95: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
-	37,  // 96: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
-	39,  // 97: cervane.v1.ClearingService.GetArchiveSignature:input_type -> cervane.v1.GetArchiveSignatureRequest
-	41,  // 98: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
-	43,  // 99: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
-	46,  // 100: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
-	47,  // 101: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
-	49,  // 102: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
-	50,  // 103: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
-	51,  // 104: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
-	53,  // 105: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
-	55,  // 106: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
-	58,  // 107: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
-	65,  // 108: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
-	67,  // 109: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
-	70,  // 110: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
-	72,  // 111: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
-	75,  // 112: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
-	77,  // 113: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
-	79,  // 114: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
-	81,  // 115: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
-	82,  // 116: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
-	85,  // 117: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
-	87,  // 118: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
-	11,  // 119: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
-	13,  // 120: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 121: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
-	11,  // 122: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
-	11,  // 123: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
-	11,  // 124: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
-	11,  // 125: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
-	11,  // 126: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
-	11,  // 127: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
-	11,  // 128: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
-	13,  // 129: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 130: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
-	95,  // 131: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
-	16,  // 132: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
-	16,  // 133: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
-	95,  // 134: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
-	19,  // 135: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
-	95,  // 136: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
-	91,  // 137: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
-	22,  // 138: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
-	91,  // 139: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
-	24,  // 140: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
-	26,  // 141: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
-	116, // 142: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
-	27,  // 143: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
-	92,  // 144: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
-	30,  // 145: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
-	92,  // 146: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
-	32,  // 147: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
-	117, // 148: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
-	102, // 149: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
-	34,  // 150: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
-	36,  // 151: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
-	38,  // 152: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
-	40,  // 153: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
-	42,  // 154: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
-	45,  // 155: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
-	48,  // 156: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
-	48,  // 157: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
-	118, // 158: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
-	118, // 159: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
-	52,  // 160: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
-	54,  // 161: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
-	57,  // 162: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
-	64,  // 163: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
-	66,  // 164: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
-	69,  // 165: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
-	71,  // 166: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
-	74,  // 167: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
-	76,  // 168: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
-	78,  // 169: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
-	80,  // 170: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
-	80,  // 171: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
-	84,  // 172: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
-	86,  // 173: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
-	88,  // 174: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
-	119, // [119:175] is the sub-list for method output_type
-	63,  // [63:119] is the sub-list for method input_type
-	63,  // [63:63] is the sub-list for extension type_name
-	63,  // [63:63] is the sub-list for extension extendee
-	0,   // [0:63] is the sub-list for field type_name
+	96,  // 21: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	94,  // 22: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
+	98,  // 23: cervane.v1.ListObligationsRequest.eligibility:type_name -> cervane.v1.ObligationEligibility
+	92,  // 24: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
+	99,  // 25: cervane.v1.ListPaymentsResponse.payments:type_name -> cervane.v1.ObligationPayment
+	100, // 26: cervane.v1.ListPositionsResponse.positions:type_name -> cervane.v1.Position
+	92,  // 27: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
+	101, // 28: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
+	93,  // 29: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
+	102, // 30: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
+	103, // 31: cervane.v1.ListDaysResponse.days:type_name -> cervane.v1.BusinessDay
+	104, // 32: cervane.v1.ListDaysResponse.schedule:type_name -> cervane.v1.CloseSchedule
+	105, // 33: cervane.v1.ListDaysResponse.unconfirmed_time_gap:type_name -> cervane.v1.TimeGap
+	106, // 34: cervane.v1.GetDayStatementRequest.format:type_name -> cervane.v1.StatementFormat
+	107, // 35: cervane.v1.GetDayStatementResponse.accounts:type_name -> cervane.v1.AccountStatement
+	108, // 36: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
+	109, // 37: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
+	110, // 38: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
+	45,  // 39: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
+	110, // 40: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
+	90,  // 41: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	96,  // 42: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	1,   // 43: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
+	57,  // 44: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
+	111, // 45: cervane.v1.ReplicaInfo.accepted_losses:type_name -> cervane.v1.AcceptedLoss
+	61,  // 46: cervane.v1.ReplicaInfo.log_archive:type_name -> cervane.v1.LogArchiveInfo
+	57,  // 47: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
+	60,  // 48: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	112, // 49: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
+	60,  // 50: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	113, // 51: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
+	114, // 52: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
+	62,  // 53: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
+	63,  // 54: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
+	64,  // 55: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
+	91,  // 56: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
+	69,  // 57: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
+	74,  // 58: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
+	93,  // 59: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
+	1,   // 60: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
+	55,  // 61: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
+	55,  // 62: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
+	84,  // 63: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
+	2,   // 64: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
+	3,   // 65: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
+	3,   // 66: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
+	4,   // 67: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
+	5,   // 68: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
+	6,   // 69: cervane.v1.ClearingService.PayObligation:input_type -> cervane.v1.PayObligationRequest
+	7,   // 70: cervane.v1.ClearingService.HoldObligation:input_type -> cervane.v1.HoldObligationRequest
+	8,   // 71: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
+	9,   // 72: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
+	9,   // 73: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
+	12,  // 74: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
+	12,  // 75: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
+	95,  // 76: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
+	14,  // 77: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
+	14,  // 78: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
+	17,  // 79: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
+	18,  // 80: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
+	17,  // 81: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
+	20,  // 82: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
+	21,  // 83: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
+	20,  // 84: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
+	23,  // 85: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
+	25,  // 86: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
+	115, // 87: cervane.v1.ClearingService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
+	20,  // 88: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
+	28,  // 89: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
+	29,  // 90: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
+	28,  // 91: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
+	31,  // 92: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
+	116, // 93: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
+	33,  // 94: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
+	117, // 95: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
+	118, // 96: cervane.v1.ClearingService.ConfirmTime:input_type -> cervane.v1.ConfirmTimeRequest
+	36,  // 97: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
+	38,  // 98: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
+	40,  // 99: cervane.v1.ClearingService.GetArchiveSignature:input_type -> cervane.v1.GetArchiveSignatureRequest
+	42,  // 100: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
+	44,  // 101: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
+	47,  // 102: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
+	48,  // 103: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
+	50,  // 104: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
+	51,  // 105: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
+	52,  // 106: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
+	54,  // 107: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
+	56,  // 108: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
+	59,  // 109: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
+	66,  // 110: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
+	68,  // 111: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
+	71,  // 112: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
+	73,  // 113: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
+	76,  // 114: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
+	78,  // 115: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
+	80,  // 116: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
+	82,  // 117: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
+	83,  // 118: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
+	86,  // 119: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
+	88,  // 120: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
+	11,  // 121: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
+	13,  // 122: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 123: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
+	11,  // 124: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
+	11,  // 125: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
+	11,  // 126: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
+	11,  // 127: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
+	11,  // 128: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
+	11,  // 129: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
+	11,  // 130: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
+	13,  // 131: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 132: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
+	96,  // 133: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
+	16,  // 134: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
+	16,  // 135: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
+	96,  // 136: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
+	19,  // 137: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
+	96,  // 138: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
+	92,  // 139: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
+	22,  // 140: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
+	92,  // 141: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
+	24,  // 142: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
+	26,  // 143: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
+	119, // 144: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
+	27,  // 145: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
+	93,  // 146: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
+	30,  // 147: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
+	93,  // 148: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
+	32,  // 149: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
+	120, // 150: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
+	103, // 151: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
+	34,  // 152: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
+	35,  // 153: cervane.v1.ClearingService.ConfirmTime:output_type -> cervane.v1.ConfirmTimeResponse
+	37,  // 154: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
+	39,  // 155: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
+	41,  // 156: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
+	43,  // 157: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
+	46,  // 158: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
+	49,  // 159: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
+	49,  // 160: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
+	121, // 161: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
+	121, // 162: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
+	53,  // 163: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
+	55,  // 164: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
+	58,  // 165: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
+	65,  // 166: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
+	67,  // 167: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
+	70,  // 168: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
+	72,  // 169: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
+	75,  // 170: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
+	77,  // 171: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
+	79,  // 172: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
+	81,  // 173: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
+	81,  // 174: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
+	85,  // 175: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
+	87,  // 176: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
+	89,  // 177: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
+	121, // [121:178] is the sub-list for method output_type
+	64,  // [64:121] is the sub-list for method input_type
+	64,  // [64:64] is the sub-list for extension type_name
+	64,  // [64:64] is the sub-list for extension extendee
+	0,   // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_api_proto_init() }
@@ -6939,17 +7003,17 @@ func file_cervane_v1_api_proto_init() {
 		(*Write_Pay)(nil),
 		(*Write_Hold)(nil),
 	}
-	file_cervane_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
-	file_cervane_v1_api_proto_msgTypes[73].OneofWrappers = []any{}
-	file_cervane_v1_api_proto_msgTypes[75].OneofWrappers = []any{}
-	file_cervane_v1_api_proto_msgTypes[77].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[40].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[74].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[76].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[78].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_api_proto_rawDesc), len(file_cervane_v1_api_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   88,
+			NumMessages:   89,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -38,6 +38,14 @@ func (s *DayState) FindPreviousDay(date uint32) *LedgerDay {
 // GetLastDay returns the latest day, or nil.
 func (s *DayState) GetLastDay() *LedgerDay { return s.FindPreviousDay(^uint32(0)) }
 
+// GetTimeZoneName returns, for ledger 1, the name of the calendar's zone. It is empty for UTC.
+func (s *DayState) GetTimeZoneName() string {
+	if schedule := s.GetSchedule(); schedule != nil {
+		return schedule.TimeZone
+	}
+	return s.GetUnscheduledTimeZone()
+}
+
 // NewDayCommand wraps command for a ledger.
 func NewDayCommand(command *DayCommand) *LedgerCommand {
 	return &LedgerCommand{Kind: &LedgerCommand_Day{Day: command}}

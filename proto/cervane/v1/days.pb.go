@@ -431,7 +431,7 @@ type CloseSchedule struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// HH:MM, from 00:01 to 24:00.
 	Time string `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
-	// A name of the IANA database, such as Europe/London. Empty means UTC.
+	// A name of the IANA database, such as Europe/London. Empty means UTC. Value dates start in this zone too.
 	TimeZone string `protobuf:"bytes,2,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
 	// From 1 for Monday to 7 for Sunday. Empty means every day.
 	Weekdays      []uint32 `protobuf:"varint,3,rep,packed,name=weekdays,proto3" json:"weekdays,omitempty"`
@@ -498,6 +498,176 @@ func (x *CloseSchedule) GetPayDue() bool {
 	return false
 }
 
+// TimeGap is an interval of at least an hour in which ledger 1 logged nothing: an outage, or a start with wrong clocks.
+type TimeGap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromMs        int64                  `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	UntilMs       int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeGap) Reset() {
+	*x = TimeGap{}
+	mi := &file_cervane_v1_days_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeGap) ProtoMessage() {}
+
+func (x *TimeGap) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_days_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeGap.ProtoReflect.Descriptor instead.
+func (*TimeGap) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TimeGap) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *TimeGap) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+// TimeZone has the rules of the calendar's zone, so that no replica depends on its machine's time-zone data.
+type TimeZone struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As CloseSchedule.time_zone.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// In order of time. The first also applies before its from_ms, and none means UTC.
+	Offsets []*ZoneOffset `protobuf:"bytes,2,rep,name=offsets,proto3" json:"offsets,omitempty"`
+	// It rises with each change.
+	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeZone) Reset() {
+	*x = TimeZone{}
+	mi := &file_cervane_v1_days_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeZone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeZone) ProtoMessage() {}
+
+func (x *TimeZone) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_days_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeZone.ProtoReflect.Descriptor instead.
+func (*TimeZone) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TimeZone) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TimeZone) GetOffsets() []*ZoneOffset {
+	if x != nil {
+		return x.Offsets
+	}
+	return nil
+}
+
+func (x *TimeZone) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// ZoneOffset is local time less UTC, from from_ms until the next offset.
+type ZoneOffset struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromMs        int64                  `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	OffsetMs      int64                  `protobuf:"zigzag64,2,opt,name=offset_ms,json=offsetMs,proto3" json:"offset_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneOffset) Reset() {
+	*x = ZoneOffset{}
+	mi := &file_cervane_v1_days_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneOffset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneOffset) ProtoMessage() {}
+
+func (x *ZoneOffset) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_days_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneOffset.ProtoReflect.Descriptor instead.
+func (*ZoneOffset) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ZoneOffset) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *ZoneOffset) GetOffsetMs() int64 {
+	if x != nil {
+		return x.OffsetMs
+	}
+	return 0
+}
+
 // AccountStatement is the final statement of one account for one day, or one of its consecutive parts.
 type AccountStatement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -525,7 +695,7 @@ type AccountStatement struct {
 
 func (x *AccountStatement) Reset() {
 	*x = AccountStatement{}
-	mi := &file_cervane_v1_days_proto_msgTypes[4]
+	mi := &file_cervane_v1_days_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +707,7 @@ func (x *AccountStatement) String() string {
 func (*AccountStatement) ProtoMessage() {}
 
 func (x *AccountStatement) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[4]
+	mi := &file_cervane_v1_days_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +720,7 @@ func (x *AccountStatement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountStatement.ProtoReflect.Descriptor instead.
 func (*AccountStatement) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AccountStatement) GetDate() string {
@@ -659,7 +829,7 @@ type UnpaidDebt struct {
 
 func (x *UnpaidDebt) Reset() {
 	*x = UnpaidDebt{}
-	mi := &file_cervane_v1_days_proto_msgTypes[5]
+	mi := &file_cervane_v1_days_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +841,7 @@ func (x *UnpaidDebt) String() string {
 func (*UnpaidDebt) ProtoMessage() {}
 
 func (x *UnpaidDebt) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[5]
+	mi := &file_cervane_v1_days_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +854,7 @@ func (x *UnpaidDebt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpaidDebt.ProtoReflect.Descriptor instead.
 func (*UnpaidDebt) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UnpaidDebt) GetDebtor() string {
@@ -762,7 +932,7 @@ type ArchiveIndex struct {
 
 func (x *ArchiveIndex) Reset() {
 	*x = ArchiveIndex{}
-	mi := &file_cervane_v1_days_proto_msgTypes[6]
+	mi := &file_cervane_v1_days_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +944,7 @@ func (x *ArchiveIndex) String() string {
 func (*ArchiveIndex) ProtoMessage() {}
 
 func (x *ArchiveIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[6]
+	mi := &file_cervane_v1_days_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +957,7 @@ func (x *ArchiveIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveIndex.ProtoReflect.Descriptor instead.
 func (*ArchiveIndex) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ArchiveIndex) GetFormatVersion() uint32 {
@@ -895,7 +1065,7 @@ type ArchiveBlockEntry struct {
 
 func (x *ArchiveBlockEntry) Reset() {
 	*x = ArchiveBlockEntry{}
-	mi := &file_cervane_v1_days_proto_msgTypes[7]
+	mi := &file_cervane_v1_days_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1077,7 @@ func (x *ArchiveBlockEntry) String() string {
 func (*ArchiveBlockEntry) ProtoMessage() {}
 
 func (x *ArchiveBlockEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[7]
+	mi := &file_cervane_v1_days_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1090,7 @@ func (x *ArchiveBlockEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveBlockEntry.ProtoReflect.Descriptor instead.
 func (*ArchiveBlockEntry) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ArchiveBlockEntry) GetLocation() *ArchiveLocation {
@@ -968,7 +1138,7 @@ type ArchiveBlock struct {
 
 func (x *ArchiveBlock) Reset() {
 	*x = ArchiveBlock{}
-	mi := &file_cervane_v1_days_proto_msgTypes[8]
+	mi := &file_cervane_v1_days_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1150,7 @@ func (x *ArchiveBlock) String() string {
 func (*ArchiveBlock) ProtoMessage() {}
 
 func (x *ArchiveBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[8]
+	mi := &file_cervane_v1_days_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1163,7 @@ func (x *ArchiveBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveBlock.ProtoReflect.Descriptor instead.
 func (*ArchiveBlock) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ArchiveBlock) GetAccounts() []*AccountStatement {
@@ -1015,7 +1185,7 @@ type ArchiveLocation struct {
 
 func (x *ArchiveLocation) Reset() {
 	*x = ArchiveLocation{}
-	mi := &file_cervane_v1_days_proto_msgTypes[9]
+	mi := &file_cervane_v1_days_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1197,7 @@ func (x *ArchiveLocation) String() string {
 func (*ArchiveLocation) ProtoMessage() {}
 
 func (x *ArchiveLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[9]
+	mi := &file_cervane_v1_days_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1210,7 @@ func (x *ArchiveLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveLocation.ProtoReflect.Descriptor instead.
 func (*ArchiveLocation) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ArchiveLocation) GetCursor() uint64 {
@@ -1082,13 +1252,19 @@ type DayState struct {
 	// record it. last_action_batch_id rises with each, and is 0 before the first.
 	UnrecordedActions []*ActionBatch `protobuf:"bytes,80,rep,name=unrecorded_actions,json=unrecordedActions,proto3" json:"unrecorded_actions,omitempty"`
 	LastActionBatchId uint64         `protobuf:"varint,81,opt,name=last_action_batch_id,json=lastActionBatchId,proto3" json:"last_action_batch_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The zone in which the value date of a new post or amendment starts. Absent means UTC.
+	TimeZone *TimeZone `protobuf:"bytes,7,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	// Only ledger 1 has these two: the name of the calendar's zone while there is no schedule, and the gap after which
+	// no close begins without a command.
+	UnscheduledTimeZone string   `protobuf:"bytes,8,opt,name=unscheduled_time_zone,json=unscheduledTimeZone,proto3" json:"unscheduled_time_zone,omitempty"`
+	UnconfirmedTimeGap  *TimeGap `protobuf:"bytes,9,opt,name=unconfirmed_time_gap,json=unconfirmedTimeGap,proto3" json:"unconfirmed_time_gap,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DayState) Reset() {
 	*x = DayState{}
-	mi := &file_cervane_v1_days_proto_msgTypes[10]
+	mi := &file_cervane_v1_days_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1276,7 @@ func (x *DayState) String() string {
 func (*DayState) ProtoMessage() {}
 
 func (x *DayState) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[10]
+	mi := &file_cervane_v1_days_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1289,7 @@ func (x *DayState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayState.ProtoReflect.Descriptor instead.
 func (*DayState) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DayState) GetDays() []*LedgerDay {
@@ -1172,6 +1348,27 @@ func (x *DayState) GetLastActionBatchId() uint64 {
 	return 0
 }
 
+func (x *DayState) GetTimeZone() *TimeZone {
+	if x != nil {
+		return x.TimeZone
+	}
+	return nil
+}
+
+func (x *DayState) GetUnscheduledTimeZone() string {
+	if x != nil {
+		return x.UnscheduledTimeZone
+	}
+	return ""
+}
+
+func (x *DayState) GetUnconfirmedTimeGap() *TimeGap {
+	if x != nil {
+		return x.UnconfirmedTimeGap
+	}
+	return nil
+}
+
 // LaterChange is what later days have added to an account's funds, while date is between its cut-off and its fence.
 type LaterChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1184,7 +1381,7 @@ type LaterChange struct {
 
 func (x *LaterChange) Reset() {
 	*x = LaterChange{}
-	mi := &file_cervane_v1_days_proto_msgTypes[11]
+	mi := &file_cervane_v1_days_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1393,7 @@ func (x *LaterChange) String() string {
 func (*LaterChange) ProtoMessage() {}
 
 func (x *LaterChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[11]
+	mi := &file_cervane_v1_days_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1406,7 @@ func (x *LaterChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaterChange.ProtoReflect.Descriptor instead.
 func (*LaterChange) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LaterChange) GetDate() uint32 {
@@ -1271,7 +1468,7 @@ type LedgerDay struct {
 
 func (x *LedgerDay) Reset() {
 	*x = LedgerDay{}
-	mi := &file_cervane_v1_days_proto_msgTypes[12]
+	mi := &file_cervane_v1_days_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1480,7 @@ func (x *LedgerDay) String() string {
 func (*LedgerDay) ProtoMessage() {}
 
 func (x *LedgerDay) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[12]
+	mi := &file_cervane_v1_days_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1493,7 @@ func (x *LedgerDay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerDay.ProtoReflect.Descriptor instead.
 func (*LedgerDay) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LedgerDay) GetDate() uint32 {
@@ -1440,7 +1637,7 @@ type DaySeal struct {
 
 func (x *DaySeal) Reset() {
 	*x = DaySeal{}
-	mi := &file_cervane_v1_days_proto_msgTypes[13]
+	mi := &file_cervane_v1_days_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1649,7 @@ func (x *DaySeal) String() string {
 func (*DaySeal) ProtoMessage() {}
 
 func (x *DaySeal) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[13]
+	mi := &file_cervane_v1_days_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1662,7 @@ func (x *DaySeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DaySeal.ProtoReflect.Descriptor instead.
 func (*DaySeal) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DaySeal) GetDate() uint32 {
@@ -1536,6 +1733,8 @@ type DayCommand struct {
 	//	*DayCommand_SetSchedule
 	//	*DayCommand_ConfirmActions
 	//	*DayCommand_EndReapplication
+	//	*DayCommand_StoreTimeZone
+	//	*DayCommand_ConfirmTime
 	Kind isDayCommand_Kind `protobuf_oneof:"kind"`
 	// Asks ledger 1 to keep a new close or schedule in unrecorded_actions. A gateway of release 0.3.0 records the action
 	// by itself. From version 4 on, it is not compared when request_id is reused.
@@ -1546,7 +1745,7 @@ type DayCommand struct {
 
 func (x *DayCommand) Reset() {
 	*x = DayCommand{}
-	mi := &file_cervane_v1_days_proto_msgTypes[14]
+	mi := &file_cervane_v1_days_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1757,7 @@ func (x *DayCommand) String() string {
 func (*DayCommand) ProtoMessage() {}
 
 func (x *DayCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[14]
+	mi := &file_cervane_v1_days_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1770,7 @@ func (x *DayCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayCommand.ProtoReflect.Descriptor instead.
 func (*DayCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DayCommand) GetKind() isDayCommand_Kind {
@@ -1644,6 +1843,24 @@ func (x *DayCommand) GetEndReapplication() bool {
 	return false
 }
 
+func (x *DayCommand) GetStoreTimeZone() *TimeZone {
+	if x != nil {
+		if x, ok := x.Kind.(*DayCommand_StoreTimeZone); ok {
+			return x.StoreTimeZone
+		}
+	}
+	return nil
+}
+
+func (x *DayCommand) GetConfirmTime() *ConfirmTimeRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*DayCommand_ConfirmTime); ok {
+			return x.ConfirmTime
+		}
+	}
+	return nil
+}
+
 func (x *DayCommand) GetStoresAction() bool {
 	if x != nil {
 		return x.StoresAction
@@ -1688,6 +1905,15 @@ type DayCommand_EndReapplication struct {
 	EndReapplication bool `protobuf:"varint,82,opt,name=end_reapplication,json=endReapplication,proto3,oneof"`
 }
 
+type DayCommand_StoreTimeZone struct {
+	// Replaces DayState.time_zone if its revision is higher.
+	StoreTimeZone *TimeZone `protobuf:"bytes,6,opt,name=store_time_zone,json=storeTimeZone,proto3,oneof"`
+}
+
+type DayCommand_ConfirmTime struct {
+	ConfirmTime *ConfirmTimeRequest `protobuf:"bytes,7,opt,name=confirm_time,json=confirmTime,proto3,oneof"`
+}
+
 func (*DayCommand_Advance) isDayCommand_Kind() {}
 
 func (*DayCommand_PayDue) isDayCommand_Kind() {}
@@ -1701,6 +1927,10 @@ func (*DayCommand_SetSchedule) isDayCommand_Kind() {}
 func (*DayCommand_ConfirmActions) isDayCommand_Kind() {}
 
 func (*DayCommand_EndReapplication) isDayCommand_Kind() {}
+
+func (*DayCommand_StoreTimeZone) isDayCommand_Kind() {}
+
+func (*DayCommand_ConfirmTime) isDayCommand_Kind() {}
 
 // ClosePayments is the progress of a ledger's payments for the day that is BEGUN.
 type ClosePayments struct {
@@ -1722,7 +1952,7 @@ type ClosePayments struct {
 
 func (x *ClosePayments) Reset() {
 	*x = ClosePayments{}
-	mi := &file_cervane_v1_days_proto_msgTypes[15]
+	mi := &file_cervane_v1_days_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1964,7 @@ func (x *ClosePayments) String() string {
 func (*ClosePayments) ProtoMessage() {}
 
 func (x *ClosePayments) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[15]
+	mi := &file_cervane_v1_days_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1977,7 @@ func (x *ClosePayments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosePayments.ProtoReflect.Descriptor instead.
 func (*ClosePayments) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClosePayments) GetDate() uint32 {
@@ -1815,7 +2045,7 @@ type PayDueCommand struct {
 
 func (x *PayDueCommand) Reset() {
 	*x = PayDueCommand{}
-	mi := &file_cervane_v1_days_proto_msgTypes[16]
+	mi := &file_cervane_v1_days_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +2057,7 @@ func (x *PayDueCommand) String() string {
 func (*PayDueCommand) ProtoMessage() {}
 
 func (x *PayDueCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[16]
+	mi := &file_cervane_v1_days_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +2070,7 @@ func (x *PayDueCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayDueCommand.ProtoReflect.Descriptor instead.
 func (*PayDueCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PayDueCommand) GetDate() uint32 {
@@ -1875,7 +2105,7 @@ type StoreBlocksCommand struct {
 
 func (x *StoreBlocksCommand) Reset() {
 	*x = StoreBlocksCommand{}
-	mi := &file_cervane_v1_days_proto_msgTypes[17]
+	mi := &file_cervane_v1_days_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +2117,7 @@ func (x *StoreBlocksCommand) String() string {
 func (*StoreBlocksCommand) ProtoMessage() {}
 
 func (x *StoreBlocksCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[17]
+	mi := &file_cervane_v1_days_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2130,7 @@ func (x *StoreBlocksCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreBlocksCommand.ProtoReflect.Descriptor instead.
 func (*StoreBlocksCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoreBlocksCommand) GetDate() uint32 {
@@ -1921,14 +2151,16 @@ type SetCloseScheduleRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Absent to close by command only.
-	Schedule      *CloseSchedule `protobuf:"bytes,2,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	Schedule *CloseSchedule `protobuf:"bytes,2,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	// Only without a schedule: the zone in which value dates start, as CloseSchedule.time_zone. Empty keeps the zone.
+	TimeZone      string `protobuf:"bytes,3,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetCloseScheduleRequest) Reset() {
 	*x = SetCloseScheduleRequest{}
-	mi := &file_cervane_v1_days_proto_msgTypes[18]
+	mi := &file_cervane_v1_days_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2172,7 @@ func (x *SetCloseScheduleRequest) String() string {
 func (*SetCloseScheduleRequest) ProtoMessage() {}
 
 func (x *SetCloseScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[18]
+	mi := &file_cervane_v1_days_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2185,7 @@ func (x *SetCloseScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCloseScheduleRequest.ProtoReflect.Descriptor instead.
 func (*SetCloseScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetCloseScheduleRequest) GetRequestId() string {
@@ -1968,6 +2200,58 @@ func (x *SetCloseScheduleRequest) GetSchedule() *CloseSchedule {
 		return x.Schedule
 	}
 	return nil
+}
+
+func (x *SetCloseScheduleRequest) GetTimeZone() string {
+	if x != nil {
+		return x.TimeZone
+	}
+	return ""
+}
+
+type ConfirmTimeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The until_ms of ListDaysResponse.unconfirmed_time_gap.
+	GapUntilMs    int64 `protobuf:"varint,1,opt,name=gap_until_ms,json=gapUntilMs,proto3" json:"gap_until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmTimeRequest) Reset() {
+	*x = ConfirmTimeRequest{}
+	mi := &file_cervane_v1_days_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmTimeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmTimeRequest) ProtoMessage() {}
+
+func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_days_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmTimeRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmTimeRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ConfirmTimeRequest) GetGapUntilMs() int64 {
+	if x != nil {
+		return x.GapUntilMs
+	}
+	return 0
 }
 
 type DayQuery struct {
@@ -1985,7 +2269,7 @@ type DayQuery struct {
 
 func (x *DayQuery) Reset() {
 	*x = DayQuery{}
-	mi := &file_cervane_v1_days_proto_msgTypes[19]
+	mi := &file_cervane_v1_days_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2281,7 @@ func (x *DayQuery) String() string {
 func (*DayQuery) ProtoMessage() {}
 
 func (x *DayQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[19]
+	mi := &file_cervane_v1_days_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2294,7 @@ func (x *DayQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayQuery.ProtoReflect.Descriptor instead.
 func (*DayQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DayQuery) GetKind() isDayQuery_Kind {
@@ -2099,7 +2383,7 @@ type JournalRange struct {
 
 func (x *JournalRange) Reset() {
 	*x = JournalRange{}
-	mi := &file_cervane_v1_days_proto_msgTypes[20]
+	mi := &file_cervane_v1_days_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2395,7 @@ func (x *JournalRange) String() string {
 func (*JournalRange) ProtoMessage() {}
 
 func (x *JournalRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[20]
+	mi := &file_cervane_v1_days_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2408,7 @@ func (x *JournalRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalRange.ProtoReflect.Descriptor instead.
 func (*JournalRange) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *JournalRange) GetAfterCursor() uint64 {
@@ -2175,7 +2459,7 @@ type DayResult struct {
 
 func (x *DayResult) Reset() {
 	*x = DayResult{}
-	mi := &file_cervane_v1_days_proto_msgTypes[21]
+	mi := &file_cervane_v1_days_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2471,7 @@ func (x *DayResult) String() string {
 func (*DayResult) ProtoMessage() {}
 
 func (x *DayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[21]
+	mi := &file_cervane_v1_days_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2484,7 @@ func (x *DayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayResult.ProtoReflect.Descriptor instead.
 func (*DayResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DayResult) GetDay() *LedgerDay {
@@ -2321,7 +2605,7 @@ type ShardDayStatus struct {
 
 func (x *ShardDayStatus) Reset() {
 	*x = ShardDayStatus{}
-	mi := &file_cervane_v1_days_proto_msgTypes[22]
+	mi := &file_cervane_v1_days_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2617,7 @@ func (x *ShardDayStatus) String() string {
 func (*ShardDayStatus) ProtoMessage() {}
 
 func (x *ShardDayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[22]
+	mi := &file_cervane_v1_days_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2630,7 @@ func (x *ShardDayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDayStatus.ProtoReflect.Descriptor instead.
 func (*ShardDayStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardDayStatus) GetBusinessDate() uint32 {
@@ -2409,7 +2693,18 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x04time\x18\x01 \x01(\tR\x04time\x12\x1b\n" +
 	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\x12\x1a\n" +
 	"\bweekdays\x18\x03 \x03(\rR\bweekdays\x12\x17\n" +
-	"\apay_due\x18\x04 \x01(\bR\x06payDue\"\xe7\x03\n" +
+	"\apay_due\x18\x04 \x01(\bR\x06payDue\"=\n" +
+	"\aTimeGap\x12\x17\n" +
+	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x19\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"l\n" +
+	"\bTimeZone\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
+	"\aoffsets\x18\x02 \x03(\v2\x16.cervane.v1.ZoneOffsetR\aoffsets\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"B\n" +
+	"\n" +
+	"ZoneOffset\x12\x17\n" +
+	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x1b\n" +
+	"\toffset_ms\x18\x02 \x01(\x12R\boffsetMs\"\xe7\x03\n" +
 	"\x10AccountStatement\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\tR\x04date\x12\x16\n" +
 	"\x06ledger\x18\x02 \x01(\rR\x06ledger\x12 \n" +
@@ -2463,7 +2758,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x0fArchiveLocation\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\rR\x04size\"\x8e\x03\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\"\xbc\x04\n" +
 	"\bDayState\x12)\n" +
 	"\x04days\x18\x01 \x03(\v2\x15.cervane.v1.LedgerDayR\x04days\x12*\n" +
 	"\x11min_business_date\x18\x02 \x01(\rR\x0fminBusinessDate\x12%\n" +
@@ -2472,7 +2767,10 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x12schedule_set_at_ms\x18\x05 \x01(\x03R\x0fscheduleSetAtMs\x12'\n" +
 	"\x0fretains_history\x18\x06 \x01(\bR\x0eretainsHistory\x12F\n" +
 	"\x12unrecorded_actions\x18P \x03(\v2\x17.cervane.v1.ActionBatchR\x11unrecordedActions\x12/\n" +
-	"\x14last_action_batch_id\x18Q \x01(\x04R\x11lastActionBatchId\"S\n" +
+	"\x14last_action_batch_id\x18Q \x01(\x04R\x11lastActionBatchId\x121\n" +
+	"\ttime_zone\x18\a \x01(\v2\x14.cervane.v1.TimeZoneR\btimeZone\x122\n" +
+	"\x15unscheduled_time_zone\x18\b \x01(\tR\x13unscheduledTimeZone\x12E\n" +
+	"\x14unconfirmed_time_gap\x18\t \x01(\v2\x13.cervane.v1.TimeGapR\x12unconfirmedTimeGap\"S\n" +
 	"\vLaterChange\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x05R\aaccount\x12\x16\n" +
@@ -2508,7 +2806,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\vlast_cursor\x18\a \x01(\x04R\n" +
 	"lastCursor\x12<\n" +
 	"\vindex_parts\x18P \x03(\v2\x1b.cervane.v1.ArchiveLocationR\n" +
-	"indexParts\"\xb6\x03\n" +
+	"indexParts\"\xbb\x04\n" +
 	"\n" +
 	"DayCommand\x121\n" +
 	"\aadvance\x18\x01 \x01(\v2\x15.cervane.v1.LedgerDayH\x00R\aadvance\x124\n" +
@@ -2517,7 +2815,9 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x04seal\x18\x04 \x01(\v2\x13.cervane.v1.DaySealH\x00R\x04seal\x12H\n" +
 	"\fset_schedule\x18\x05 \x01(\v2#.cervane.v1.SetCloseScheduleRequestH\x00R\vsetSchedule\x12)\n" +
 	"\x0fconfirm_actions\x18P \x01(\x04H\x00R\x0econfirmActions\x12-\n" +
-	"\x11end_reapplication\x18R \x01(\bH\x00R\x10endReapplication\x12#\n" +
+	"\x11end_reapplication\x18R \x01(\bH\x00R\x10endReapplication\x12>\n" +
+	"\x0fstore_time_zone\x18\x06 \x01(\v2\x14.cervane.v1.TimeZoneH\x00R\rstoreTimeZone\x12C\n" +
+	"\fconfirm_time\x18\a \x01(\v2\x1e.cervane.v1.ConfirmTimeRequestH\x00R\vconfirmTime\x12#\n" +
 	"\rstores_action\x18Q \x01(\bR\fstoresActionB\x06\n" +
 	"\x04kind\"\x8e\x02\n" +
 	"\rClosePayments\x12\x12\n" +
@@ -2535,11 +2835,15 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\rpreceding_ids\x18P \x03(\tR\fprecedingIds\"@\n" +
 	"\x12StoreBlocksCommand\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record\"o\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\"\x8c\x01\n" +
 	"\x17SetCloseScheduleRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x125\n" +
-	"\bschedule\x18\x02 \x01(\v2\x19.cervane.v1.CloseScheduleR\bschedule\"\xd3\x01\n" +
+	"\bschedule\x18\x02 \x01(\v2\x19.cervane.v1.CloseScheduleR\bschedule\x12\x1b\n" +
+	"\ttime_zone\x18\x03 \x01(\tR\btimeZone\"6\n" +
+	"\x12ConfirmTimeRequest\x12 \n" +
+	"\fgap_until_ms\x18\x01 \x01(\x03R\n" +
+	"gapUntilMs\"\xd3\x01\n" +
 	"\bDayQuery\x12(\n" +
 	"\x0fstate_from_date\x18\x01 \x01(\rH\x00R\rstateFromDate\x12&\n" +
 	"\x0eopen_legs_date\x18\x02 \x01(\rH\x00R\fopenLegsDate\x124\n" +
@@ -2599,7 +2903,7 @@ func file_cervane_v1_days_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_days_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_days_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_cervane_v1_days_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_cervane_v1_days_proto_goTypes = []any{
 	(DayPhase)(0),                   // 0: cervane.v1.DayPhase
 	(StatementFormat)(0),            // 1: cervane.v1.StatementFormat
@@ -2607,66 +2911,75 @@ var file_cervane_v1_days_proto_goTypes = []any{
 	(*BusinessDayLedger)(nil),       // 3: cervane.v1.BusinessDayLedger
 	(*DayTotals)(nil),               // 4: cervane.v1.DayTotals
 	(*CloseSchedule)(nil),           // 5: cervane.v1.CloseSchedule
-	(*AccountStatement)(nil),        // 6: cervane.v1.AccountStatement
-	(*UnpaidDebt)(nil),              // 7: cervane.v1.UnpaidDebt
-	(*ArchiveIndex)(nil),            // 8: cervane.v1.ArchiveIndex
-	(*ArchiveBlockEntry)(nil),       // 9: cervane.v1.ArchiveBlockEntry
-	(*ArchiveBlock)(nil),            // 10: cervane.v1.ArchiveBlock
-	(*ArchiveLocation)(nil),         // 11: cervane.v1.ArchiveLocation
-	(*DayState)(nil),                // 12: cervane.v1.DayState
-	(*LaterChange)(nil),             // 13: cervane.v1.LaterChange
-	(*LedgerDay)(nil),               // 14: cervane.v1.LedgerDay
-	(*DaySeal)(nil),                 // 15: cervane.v1.DaySeal
-	(*DayCommand)(nil),              // 16: cervane.v1.DayCommand
-	(*ClosePayments)(nil),           // 17: cervane.v1.ClosePayments
-	(*PayDueCommand)(nil),           // 18: cervane.v1.PayDueCommand
-	(*StoreBlocksCommand)(nil),      // 19: cervane.v1.StoreBlocksCommand
-	(*SetCloseScheduleRequest)(nil), // 20: cervane.v1.SetCloseScheduleRequest
-	(*DayQuery)(nil),                // 21: cervane.v1.DayQuery
-	(*JournalRange)(nil),            // 22: cervane.v1.JournalRange
-	(*DayResult)(nil),               // 23: cervane.v1.DayResult
-	(*ShardDayStatus)(nil),          // 24: cervane.v1.ShardDayStatus
-	(*Actor)(nil),                   // 25: cervane.v1.Actor
-	(*StatementEntry)(nil),          // 26: cervane.v1.StatementEntry
-	(*ActionBatch)(nil),             // 27: cervane.v1.ActionBatch
+	(*TimeGap)(nil),                 // 6: cervane.v1.TimeGap
+	(*TimeZone)(nil),                // 7: cervane.v1.TimeZone
+	(*ZoneOffset)(nil),              // 8: cervane.v1.ZoneOffset
+	(*AccountStatement)(nil),        // 9: cervane.v1.AccountStatement
+	(*UnpaidDebt)(nil),              // 10: cervane.v1.UnpaidDebt
+	(*ArchiveIndex)(nil),            // 11: cervane.v1.ArchiveIndex
+	(*ArchiveBlockEntry)(nil),       // 12: cervane.v1.ArchiveBlockEntry
+	(*ArchiveBlock)(nil),            // 13: cervane.v1.ArchiveBlock
+	(*ArchiveLocation)(nil),         // 14: cervane.v1.ArchiveLocation
+	(*DayState)(nil),                // 15: cervane.v1.DayState
+	(*LaterChange)(nil),             // 16: cervane.v1.LaterChange
+	(*LedgerDay)(nil),               // 17: cervane.v1.LedgerDay
+	(*DaySeal)(nil),                 // 18: cervane.v1.DaySeal
+	(*DayCommand)(nil),              // 19: cervane.v1.DayCommand
+	(*ClosePayments)(nil),           // 20: cervane.v1.ClosePayments
+	(*PayDueCommand)(nil),           // 21: cervane.v1.PayDueCommand
+	(*StoreBlocksCommand)(nil),      // 22: cervane.v1.StoreBlocksCommand
+	(*SetCloseScheduleRequest)(nil), // 23: cervane.v1.SetCloseScheduleRequest
+	(*ConfirmTimeRequest)(nil),      // 24: cervane.v1.ConfirmTimeRequest
+	(*DayQuery)(nil),                // 25: cervane.v1.DayQuery
+	(*JournalRange)(nil),            // 26: cervane.v1.JournalRange
+	(*DayResult)(nil),               // 27: cervane.v1.DayResult
+	(*ShardDayStatus)(nil),          // 28: cervane.v1.ShardDayStatus
+	(*Actor)(nil),                   // 29: cervane.v1.Actor
+	(*StatementEntry)(nil),          // 30: cervane.v1.StatementEntry
+	(*ActionBatch)(nil),             // 31: cervane.v1.ActionBatch
 }
 var file_cervane_v1_days_proto_depIdxs = []int32{
 	0,  // 0: cervane.v1.BusinessDay.phase:type_name -> cervane.v1.DayPhase
 	3,  // 1: cervane.v1.BusinessDay.ledgers:type_name -> cervane.v1.BusinessDayLedger
-	25, // 2: cervane.v1.BusinessDay.actor:type_name -> cervane.v1.Actor
+	29, // 2: cervane.v1.BusinessDay.actor:type_name -> cervane.v1.Actor
 	0,  // 3: cervane.v1.BusinessDayLedger.phase:type_name -> cervane.v1.DayPhase
 	4,  // 4: cervane.v1.BusinessDayLedger.totals:type_name -> cervane.v1.DayTotals
-	26, // 5: cervane.v1.AccountStatement.entries:type_name -> cervane.v1.StatementEntry
-	7,  // 6: cervane.v1.AccountStatement.unpaid:type_name -> cervane.v1.UnpaidDebt
-	4,  // 7: cervane.v1.ArchiveIndex.totals:type_name -> cervane.v1.DayTotals
-	9,  // 8: cervane.v1.ArchiveIndex.blocks:type_name -> cervane.v1.ArchiveBlockEntry
-	11, // 9: cervane.v1.ArchiveBlockEntry.location:type_name -> cervane.v1.ArchiveLocation
-	6,  // 10: cervane.v1.ArchiveBlock.accounts:type_name -> cervane.v1.AccountStatement
-	14, // 11: cervane.v1.DayState.days:type_name -> cervane.v1.LedgerDay
-	5,  // 12: cervane.v1.DayState.schedule:type_name -> cervane.v1.CloseSchedule
-	27, // 13: cervane.v1.DayState.unrecorded_actions:type_name -> cervane.v1.ActionBatch
-	0,  // 14: cervane.v1.LedgerDay.phase:type_name -> cervane.v1.DayPhase
-	15, // 15: cervane.v1.LedgerDay.seal:type_name -> cervane.v1.DaySeal
-	25, // 16: cervane.v1.LedgerDay.actor:type_name -> cervane.v1.Actor
-	11, // 17: cervane.v1.DaySeal.index:type_name -> cervane.v1.ArchiveLocation
-	4,  // 18: cervane.v1.DaySeal.totals:type_name -> cervane.v1.DayTotals
-	11, // 19: cervane.v1.DaySeal.index_parts:type_name -> cervane.v1.ArchiveLocation
-	14, // 20: cervane.v1.DayCommand.advance:type_name -> cervane.v1.LedgerDay
-	18, // 21: cervane.v1.DayCommand.pay_due:type_name -> cervane.v1.PayDueCommand
-	19, // 22: cervane.v1.DayCommand.store_blocks:type_name -> cervane.v1.StoreBlocksCommand
-	15, // 23: cervane.v1.DayCommand.seal:type_name -> cervane.v1.DaySeal
-	20, // 24: cervane.v1.DayCommand.set_schedule:type_name -> cervane.v1.SetCloseScheduleRequest
-	7,  // 25: cervane.v1.PayDueCommand.debts:type_name -> cervane.v1.UnpaidDebt
-	5,  // 26: cervane.v1.SetCloseScheduleRequest.schedule:type_name -> cervane.v1.CloseSchedule
-	22, // 27: cervane.v1.DayQuery.journal:type_name -> cervane.v1.JournalRange
-	11, // 28: cervane.v1.DayQuery.archive:type_name -> cervane.v1.ArchiveLocation
-	14, // 29: cervane.v1.DayResult.day:type_name -> cervane.v1.LedgerDay
-	12, // 30: cervane.v1.DayResult.state:type_name -> cervane.v1.DayState
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	8,  // 5: cervane.v1.TimeZone.offsets:type_name -> cervane.v1.ZoneOffset
+	30, // 6: cervane.v1.AccountStatement.entries:type_name -> cervane.v1.StatementEntry
+	10, // 7: cervane.v1.AccountStatement.unpaid:type_name -> cervane.v1.UnpaidDebt
+	4,  // 8: cervane.v1.ArchiveIndex.totals:type_name -> cervane.v1.DayTotals
+	12, // 9: cervane.v1.ArchiveIndex.blocks:type_name -> cervane.v1.ArchiveBlockEntry
+	14, // 10: cervane.v1.ArchiveBlockEntry.location:type_name -> cervane.v1.ArchiveLocation
+	9,  // 11: cervane.v1.ArchiveBlock.accounts:type_name -> cervane.v1.AccountStatement
+	17, // 12: cervane.v1.DayState.days:type_name -> cervane.v1.LedgerDay
+	5,  // 13: cervane.v1.DayState.schedule:type_name -> cervane.v1.CloseSchedule
+	31, // 14: cervane.v1.DayState.unrecorded_actions:type_name -> cervane.v1.ActionBatch
+	7,  // 15: cervane.v1.DayState.time_zone:type_name -> cervane.v1.TimeZone
+	6,  // 16: cervane.v1.DayState.unconfirmed_time_gap:type_name -> cervane.v1.TimeGap
+	0,  // 17: cervane.v1.LedgerDay.phase:type_name -> cervane.v1.DayPhase
+	18, // 18: cervane.v1.LedgerDay.seal:type_name -> cervane.v1.DaySeal
+	29, // 19: cervane.v1.LedgerDay.actor:type_name -> cervane.v1.Actor
+	14, // 20: cervane.v1.DaySeal.index:type_name -> cervane.v1.ArchiveLocation
+	4,  // 21: cervane.v1.DaySeal.totals:type_name -> cervane.v1.DayTotals
+	14, // 22: cervane.v1.DaySeal.index_parts:type_name -> cervane.v1.ArchiveLocation
+	17, // 23: cervane.v1.DayCommand.advance:type_name -> cervane.v1.LedgerDay
+	21, // 24: cervane.v1.DayCommand.pay_due:type_name -> cervane.v1.PayDueCommand
+	22, // 25: cervane.v1.DayCommand.store_blocks:type_name -> cervane.v1.StoreBlocksCommand
+	18, // 26: cervane.v1.DayCommand.seal:type_name -> cervane.v1.DaySeal
+	23, // 27: cervane.v1.DayCommand.set_schedule:type_name -> cervane.v1.SetCloseScheduleRequest
+	7,  // 28: cervane.v1.DayCommand.store_time_zone:type_name -> cervane.v1.TimeZone
+	24, // 29: cervane.v1.DayCommand.confirm_time:type_name -> cervane.v1.ConfirmTimeRequest
+	10, // 30: cervane.v1.PayDueCommand.debts:type_name -> cervane.v1.UnpaidDebt
+	5,  // 31: cervane.v1.SetCloseScheduleRequest.schedule:type_name -> cervane.v1.CloseSchedule
+	26, // 32: cervane.v1.DayQuery.journal:type_name -> cervane.v1.JournalRange
+	14, // 33: cervane.v1.DayQuery.archive:type_name -> cervane.v1.ArchiveLocation
+	17, // 34: cervane.v1.DayResult.day:type_name -> cervane.v1.LedgerDay
+	15, // 35: cervane.v1.DayResult.state:type_name -> cervane.v1.DayState
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_days_proto_init() }
@@ -2677,7 +2990,7 @@ func file_cervane_v1_days_proto_init() {
 	file_cervane_v1_actions_proto_init()
 	file_cervane_v1_events_proto_init()
 	file_cervane_v1_types_proto_init()
-	file_cervane_v1_days_proto_msgTypes[14].OneofWrappers = []any{
+	file_cervane_v1_days_proto_msgTypes[17].OneofWrappers = []any{
 		(*DayCommand_Advance)(nil),
 		(*DayCommand_PayDue)(nil),
 		(*DayCommand_StoreBlocks)(nil),
@@ -2685,8 +2998,10 @@ func file_cervane_v1_days_proto_init() {
 		(*DayCommand_SetSchedule)(nil),
 		(*DayCommand_ConfirmActions)(nil),
 		(*DayCommand_EndReapplication)(nil),
+		(*DayCommand_StoreTimeZone)(nil),
+		(*DayCommand_ConfirmTime)(nil),
 	}
-	file_cervane_v1_days_proto_msgTypes[19].OneofWrappers = []any{
+	file_cervane_v1_days_proto_msgTypes[23].OneofWrappers = []any{
 		(*DayQuery_StateFromDate)(nil),
 		(*DayQuery_OpenLegsDate)(nil),
 		(*DayQuery_Journal)(nil),
@@ -2698,7 +3013,7 @@ func file_cervane_v1_days_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_days_proto_rawDesc), len(file_cervane_v1_days_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -830,7 +830,8 @@ type PostCommand struct {
 	Rejection *Error `protobuf:"bytes,6,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// Days from 1970-01-01, or 0 for none.
 	ValueDate uint32 `protobuf:"varint,7,opt,name=value_date,json=valueDate,proto3" json:"value_date,omitempty"`
-	// The ledger time at which value_date starts; 0 selects its start in UTC. It is not compared when the ID is reused.
+	// The ledger time at which value_date starts; 0 selects its start in the calendar's time zone.
+	// It is not compared when the ID is reused.
 	DueAtMs        int64  `protobuf:"varint,8,opt,name=due_at_ms,json=dueAtMs,proto3" json:"due_at_ms,omitempty"`
 	Reference      string `protobuf:"bytes,9,opt,name=reference,proto3" json:"reference,omitempty"`
 	CounterpartyId string `protobuf:"bytes,10,opt,name=counterparty_id,json=counterpartyId,proto3" json:"counterparty_id,omitempty"`

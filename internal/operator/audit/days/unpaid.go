@@ -12,8 +12,9 @@ import (
 
 // trackedDebt is a debt whose post the events have, up to the day's cut-off.
 type trackedDebt struct {
-	// amount and dueAtMS are the latest values, and paid is what this day and the earlier ones have paid.
+	// amount, dueAtMS and valueDate are the latest values, and paid is what this day and the earlier ones have paid.
 	amount, paid, dueAtMS int64
+	valueDate             uint32
 	// postedCursor names the debt in an error, because millions of IDs would fill the memory.
 	postedCursor uint64
 }
@@ -40,6 +41,8 @@ func (t *unpaidTracker) collectChange(change *pb.ObligationEvent, cursor uint64,
 		return
 	}
 	debt.amount, debt.dueAtMS = change.Obligation.Amount, change.Obligation.DueAtMs
+	// A malformed date counts as none, so the debt must be listed.
+	debt.valueDate, _ = swap.ParseDate("value_date", change.Obligation.ValueDate)
 	if !isLater {
 		debt.paid += change.Paid
 	}
@@ -66,7 +69,7 @@ func (t *unpaidTracker) collectLeg(event *pb.LegEvent, isLater bool) {
 func (t *unpaidTracker) compareUnpaid(ctx context.Context, source archive.Source, index *archive.Index) error {
 	checkDebt := func(debt trackedDebt, listedAmount int64) error {
 		expected := debt.amount - debt.paid
-		if debt.dueAtMS > index.CutOffAtMs || swap.FormatDate(uint32(debt.dueAtMS/swap.DayMS)) > index.Date {
+		if debt.dueAtMS > index.CutOffAtMs || swap.FormatDate(debt.valueDate) > index.Date {
 			expected = 0
 		}
 		if listedAmount == expected {

@@ -19,7 +19,7 @@ func TestAuditComparesUnpaidDebtsWithEvents(t *testing.T) {
 		payment = `events {obligation {action: OBLIGATION_ACTION_PAID paid: 7
 			obligation {debtor: "alice" id: "a" amount: 7}}}`
 		postponement = `events {obligation {action: OBLIGATION_ACTION_AMENDED
-			obligation {debtor: "alice" id: "a" amount: 7 due_at_ms: 1799107200000}}}`
+			obligation {debtor: "alice" id: "a" amount: 7 value_date: "2027-01-05" due_at_ms: 1799060400000}}}`
 		release = `events {leg {terms {} status {state: LEG_STATE_RELEASED} obligations {amount: 3}
 			leg {payer: "alice" allocations {obligation_id: "a" amount: 4}}}}`
 	)

@@ -10,7 +10,6 @@ import (
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/closing"
-	"github.com/cervane/cervane/internal/settlement/lookalike"
 	"github.com/cervane/cervane/internal/settlement/outcome"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -92,6 +91,11 @@ func (s *Service) AdvanceClosesPeriodically(ctx context.Context) {
 		closer := closing.NewCloser(s.environment, s.name)
 		s.repeatCloseStep(ctx, s.closeRequests, func() (bool, *pb.Error) {
 			isInProgress, err := closer.AdvanceCutOffs(ctx)
+			if closer.AwaitsTimeConfirmation() {
+				s.awaitsConfirmation.Set(1)
+			} else {
+				s.awaitsConfirmation.Set(0)
+			}
 			if isInProgress && err == nil {
 				wait.NotifyWaiter(cutOffs)
 			}
@@ -168,7 +172,11 @@ func (s *Service) ListDays(ctx context.Context, request *pb.ListDaysRequest) (*p
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.ListDaysResponse{Days: calendar.ListDays(), Schedule: calendar.States[0].GetSchedule()}
+	first := calendar.States[0]
+	response := &pb.ListDaysResponse{
+		Days: calendar.ListDays(), Schedule: first.GetSchedule(), TimeZone: first.GetTimeZoneName(),
+		UnconfirmedTimeGap: first.GetUnconfirmedTimeGap(),
+	}
 	if pageSize := min(pb.GetPageSize(request.Limit), maxListedDays); len(response.Days) > pageSize {
 		response.Days, response.NextFromDate = response.Days[:pageSize], response.Days[pageSize].Date
 	}
@@ -180,34 +188,4 @@ func (s *Service) ListDays(ctx context.Context, request *pb.ListDaysRequest) (*p
 		}
 	}
 	return response, nil
-}
-
-// SetCloseSchedule implements ClearingService.
-func (s *Service) SetCloseSchedule(
-	ctx context.Context, request *pb.SetCloseScheduleRequest,
-) (*pb.SetCloseScheduleResponse, error) {
-	err := apierror.GetFirst(lookalike.ValidateNewID("request_id", request.RequestId),
-		closing.ValidateSchedule(request.Schedule))
-	if err != nil {
-		return nil, err
-	}
-	// Version 3 would compare stores_action when request_id is reused.
-	latest, err := s.readLatestDay(ctx)
-	if err != nil {
-		return nil, err
-	}
-	command := pb.NewDayCommand(&pb.DayCommand{
-		Kind: &pb.DayCommand_SetSchedule{SetSchedule: request}, StoresAction: latest.Day.GetCanStoreActions(),
-	})
-	result := s.groups.Ledgers[0].ExecuteCommand(ctx, command)
-	if result.Error != nil {
-		return nil, result.Error
-	}
-	access.LogAction(ctx, s.logger, "close schedule changed", "request", request.String())
-	var newAction *pb.OperatorAction
-	if !result.Duplicate {
-		newAction = swap.DescribeSchedule(request.Schedule)
-	}
-	s.recordDayActions(ctx, newAction)
-	return &pb.SetCloseScheduleResponse{Duplicate: result.Duplicate, Resent: result.Resent}, nil
 }

@@ -34,9 +34,10 @@ type Service struct {
 	pageTokens  *paging.TokenCodec
 	archive     *dayArchive
 	// closeRequests has capacity 1, and says that a close has begun.
-	closeRequests chan struct{}
-	closedDate    prometheus.Gauge
-	failureCount  prometheus.Counter
+	closeRequests      chan struct{}
+	closedDate         prometheus.Gauge
+	failureCount       prometheus.Counter
+	awaitsConfirmation prometheus.Gauge
 }
 
 // NewService returns a service that advances no close until AdvanceClosesPeriodically is called.
@@ -48,6 +49,10 @@ func NewService(config Config, groups *groupclient.Cluster, actions *actions.Ser
 		archive: &dayArchive{environment: environment}, closeRequests: make(chan struct{}, 1),
 		closedDate: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "closed_date_seconds", Help: "The start, in Unix time, of the latest closed business date, or 0.",
+		}),
+		awaitsConfirmation: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "close_awaits_confirmation",
+			Help: "1 while no date closes by itself, because an operator has yet to confirm the time after a gap.",
 		}),
 		failureCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "close_failures_total", Help: "Errors of a close of day that are not retryable.",

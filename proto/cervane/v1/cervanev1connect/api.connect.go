@@ -131,6 +131,9 @@ const (
 	// ClearingServiceSetCloseScheduleProcedure is the fully-qualified name of the ClearingService's
 	// SetCloseSchedule RPC.
 	ClearingServiceSetCloseScheduleProcedure = "/cervane.v1.ClearingService/SetCloseSchedule"
+	// ClearingServiceConfirmTimeProcedure is the fully-qualified name of the ClearingService's
+	// ConfirmTime RPC.
+	ClearingServiceConfirmTimeProcedure = "/cervane.v1.ClearingService/ConfirmTime"
 	// ClearingServiceListDaysProcedure is the fully-qualified name of the ClearingService's ListDays
 	// RPC.
 	ClearingServiceListDaysProcedure = "/cervane.v1.ClearingService/ListDays"
@@ -272,6 +275,8 @@ type ClearingServiceClient interface {
 	CloseDay(context.Context, *v1.CloseDayRequest) (*v1.BusinessDay, error)
 	// Sets or removes the time at which each date is closed. Operators only.
 	SetCloseSchedule(context.Context, *v1.SetCloseScheduleRequest) (*v1.SetCloseScheduleResponse, error)
+	// Confirms that the ledgers' time is right after a gap, so that dates close by themselves again. Operators only.
+	ConfirmTime(context.Context, *v1.ConfirmTimeRequest) (*v1.ConfirmTimeResponse, error)
 	// Lists the business days whose close has begun, oldest first, and returns the schedule.
 	ListDays(context.Context, *v1.ListDaysRequest) (*v1.ListDaysResponse, error)
 	// Returns one page of a participant's final statement across its ledgers, for one or more closed days.
@@ -558,6 +563,13 @@ func NewClearingServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
+		confirmTime: connect.NewClient[v1.ConfirmTimeRequest, v1.ConfirmTimeResponse](
+			httpClient,
+			baseURL+ClearingServiceConfirmTimeProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("ConfirmTime")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 		listDays: connect.NewClient[v1.ListDaysRequest, v1.ListDaysResponse](
 			httpClient,
 			baseURL+ClearingServiceListDaysProcedure,
@@ -758,6 +770,7 @@ type clearingServiceClient struct {
 	listOperatorActions     *connect.Client[v1.ListOperatorActionsRequest, v1.ListOperatorActionsResponse]
 	closeDay                *connect.Client[v1.CloseDayRequest, v1.BusinessDay]
 	setCloseSchedule        *connect.Client[v1.SetCloseScheduleRequest, v1.SetCloseScheduleResponse]
+	confirmTime             *connect.Client[v1.ConfirmTimeRequest, v1.ConfirmTimeResponse]
 	listDays                *connect.Client[v1.ListDaysRequest, v1.ListDaysResponse]
 	getDayStatement         *connect.Client[v1.GetDayStatementRequest, v1.GetDayStatementResponse]
 	getArchiveSignature     *connect.Client[v1.GetArchiveSignatureRequest, v1.ArchiveSignature]
@@ -1052,6 +1065,15 @@ func (c *clearingServiceClient) SetCloseSchedule(ctx context.Context, req *v1.Se
 	return nil, err
 }
 
+// ConfirmTime calls cervane.v1.ClearingService.ConfirmTime.
+func (c *clearingServiceClient) ConfirmTime(ctx context.Context, req *v1.ConfirmTimeRequest) (*v1.ConfirmTimeResponse, error) {
+	response, err := c.confirmTime.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListDays calls cervane.v1.ClearingService.ListDays.
 func (c *clearingServiceClient) ListDays(ctx context.Context, req *v1.ListDaysRequest) (*v1.ListDaysResponse, error) {
 	response, err := c.listDays.CallUnary(ctx, connect.NewRequest(req))
@@ -1324,6 +1346,8 @@ type ClearingServiceHandler interface {
 	CloseDay(context.Context, *v1.CloseDayRequest) (*v1.BusinessDay, error)
 	// Sets or removes the time at which each date is closed. Operators only.
 	SetCloseSchedule(context.Context, *v1.SetCloseScheduleRequest) (*v1.SetCloseScheduleResponse, error)
+	// Confirms that the ledgers' time is right after a gap, so that dates close by themselves again. Operators only.
+	ConfirmTime(context.Context, *v1.ConfirmTimeRequest) (*v1.ConfirmTimeResponse, error)
 	// Lists the business days whose close has begun, oldest first, and returns the schedule.
 	ListDays(context.Context, *v1.ListDaysRequest) (*v1.ListDaysResponse, error)
 	// Returns one page of a participant's final statement across its ledgers, for one or more closed days.
@@ -1606,6 +1630,13 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
+	clearingServiceConfirmTimeHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceConfirmTimeProcedure,
+		svc.ConfirmTime,
+		connect.WithSchema(clearingServiceMethods.ByName("ConfirmTime")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	clearingServiceListDaysHandler := connect.NewUnaryHandlerSimple(
 		ClearingServiceListDaysProcedure,
 		svc.ListDays,
@@ -1835,6 +1866,8 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 			clearingServiceCloseDayHandler.ServeHTTP(w, r)
 		case ClearingServiceSetCloseScheduleProcedure:
 			clearingServiceSetCloseScheduleHandler.ServeHTTP(w, r)
+		case ClearingServiceConfirmTimeProcedure:
+			clearingServiceConfirmTimeHandler.ServeHTTP(w, r)
 		case ClearingServiceListDaysProcedure:
 			clearingServiceListDaysHandler.ServeHTTP(w, r)
 		case ClearingServiceGetDayStatementProcedure:
@@ -2018,6 +2051,10 @@ func (UnimplementedClearingServiceHandler) CloseDay(context.Context, *v1.CloseDa
 
 func (UnimplementedClearingServiceHandler) SetCloseSchedule(context.Context, *v1.SetCloseScheduleRequest) (*v1.SetCloseScheduleResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.SetCloseSchedule is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) ConfirmTime(context.Context, *v1.ConfirmTimeRequest) (*v1.ConfirmTimeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.ConfirmTime is not implemented"))
 }
 
 func (UnimplementedClearingServiceHandler) ListDays(context.Context, *v1.ListDaysRequest) (*v1.ListDaysResponse, error) {

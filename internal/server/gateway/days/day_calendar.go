@@ -1,0 +1,71 @@
+package days
+
+import (
+	"context"
+
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/settlement/closing"
+	"github.com/cervane/cervane/internal/settlement/lookalike"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// SetCloseSchedule implements ClearingService.
+func (s *Service) SetCloseSchedule(
+	ctx context.Context, request *pb.SetCloseScheduleRequest,
+) (*pb.SetCloseScheduleResponse, error) {
+	err := apierror.GetFirst(lookalike.ValidateNewID("request_id", request.RequestId),
+		closing.ValidateScheduleRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	// Version 3 would compare stores_action when request_id is reused.
+	latest, err := s.readLatestDay(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if request.TimeZone != "" && latest.Day.GetVersion() < machine.VersionCalendarTimeZone {
+		return nil, pb.NewError(apierror.InvalidArgument,
+			`time_zone=%q needs a schedule until "cervane cluster finish-upgrade" has run`, request.TimeZone)
+	}
+	command := pb.NewDayCommand(&pb.DayCommand{
+		Kind: &pb.DayCommand_SetSchedule{SetSchedule: request}, StoresAction: latest.Day.GetCanStoreActions(),
+	})
+	result := s.groups.Ledgers[0].ExecuteCommand(ctx, command)
+	if result.Error != nil {
+		return nil, result.Error
+	}
+	access.LogAction(ctx, s.logger, "close schedule changed", "request", request.String())
+	var newAction *pb.OperatorAction
+	if !result.Duplicate {
+		newAction = swap.DescribeSchedule(request)
+	}
+	s.recordDayActions(ctx, newAction)
+	if err := closing.PublishTimeZone(ctx, s.environment); err != nil {
+		s.logger.Warn("a ledger gets the calendar's time zone later", "error", err)
+	}
+	return &pb.SetCloseScheduleResponse{Duplicate: result.Duplicate, Resent: result.Resent}, nil
+}
+
+// ConfirmTime implements ClearingService.
+func (s *Service) ConfirmTime(ctx context.Context, request *pb.ConfirmTimeRequest) (*pb.ConfirmTimeResponse, error) {
+	// A ledger of the previous version has no gap, and would reject the command.
+	latest, err := s.readLatestDay(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if latest.Day.GetState().GetUnconfirmedTimeGap() == nil {
+		return &pb.ConfirmTimeResponse{}, nil
+	}
+	command := pb.NewDayCommand(&pb.DayCommand{Kind: &pb.DayCommand_ConfirmTime{ConfirmTime: request}})
+	if err := s.groups.Ledgers[0].ExecuteCommand(ctx, command).Error; err != nil {
+		return nil, err
+	}
+	access.LogAction(ctx, s.logger, "time confirmed", "request", request.String())
+	wait.NotifyWaiter(s.closeRequests)
+	s.recordDayActions(ctx, nil)
+	return &pb.ConfirmTimeResponse{}, nil
+}
