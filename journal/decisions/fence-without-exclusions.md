@@ -58,6 +58,12 @@ A replica of a group of five starts in that state towards every peer, so nothing
 
 This assumes one bad disk among the rebooted replicas, unless empty logs or records show more. With all five answering, two are still tolerated.
 
+## A fence that lifted too early
+
+Seed 5106 of 500 new ones found an older flaw. A replica resumed from its record, with a peer that had been rolled back to before the last election. Its
+required term was then one in which the group had already committed, so it lifted its fence at that term's first entry, and answered stale queries from
+before its start. After a partial survey, a follower now needs an entry that the leader has proposed since that start. That takes up to 200 ms more.
+
 ## Successors
 
 The survey took an empty successor's answer for its predecessor's. With one bad disk that is right, since the lost machine is that disk. But the group

@@ -41,8 +41,10 @@ type fence struct {
 	// A survey counts the answers to questions that were sent after surveyStartedAt.
 	surveyStartedAt  time.Duration
 	isSurveyComplete bool
-	lastQuestionAt   time.Duration
-	nextQuestionAt   time.Duration
+	// hasSkippedPeers is true if requiredTerm stems from a partial survey.
+	hasSkippedPeers bool
+	lastQuestionAt  time.Duration
+	nextQuestionAt  time.Duration
 }
 
 // IsFenced reports whether the member has yet to catch up. A fenced member must
@@ -84,7 +86,8 @@ func (c *Core) fenceAllowsCampaign() bool {
 
 func (c *Core) liftFenceIfCaughtUp() {
 	// The state machine has no time to answer with until it has applied an entry.
-	if !c.fence.isLifted && c.AcceptsTerm(c.applied.Term) && isMigrated(c.applied.Version) && !c.awaitsTimedEntry() {
+	if !c.fence.isLifted && c.AcceptsTerm(c.applied.Term) && isMigrated(c.applied.Version) && !c.awaitsTimedEntry() &&
+		!c.mayLackEarlierCommit() {
 		c.fence.isLifted = true
 		c.config.Logger.Info("caught up, fence lifted", "term", c.applied.Term, "applied_index", c.applied.Index)
 	}

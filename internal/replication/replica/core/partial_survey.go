@@ -209,13 +209,20 @@ func (c *Core) evaluatePartialSurvey() {
 	case isFound && c.describeDataLoss() == "" && !c.needsAnotherClock() && !c.lacksServedHistory():
 		if !c.requestWitnessReport() {
 			c.loss.description = ""
-			c.fence.requiredCommit = c.getRequiredCommit()
+			c.fence.requiredCommit, c.fence.hasSkippedPeers = c.getRequiredCommit(), true
 			c.requireLog(required)
 		}
 	case !c.isSurveyStalled() && c.loss.suspected == nil && c.describeDataLoss() == "":
 	case !c.requestWitnessReport() && c.selectSilent() == 0:
 		c.detectDataLoss()
 	}
+}
+
+// mayLackEarlierCommit reports whether the applied entries may all precede the replica's start. A skipped peer and one
+// with an old disk may have committed in requiredTerm, so only an entry that a leader has proposed since proves otherwise.
+func (c *Core) mayLackEarlierCommit() bool {
+	hasOwnEntry := c.applied.Term == c.leadership.electedTerm
+	return c.fence.hasSkippedPeers && !hasOwnEntry && c.progress.currentAt < c.restartGap.memberStartedAt
 }
 
 // describeReplacedLogs returns the interval in which only a predecessor may have had a commit, or an empty string.

@@ -134,6 +134,41 @@ func TestRecordKeepsAnOldDiskFromSkippingTheHolderOfACommit(t *testing.T) {
 	}
 }
 
+// The two others commit in a later term, which the replica's only peer then forgets with its disk and its record.
+func TestReplicaWithARecordServesNothingFromBeforeItsStart(t *testing.T) {
+	t.Parallel()
+	g := startRecordingGroup(t)
+	restarted, followers := g.getRoles()
+	oldDisks := map[*testMember]vfs.FS{followers[0]: g.copyDisk(followers[0]), followers[1]: g.copyDisk(followers[1])}
+	oldRecords := map[*testMember]VotingRecord{followers[0]: followers[0].record, followers[1]: followers[1].record}
+	restarted.isPaused = true
+	g.runFor(time.Second)
+	const commandCount = 5
+	for range commandCount {
+		g.commitCommand()
+	}
+	holder, _ := g.getRoles()
+	rolledBack := followers[0]
+	if rolledBack == holder {
+		rolledBack = followers[1]
+	}
+	holder.isPaused, rolledBack.record = true, oldRecords[rolledBack]
+	g.observe = func(message Message) bool { return message.Raft == nil }
+	g.startMember(rolledBack.getID(), oldDisks[rolledBack])
+	restarted = g.startMember(restarted.getID(), restarted.disk)
+	g.runFor(time.Second)
+	if required, term := restarted.core.fence.requiredTerm, holder.core.hardState.GetTerm(); required != term {
+		t.Fatalf("required_term=%d, expected the holder's term=%d", required, term)
+	}
+
+	g.members[rolledBack.getID()-1].isPaused, holder.isPaused, holder.inbox = true, false, nil
+	g.observe, restarted.applyBytesPerStep = func(Message) bool { return true }, 10
+	for deadline := g.now + longAbsence; restarted.core.IsFenced() && g.now < deadline; {
+		g.runFor(testStep)
+	}
+	g.expectServing(1+commandCount, restarted)
+}
+
 // The member runs for a while with another /dev/shm, and then finds its former record and its former disk.
 func TestOutdatedRecordSkipsNobody(t *testing.T) {
 	g := startRecordingGroup(t)
