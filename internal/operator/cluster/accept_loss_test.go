@@ -38,7 +38,7 @@ type awaitedHostFixture struct {
 	lostCursor uint64
 }
 
-func createAwaitedHostFixture(t *testing.T) *awaitedHostFixture {
+func createAwaitedHostFixture(t *testing.T, hasArchive bool) *awaitedHostFixture {
 	t.Parallel()
 	longtest.AcquireClusterSlot(t)
 	f := &awaitedHostFixture{t: t, directory: t.TempDir(), dataDirectory: t.TempDir(), network: drawLoopbackNetwork(t)}
@@ -47,8 +47,15 @@ func createAwaitedHostFixture(t *testing.T) *awaitedHostFixture {
 	f.ctx = ctx
 	deployment := createDeployment(f.network+"1", f.network+"2", f.network+"3")
 	deployment.DataDirectory = f.dataDirectory
-	_, err := cluster.Initialize(f.directory, deployment, []string{"finder_count=0", "ledger_count=1", "gateway_count=3", "archive_count=0"})
+	settings := []string{"finder_count=0", "ledger_count=1", "gateway_count=3"}
+	if hasArchive {
+		deployment.ArchiveHosts = []string{f.network + "5"}
+	} else {
+		settings = append(settings, "archive_count=0")
+	}
+	_, err := cluster.Initialize(f.directory, deployment, settings)
 	require.NoError(t, err)
+	f.startHost("5")
 	killFirst, killSecond, killThird := f.startHost("1"), f.startHost("2"), f.startHost("3")
 	f.access, f.api = connectWhenReady(ctx, t, f.directory)
 	depositOnFirstLedger(t, f.api, "first")
@@ -63,6 +70,10 @@ func createAwaitedHostFixture(t *testing.T) *awaitedHostFixture {
 		}
 	}
 	killSecond = f.startHost("2")
+	depositOnFirstLedger(t, f.api, "first")
+	if hasArchive {
+		clustertest.WaitUntil(t, func() error { return f.access.WaitUntilAttached(ctx) })
+	}
 	f.lostDeposit = depositOnFirstLedger(t, f.api, "second")
 	f.lostCursor, _, err = f.followDeposits(0, 2)
 	require.NoError(t, err)
@@ -173,7 +184,7 @@ func (f *awaitedHostFixture) expectRecordedLoss() {
 }
 
 func TestAwaitedHostIsReplacedOnlyAfterADecision(t *testing.T) {
-	f := createAwaitedHostFixture(t)
+	f := createAwaitedHostFixture(t, false)
 	f.startHost("1")
 	f.startHost("2")
 	f.waitForReason("may hold the only copy of writes after")
@@ -194,9 +205,20 @@ func TestAwaitedHostIsReplacedOnlyAfterADecision(t *testing.T) {
 	f.expectRecordedLoss()
 }
 
+func TestDecisionLosesNothingThatTheLogArchiveHas(t *testing.T) {
+	f := createAwaitedHostFixture(t, true)
+	f.startHost("1")
+	f.startHost("2")
+	clustertest.WaitUntil(t, func() error { return dropResult(f.access.AcceptLoss(f.ctx, nil, []string{f.network + "3"})) })
+	require.NoError(t, f.access.WaitUntilReady(f.ctx, firstLedgerIDs[:2]...))
+	if _, requestID, err := f.followDeposits(0, 2); err != nil || requestID != "second" {
+		t.Errorf("the second deposit has request_id=%q and error=%v, expected it to be kept", requestID, err)
+	}
+}
+
 // No replica runs during the replacement, so the command cannot know that the host is awaited.
 func TestReplicasDemandADecisionAfterAnUncheckedReplacement(t *testing.T) {
-	f := createAwaitedHostFixture(t)
+	f := createAwaitedHostFixture(t, false)
 	require.NoError(t, f.access.ReplaceNodes(f.ctx, f.lostIDs, f.network+"4"))
 	f.startHost("1")
 	f.startHost("2")

@@ -70,7 +70,7 @@ func (n *Node) addRebuildStatus(replicaStatus *pb.MemberStatus) {
 	switch obstacle := n.getRebuildObstacle(); {
 	case errors.Is(obstacle, errRebuilding):
 		replicaStatus.DataLoss, replicaStatus.IsRebuilding = "", true
-	case obstacle != nil:
+	case obstacle != nil && replicaStatus.DataLoss != "":
 		replicaStatus.DataLoss += "; " + obstacle.Error()
 	}
 }

@@ -18,7 +18,8 @@ import (
 // The archive may hold unconfirmed entries of a history that the group has abandoned. So its copy replaces only a log
 // that is empty or is known to lack a commit, and only while the group cannot continue without it. See spec/archive.pml.
 func (c *Core) GetReplaceableLog() (last *pb.ArchivePosition, isReplaceable bool) {
-	if c.fence.isLifted || c.loss.description == "" {
+	// A commit that only an awaited replica holds would be lost by a decision to continue without that one.
+	if c.fence.isLifted || c.loss.description == "" && c.getAwaitedWrites().GetConfirmedUntilMs() == 0 {
 		return nil, false
 	}
 	required := c.getRequiredCommit()

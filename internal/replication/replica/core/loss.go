@@ -112,7 +112,16 @@ func (c *Core) requestWitnessReport() bool {
 			fencedCount++
 		}
 	}
-	if !c.config.HasWitnesses || c.loss.hasWitnessReport || c.loss.isAccepted || 2*fencedCount <= c.config.MemberCount {
+	return 2*fencedCount > c.config.MemberCount && c.requestMissingWitnessReport()
+}
+
+func (c *Core) lacksWitnessReport() bool {
+	return c.config.HasWitnesses && !c.loss.hasWitnessReport && !c.loss.isAccepted
+}
+
+// requestMissingWitnessReport reports whether the survey has yet to get the witnesses' report.
+func (c *Core) requestMissingWitnessReport() bool {
+	if !c.lacksWitnessReport() {
 		return false
 	}
 	if !c.loss.isWitnessReportPending {

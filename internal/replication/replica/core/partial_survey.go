@@ -158,9 +158,9 @@ func (c *Core) getStalledSurveyTimeout() time.Duration {
 	return stalledSurveyTimeouts * c.config.ElectionTimeout
 }
 
-// isSurveyStalled is false while the survey is recent, or waits for the witnesses.
+// isSurveyStalled is false while the survey is recent, or the first one has yet to hear the witnesses.
 func (c *Core) isSurveyStalled() bool {
-	return c.getSurveyAge() >= c.getStalledSurveyTimeout() && !c.loss.isWitnessReportPending
+	return c.getSurveyAge() >= c.getStalledSurveyTimeout() && (c.fence.requiredTerm != 0 || !c.lacksWitnessReport())
 }
 
 // selectSkipped returns the silent peers if the logs of the others can stand in for theirs.
@@ -212,8 +212,8 @@ func (c *Core) evaluatePartialSurvey() {
 			c.fence.requiredCommit, c.fence.hasSkippedPeers = c.getRequiredCommit(), true
 			c.requireLog(required)
 		}
-	case !c.isSurveyStalled() && c.loss.suspected == nil && c.describeDataLoss() == "":
-	case !c.requestWitnessReport() && c.selectSilent() == 0:
+	case c.getSurveyAge() < c.getStalledSurveyTimeout() && c.loss.suspected == nil && c.describeDataLoss() == "":
+	case !c.requestMissingWitnessReport() && c.selectSilent() == 0:
 		c.detectDataLoss()
 	}
 }

@@ -180,11 +180,9 @@ func TestStatusNamesTheConfirmedWritesOfAnAwaitedReplica(t *testing.T) {
 	t.Parallel()
 	g := startRecordingGroup(t)
 	g.config.HasWitnesses = true
-	_, _, lagging, lostMS := g.rollBackOneHolder()
-	lagging = g.rebootOnDisk(lagging, lagging.disk)
-	g.runFor(2 * time.Second)
+	_, rolledBack, _, lostMS := g.rollBackOneHolder()
 	g.runWithWitnesses(lostMS)
-	if writes := lagging.core.GetStatus(g.getInstant()).AwaitedWrites; writes.GetConfirmedUntilMs() != lostMS {
+	if writes := rolledBack.core.GetStatus(g.getInstant()).AwaitedWrites; writes.GetConfirmedUntilMs() != lostMS {
 		t.Errorf("awaited_writes=%v, expected confirmed_until_ms=%d", writes, lostMS)
 	}
 }

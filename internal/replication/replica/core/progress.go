@@ -94,6 +94,7 @@ func (c *Core) updateProgress() {
 		}
 		return isReached || mark.at < earliest
 	})
+	c.liftFenceIfCaughtUp()
 }
 
 // needsProgressMark reports whether the member must ask its leader before the next periodic question. It allows
