@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/http"
 	"path"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -20,6 +21,11 @@ const (
 	maxAnonymousMessageBytes = 4 << 10
 	maxAnonymousBodyBytes    = 16 << 10
 )
+
+// itemStreamProcedures lists the bidirectional streams.
+var itemStreamProcedures = []string{
+	cervanev1connect.ClearingServiceWriteStreamProcedure, cervanev1connect.ClearingServiceSubmitCycleStreamProcedure,
+}
 
 func getMaxRequestBytes(procedure string) int {
 	if quota.IsBatchMethod(path.Base(procedure)) {
@@ -40,7 +46,7 @@ func getBodyLimits(request *http.Request) httpio.BodyLimits {
 	return httpio.BodyLimits{
 		MaxBytes: int64(getMaxRequestBytes(method)),
 		// Connect refuses these methods over HTTP/1, whose server then discards the body.
-		IsStream:     request.ProtoMajor == 2 && (method == "WriteStream" || method == "SubmitCycleStream"),
+		IsStream:     request.ProtoMajor == 2 && slices.Contains(itemStreamProcedures, request.URL.Path),
 		StallTimeout: httpio.BodyStallTimeout,
 	}
 }

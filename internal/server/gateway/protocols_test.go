@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,7 +36,6 @@ import (
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 func TestProtocols(t *testing.T) {
@@ -291,7 +291,7 @@ func TestConnectionServesCallsAfterARevokedStream(t *testing.T) {
 	}
 }
 
-func TestKnownIssueStalledWriteStreamsDoNotBlockTheirConnection(t *testing.T) {
+func TestStalledWriteStreamsDoNotBlockTheirConnection(t *testing.T) {
 	t.Parallel()
 	const streamCount, callTimeout = 4, 10 * time.Second
 	c := apitest.StartFixture(t, apitest.SingleProcessGroups...).NewPlainClient(t)
@@ -304,6 +304,7 @@ func TestKnownIssueStalledWriteStreamsDoNotBlockTheirConnection(t *testing.T) {
 	request := &pb.WriteBatchRequest{
 		Writes: slices.Repeat([]*pb.Write{apitest.NewPost(99, "alice", "invoice-1", "bob", 5)}, contract.MaxBatchItems),
 	}
+	var endedCount atomic.Int64
 	for range streamCount {
 		stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true},
 			cervanev1connect.ClearingServiceWriteStreamProcedure)
@@ -312,15 +313,22 @@ func TestKnownIssueStalledWriteStreamsDoNotBlockTheirConnection(t *testing.T) {
 			for err := error(nil); err == nil; {
 				err = stream.SendMsg(request)
 			}
+			endedCount.Add(1)
 		}()
 	}
 	deposit := &pb.WriteBatchRequest{Writes: []*pb.Write{apitest.NewDeposit(1, "alice", "deposit", 5)}}
-	// The calls succeed until the streams have filled their windows.
-	for end := time.Now().Add(clustertest.WaitTimeout); err == nil && time.Now().Before(end); {
+	// The calls continue until all streams but one have ended, and then for a whole callTimeout.
+	for start, end := time.Now(), time.Now().Add(callTimeout); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if endedCount.Load() < streamCount-1 && time.Since(start) < clustertest.WaitTimeout {
+			end = time.Now().Add(callTimeout)
+		}
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		err = connection.Invoke(callCtx, cervanev1connect.ClearingServiceWriteBatchProcedure, deposit,
 			&pb.WriteBatchResponse{})
 		cancel()
+		require.NoError(t, err)
 	}
-	knownissue.ExpectFailure(t, "DeadlineExceeded", err)
+	if count := endedCount.Load(); count != streamCount-1 {
+		t.Errorf("ended_stream_count=%d, expected %d", count, streamCount-1)
+	}
 }

@@ -47,6 +47,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener, tlsConfig *t
 		Handler:           g.NewHandler(),
 		TLSConfig:         tlsConfig,
 		BaseContext:       func(net.Listener) context.Context { return callCtx },
+		ConnContext:       httpio.WithConnection,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -54,7 +55,8 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener, tlsConfig *t
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          maxConnectionStreams,
 			MaxReceiveBufferPerConnection: receiveWindowBytes,
-			MaxReceiveBufferPerStream:     receiveWindowBytes / 2,
+			// One stalled stream leaves half of the window to the other calls. httpio.LimitStalledStreams ends a second one.
+			MaxReceiveBufferPerStream: receiveWindowBytes / 2,
 			// Nothing is sent until a frame is complete, which on a slow link would look like a failure.
 			MaxReadFrameSize: 16 << 10,
 			SendPingTimeout:  pingInterval,
@@ -100,6 +102,9 @@ func (g *Gateway) NewHandler() http.Handler {
 	service, errorWriter := newService(), connect.NewErrorWriter(options)
 	bulkService := httpio.OfferCompression(service, newService, maxSingleRequestBytes)
 	mux.Handle("/"+cervanev1connect.ClearingServiceName+"/", g.requireToken(service, errorWriter))
+	for _, procedure := range itemStreamProcedures {
+		mux.Handle(procedure, httpio.LimitStalledStreams(g.requireToken(service, errorWriter)))
+	}
 	mux.Handle(cervanev1connect.ClearingServiceStreamCyclesProcedure, g.requireToken(bulkService, errorWriter))
 	mux.Handle(cervanev1connect.ClearingServiceStreamLedgerEventsProcedure,
 		g.requireToken(httpio.CoalesceWrites(bulkService, httpio.LedgerFlushDelay), errorWriter))

@@ -10,7 +10,7 @@
 - [One member's commands about closed debts or ended cycles stalled a ledger](closed-lookup-stall.md)
 - [Small wrong answers of the command line](command-line-answers.md)
 - [Two commands at once lost a change of the cluster file](concurrent-cluster-changes.md)
-- [ConfigureParticipant failed in part, and applied twice on an added ledger](configuration-across-ledgers.md) (known issue)
+- [ConfigureParticipant failed in part, and applied twice on an added ledger](configuration-across-ledgers.md)
 - [The command line called a first write a duplicate](first-write-called-duplicate.md)
 - [A participant's stream stalled on a slow downlink](follow-slow-downlink.md)
 - [A gateway's own resend looked like the client's repetition](gateway-resend.md)
@@ -40,7 +40,7 @@
 - [Lists failed at a round trip above 2.5 s](slow-link-fails-lists.md)
 - [A gateway on a slow link never became ready](slow-link-gateway-never-ready.md)
 - [A slow link stopped a gateway's writes](slow-link-stops-writes.md) (known issue)
-- [Stalled write streams blocked the other calls of their connection](stalled-streams-block-connection.md) (known issue)
+- [Stalled write streams blocked the other calls of their connection](stalled-streams-block-connection.md)
 - [A batch of over 2,097,152 events was streamed for ever](stream-offset.md)
 - [Watches and agents stayed on a gateway that could not reach their ledger](streams-stay-on-cut-off-gateway.md)
 - [The SDK reported an applied write as rejected](uncertain-write-reported-as-rejected.md)

@@ -28,7 +28,10 @@ resumption failed on ledger 2, and its repetition must complete it. In E2, ledge
 suspended there. Both have the same controls and the same record of the ID, so a rule that skips ledger 2 in E2 confirms in E1 a change
 that it has not made. Version 3 stored neither the count nor the cursor at which a ledger was announced.
 
-**Tests.** `uncounted_configuration_test.go` in `internal/server/gateway`, with E1 in the first test and E2 as an expected failure.
+**Later fix.** That proof assumed that the repetition must succeed. It is now refused in both cases, changes nothing, and names the ledger. The
+operator completes E1 with one more call that names it.
+
+**Tests.** `configuration_test.go` in `internal/server/gateway/controls`, with E1 in the first test and E2 in the second.
 
 ## A look-up without an answer
 

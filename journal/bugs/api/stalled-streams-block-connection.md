@@ -8,6 +8,12 @@
 [The earlier fix](sdk-stays-on-failed-gateway.md) gave each pipeline of the SDK a connection, which helps no other client.
 
 **Failed attempt.** dcba7fd2, which also has a test, made the connection's window the sum of its streams' windows. In one independent run,
-cancelled streams then closed their connection, and one connection without a token took over 1 GiB. It was undone, so the bug is open.
+cancelled streams then closed their connection, and one connection without a token took over 1 GiB. It was undone.
 
-**Test.** `TestKnownIssueStalledWriteStreamsDoNotBlockTheirConnection`, an expected failure.
+**Fix.** One stalled stream holds half of the connection's window, which harms no other call. A second one ends once its response has made no
+progress for 3 s while its handler reads no request; the reset returns its credit. The other calls then wait about 5 s at most for each such pair.
+
+**Rejected.** Smaller stream windows would only raise the number of streams that block a connection, and would slow every stream on a long link.
+Ending every stalled stream would break the backpressure of a client with one stream.
+
+**Test.** `TestStalledWriteStreamsDoNotBlockTheirConnection`, which also checks that one stream stays open.

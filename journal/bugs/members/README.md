@@ -15,7 +15,7 @@
 - [Look-alikes broke a refused removal and a large batch](lookalikes-in-removals-and-batches.md)
 - [A paused gateway accepted a removed member, and one request ID added two](member-races.md)
 - [Some members could not be posted to while shard 1 was down](member-unknown-without-shard.md)
-- [A member that was added during an upgrade kept its old look-alike keys](old-gateway-member-keys.md) (known issue)
+- [A member that was added during an upgrade kept its old look-alike keys](old-gateway-member-keys.md)
 - [An operator with a member's name got that member backed off](operator-with-members-name.md)
 - [A refused removal revoked the member's tokens](refused-removal.md)
 - [A removed look-alike was a member again after the next restore](removed-lookalike-returns.md)

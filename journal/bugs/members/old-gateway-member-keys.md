@@ -14,7 +14,13 @@ upgrade stays a member.
 
 **Test.** `TestMemberThatAnOldGatewayAddsAfterTheImportGetsTheNewKeys`.
 
-## Still open
+## The addition itself
 
 `TestKnownIssueOldGatewayAddsNoLookalikeDuringAnUpgrade` shows the addition. The registry computes no keys, so it cannot refuse the name.
 Not tried: report the pair when a gateway updates the keys.
+
+**Fix.** From version 7, each command names the version of its sender's rules, and the registry refuses an addition with an older version than
+it has seen. An upgraded gateway sends a command before it reads the members, so its import misses none. The member count in the import's record
+and the second import are gone. Release 0.4.0 has the same rules as version 7, so the upgrade between them needs neither.
+
+**Tests.** `TestAdditionWithOlderLookalikeRulesIsRefused` and `TestGatewayWithOlderLookalikeRulesAddsNoMember`.

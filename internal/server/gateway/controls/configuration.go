@@ -51,7 +51,11 @@ func (s *Service) ConfigureParticipant(
 		return nil, err
 	}
 	if len(request.Ledgers) == 0 {
-		ledgers = ledgers[:s.countOriginalLedgers(change, answers, len(ledgers))]
+		ledgerCount, err := s.countOriginalLedgers(change, answers, len(ledgers))
+		if err != nil {
+			return nil, err
+		}
+		ledgers = ledgers[:ledgerCount]
 		change.LedgerCount = uint32(len(ledgers))
 	}
 	results := concurrent.MapItems(ledgers, func(ledger *groupclient.Ledger) *pb.LedgerResult {
@@ -142,50 +146,68 @@ func (s *Service) checkAnswersSuffice(answers []*pb.LedgerResult) *pb.Error {
 // the change has inherited it, and perhaps later ones, which a repetition would undo there.
 func (s *Service) countOriginalLedgers(
 	change *pb.ConfigureAccountCommand, answers []*pb.LedgerResult, ledgerCount int,
-) int {
-	var originalCount int
+) (int, *pb.Error) {
+	var storedCount int
 	for _, answer := range answers {
-		originalCount = min(max(originalCount, int(answer.FirstLedgerCount)), ledgerCount)
-	}
-	if originalCount == 0 {
-		originalCount = inferLedgerCount(change, answers, s.getSettings().GetInitialLedgerCount())
+		storedCount = min(max(storedCount, int(answer.FirstLedgerCount)), ledgerCount)
 	}
 	isUnused := func(answer *pb.LedgerResult) bool { return answer.Error == nil && !answer.Duplicate }
-	if originalCount == 0 || slices.ContainsFunc(answers[:originalCount], isUnused) {
-		return ledgerCount
+	if storedCount > 0 {
+		if slices.ContainsFunc(answers[:storedCount], isUnused) {
+			return ledgerCount, nil
+		}
+		return storedCount, nil
 	}
-	return originalCount
+	// The ledgers up to the last one with the ID, and the initial ones, existed at the first call.
+	knownCount := 0
+	for index, answer := range answers {
+		if answer.Duplicate {
+			knownCount = max(index+1, s.getSettings().GetInitialLedgerCount())
+		}
+	}
+	if knownCount == 0 || slices.ContainsFunc(answers[:knownCount], isUnused) {
+		return ledgerCount, nil
+	}
+	inferredCount := inferLedgerCount(change, answers, knownCount)
+	for index := knownCount; index < inferredCount; index++ {
+		if !hasRequestedControls(change, answers[index].Account) {
+			return 0, pb.NewError(apierror.InvalidArgument,
+				"request_id=%q has applied on earlier ledgers, but not on ledger=%d, which may have been added later and has "+
+					"other controls; nothing has changed: to change that ledger, name it in ledgers (--ledger %[2]d)",
+				change.RequestId, index+1)
+		}
+	}
+	return inferredCount, nil
 }
 
-// inferLedgerCount returns 0 for a new ID. For a used one without a stored count, as before version 4, it omits the
-// last added ledgers on which change would only undo a later one: they have the controls of every ledger that has
-// applied both.
-func inferLedgerCount(change *pb.ConfigureAccountCommand, answers []*pb.LedgerResult, initialCount int) int {
-	if !slices.ContainsFunc(answers, (*pb.LedgerResult).GetDuplicate) {
-		return 0
-	}
-	requested := &pb.Account{
-		SelfLocking: change.GetSelfLocking(), Suspended: change.GetSuspended(), EscrowCap: change.GetEscrowCap(),
-	}
+// inferLedgerCount is for a used ID without a stored count, as before version 4. It omits the last ledgers after
+// knownCount on which change would only undo a later one: they have the controls of every ledger that has applied both.
+func inferLedgerCount(change *pb.ConfigureAccountCommand, answers []*pb.LedgerResult, knownCount int) int {
 	count := len(answers)
-	for ; count > initialCount; count-- {
-		last := answers[count-1]
+	for ; count > knownCount; count-- {
+		last := answers[count-1].Account
 		hasOtherControls := func(answer *pb.LedgerResult) bool {
-			return answer.Duplicate && !hasEqualControls(change, last.Account, answer.Account)
+			return answer.Duplicate && !hasEqualControls(change, last, answer.Account)
 		}
-		if last.Duplicate || hasEqualControls(change, last.Account, requested) ||
-			slices.ContainsFunc(answers, hasOtherControls) {
+		if hasRequestedControls(change, last) || slices.ContainsFunc(answers, hasOtherControls) {
 			break
 		}
 	}
 	return count
 }
 
-// hasEqualControls compares the controls that change sets. It returns false if left or right is nil.
+// hasRequestedControls reports whether change would leave the controls of account as they are. account may be nil.
+func hasRequestedControls(change *pb.ConfigureAccountCommand, account *pb.Account) bool {
+	return hasEqualControls(change, account, &pb.Account{
+		SelfLocking: change.GetSelfLocking(), Suspended: change.GetSuspended(), EscrowCap: change.GetEscrowCap(),
+	})
+}
+
+// hasEqualControls compares the controls that change sets. A nil account has none.
 func hasEqualControls(change *pb.ConfigureAccountCommand, left, right *pb.Account) bool {
-	return left != nil && right != nil && (change.SelfLocking == nil || left.SelfLocking == right.SelfLocking) &&
-		(change.Suspended == nil || left.Suspended == right.Suspended) &&
-		(change.EscrowCap == nil || left.EscrowCap == right.EscrowCap)
+	return (change.SelfLocking == nil || left.GetSelfLocking() == right.GetSelfLocking()) &&
+		(change.Suspended == nil || left.GetSuspended() == right.GetSuspended()) &&
+		(change.EscrowCap == nil || left.GetEscrowCap() == right.GetEscrowCap())
 }
 
 // admitConfiguration makes participant a member, unless answers show that a ledger has answered the request before.

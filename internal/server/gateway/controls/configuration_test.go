@@ -11,7 +11,6 @@ import (
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // setSuspension configures "acme". With ledgers it stores requestID without a ledger count, as version 3 always does.
@@ -20,6 +19,14 @@ func setSuspension(f *apitest.Fixture, t *testing.T, requestID string, isSuspend
 	require.NoError(t, apitest.GetError(f.Operator.ConfigureParticipant(apitest.NewTestContext(t), &pb.ConfigureParticipantRequest{
 		Participant: "acme", RequestId: requestID, Suspended: &isSuspended, Ledgers: ledgers,
 	})))
+}
+
+// expectAmbiguousRepetition repeats a call for all ledgers, and expects a refusal that names ledger.
+func expectAmbiguousRepetition(f *apitest.Fixture, t *testing.T, requestID string, isSuspended bool, ledger uint32) {
+	t.Helper()
+	request := &pb.ConfigureParticipantRequest{Participant: "acme", RequestId: requestID, Suspended: &isSuspended}
+	_, err := f.Operator.ConfigureParticipant(apitest.NewTestContext(t), request)
+	apitest.ExpectError(t, err, apierror.InvalidArgument, fmt.Sprint("--ledger ", ledger))
 }
 
 func addSecondLedger(f *apitest.Fixture, t *testing.T) {
@@ -46,21 +53,22 @@ func TestUncountedRepetitionLiftsNoInheritedSuspension(t *testing.T) {
 	setSuspension(f, t, "resume", false)
 	require.NoError(t, checkSuspensions(f, t, true, true))
 
-	// A change that has missed the added ledger is still completed there.
+	// A change that has missed the added ledger is completed there by a call that names it.
 	setSuspension(f, t, "incomplete", false, 1)
-	setSuspension(f, t, "incomplete", false)
+	expectAmbiguousRepetition(f, t, "incomplete", false, 2)
+	setSuspension(f, t, "incomplete", false, 2)
 	require.NoError(t, checkSuspensions(f, t, false, false))
 }
 
 // The accounts and the used IDs are those of the incomplete change in the previous test.
-func TestKnownIssueUncountedRepetitionKeepsAChangeOfTheAddedLedger(t *testing.T) {
+func TestUncountedRepetitionKeepsAChangeOfTheAddedLedger(t *testing.T) {
 	t.Parallel()
 	f := apitest.StartFixture(t, "ledger_count=1", "replica_count=1", "finder_count=0")
 	setSuspension(f, t, "resume", false, 1)
 	addSecondLedger(f, t)
 	setSuspension(f, t, "suspend", true, 2)
-	setSuspension(f, t, "resume", false)
-	knownissue.ExpectFailure(t, "suspensions=[false false]", checkSuspensions(f, t, false, true))
+	expectAmbiguousRepetition(f, t, "resume", false, 2)
+	require.NoError(t, checkSuspensions(f, t, false, true))
 }
 
 func TestUncountedRepetitionCompletesAnAddedLedgerAfterAChangeOfOneOtherLedger(t *testing.T) {
@@ -72,7 +80,9 @@ func TestUncountedRepetitionCompletesAnAddedLedgerAfterAChangeOfOneOtherLedger(t
 	})
 	setSuspension(f, t, "incomplete", true, 1, 2)
 	setSuspension(f, t, "resume", false, 1)
-	setSuspension(f, t, "incomplete", true)
+	// The repetition skips no ledger that differs from one with the ID.
+	expectAmbiguousRepetition(f, t, "incomplete", true, 3)
+	setSuspension(f, t, "incomplete", true, 3)
 	require.NoError(t, checkSuspensions(f, t, false, true, true))
 }
 

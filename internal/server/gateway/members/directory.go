@@ -15,6 +15,7 @@ import (
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/concurrent"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/config"
@@ -195,7 +196,7 @@ func newMemberName(name string) *pb.MemberName {
 		// Normalization can make a key 11 times as long as its name.
 		if len(key) > maxLookalikeKeyBytes {
 			keys[index] = fmt.Sprintf("\x00%x", sha256.Sum256([]byte(key)))
-			// Gateways of earlier releases compare only the first digest.
+			// Stored members may have only the first digest.
 			if digest, canMatch := lookalike.DigestKeepingWildcards(key); canMatch && !slices.Contains(keys, digest) {
 				keys = append(keys, digest)
 			}
@@ -369,6 +370,9 @@ func (d *Directory) ExecuteCommand(
 ) (*pb.RegistryResult, *pb.Error) {
 	if ctx.Err() != nil {
 		return nil, d.Host.ConvertError(ctx.Err())
+	}
+	if d.Host.Client.GetVersion() >= machine.VersionLookalikeRules {
+		command.LookalikeRulesVersion = lookalikeRulesVersion
 	}
 	// High priority, so that a backlog of cycles does not delay new members.
 	reply, err := d.Host.Client.Execute(ctx, registry.EncodeRequest(command), replica.PriorityHigh)

@@ -17,7 +17,6 @@ import (
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/settlement/registry"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // expectLookalikeRejections sends request, and expects INVALID_ARGUMENT for exactly the names at expectedIndexes.
@@ -173,30 +172,6 @@ func TestLargestBatchOfRejectedNamesHasAResultForEachItem(t *testing.T) {
 	}
 }
 
-func TestMemberThatAnOldGatewayAddsAfterTheImportGetsTheNewKeys(t *testing.T) {
-	t.Parallel()
-	f, ctx := apitest.StartFixture(t, apitest.SingleProcessGroups...), apitest.NewTestContext(t)
-	f.AddMembers(t, "bob")
-	shard := f.NewGroupClient(config.RoleCoordinator, 1)
-	defer shard.Close()
-	// The second round starts from the member count that the first has recorded.
-	for lookalike, name := range map[string]string{"App\u2160e": "Apple", "\u0406ntel": "Intel"} {
-		members := &pb.MemberNames{Names: []*pb.MemberName{{Name: lookalike}}}
-		addition := &pb.RegistryCommand{Kind: &pb.RegistryCommand_RegisterMembers{RegisterMembers: members}}
-		require.NoError(t, apitest.GetError(shard.Execute(ctx, registry.EncodeRequest(addition), replica.PriorityHigh)))
-		f.RestartNodes(t, "gateway")
-		clustertest.WaitUntil(t, func() error {
-			request := &pb.PostObligationsRequest{Obligations: []*pb.PostObligationRequest{apitest.NewPost(1, "", "1", name, 1).GetPost()}}
-			response, err := f.NewParticipantClient("bob").CheckObligations(ctx, request)
-			if err == nil && !strings.Contains(response.Results[0].Error.GetMessage(), "look-alike") {
-				err = fmt.Errorf("creditor=%q has result={%v}, expected a look-alike", name, response.Results[0])
-			}
-			return err
-		})
-		apitest.ExpectError(t, apitest.GetError(f.Operator.AddMember(ctx, &pb.AddMemberRequest{Participant: name})), apierror.InvalidArgument, "look-alike")
-	}
-}
-
 func TestMembersOfVersion5AreComparedThroughWildcards(t *testing.T) {
 	t.Parallel()
 	f, ctx := apitest.StartFixture(t, apitest.SingleProcessGroups...), apitest.NewTestContext(t)
@@ -219,19 +194,19 @@ func TestMembersOfVersion5AreComparedThroughWildcards(t *testing.T) {
 	f.AddMembers(t, "lIll A")
 }
 
-func TestKnownIssueOldGatewayAddsNoLookalikeDuringAnUpgrade(t *testing.T) {
+func TestGatewayWithOlderLookalikeRulesAddsNoMember(t *testing.T) {
 	t.Parallel()
 	f, ctx := apitest.StartFixture(t, apitest.SingleProcessGroups...), apitest.NewTestContext(t)
-	f.AddMembers(t, "Apple")
+	f.AddMembers(t, "Apple", "bob")
 	shard := f.NewGroupClient(config.RoleCoordinator, 1)
 	defer shard.Close()
-	// A gateway of release 0.3.0 sends no key that this name shares with "Apple".
-	members := &pb.MemberNames{Names: []*pb.MemberName{{Name: "App\u2160e"}}}
-	addition := &pb.RegistryCommand{Kind: &pb.RegistryCommand_RegisterMembers{RegisterMembers: members}}
-	require.NoError(t, apitest.GetError(shard.Execute(ctx, registry.EncodeRequest(addition), replica.PriorityHigh)))
-	response, err := f.Operator.ListMembers(ctx, &pb.ListMembersRequest{})
-	if err == nil && len(response.Members) != 1 {
-		err = fmt.Errorf("member_count=%d, expected 1", len(response.Members))
+	// This is the first command of a gateway whose rules may recognise more look-alikes of "Apple".
+	start := &pb.RegistryCommand{Kind: &pb.RegistryCommand_ImportMembers{ImportMembers: &pb.MemberNames{}}, LookalikeRulesVersion: 100}
+	require.NoError(t, apitest.GetError(shard.Execute(ctx, registry.EncodeRequest(start), replica.PriorityHigh)))
+	_, err := f.NewClientWithoutRetries(t).AddMember(ctx, &pb.AddMemberRequest{Participant: "App1e"})
+	apitest.ExpectError(t, err, apierror.Unavailable, "only an upgraded gateway")
+	if f.IsMember(t, "App1e") {
+		t.Error("is_member=true after the refusal, expected false")
 	}
-	knownissue.ExpectFailure(t, "member_count=2", err)
+	f.ApplyWrites(t, apitest.NewPost(1, "bob", "1", "Apple", 5))
 }

@@ -85,7 +85,7 @@ func (d *Directory) renewNotes(ctx context.Context) {
 		return nil
 	}
 	for nextIndex := uint32(0); ; {
-		if d.readMembers(ctx, &nextIndex, notePage) == nil || !wait.SleepUnlessDone(ctx, MemberPollInterval) {
+		if d.readMembers(ctx, &nextIndex, notePage) == nil || !wait.SleepUnlessDone(ctx, memberPollInterval) {
 			return
 		}
 	}

@@ -4,11 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
-	"strconv"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/concurrent"
@@ -19,8 +16,8 @@ import (
 )
 
 const (
-	// MemberPollInterval is the delay until a gateway learns of a removal. A new name is read on demand.
-	MemberPollInterval = 500 * time.Millisecond
+	// memberPollInterval is the delay until a gateway learns of a removal. A new name is read on demand.
+	memberPollInterval = 500 * time.Millisecond
 	// lookalikeRulesVersion rises with each change of lookalike.GetKeys, so that stored members get the new keys.
 	lookalikeRulesVersion = 6
 )
@@ -28,7 +25,6 @@ const (
 // pollMembers copies the registry into the cache until ctx ends.
 func (d *Directory) pollMembers(ctx context.Context) {
 	var position memberPosition
-	hasCurrentKeys := false
 	for isFirstPoll := true; ; isFirstPoll = false {
 		if !d.isImported.Load() {
 			d.importAccountNames(ctx)
@@ -36,10 +32,8 @@ func (d *Directory) pollMembers(ctx context.Context) {
 		d.isStarted.Store(true)
 		if err := d.refreshCache(ctx, &position); err != nil && isFirstPoll {
 			d.cacheAccountNames(ctx)
-		} else if err == nil && !hasCurrentKeys && d.isImported.Load() {
-			hasCurrentKeys = d.importLaterMembers(ctx) == nil
 		}
-		if !wait.SleepUntilMultiple(ctx, MemberPollInterval) {
+		if !wait.SleepUntilMultiple(ctx, memberPollInterval) {
 			return
 		}
 	}
@@ -109,16 +103,9 @@ func (d *Directory) importAccountNames(ctx context.Context) {
 	d.runSharedCall(ctx, "import", d.executeImport)
 }
 
-// getImportPrefix returns what precedes the member count in the registry's record of a finished import.
-func (d *Directory) getImportPrefix() string {
+// getImportRecord returns the registry's record of a finished import. In that of release 0.4.0, a member count follows.
+func (d *Directory) getImportRecord() string {
 	return fmt.Sprintf("%s/%d/", d.clusterID, lookalikeRulesVersion)
-}
-
-// finishImport records that the first memberCount members have the keys of lookalikeRulesVersion.
-func (d *Directory) finishImport(ctx context.Context, memberCount uint32) *pb.Error {
-	kind := &pb.RegistryCommand_FinishImport{FinishImport: fmt.Sprint(d.getImportPrefix(), memberCount)}
-	_, err := d.ExecuteCommand(ctx, &pb.RegistryCommand{Kind: kind})
-	return err
 }
 
 // readTotals returns the registry's counters and its record of the last import.
@@ -126,54 +113,37 @@ func (d *Directory) readTotals(ctx context.Context) (*pb.RegistryResult, *pb.Err
 	return d.ExecuteQuery(ctx, &pb.RegistryQuery{Kind: &pb.RegistryQuery_FindMembers{FindMembers: &pb.MemberNames{}}})
 }
 
-// importLaterMembers updates the look-alike keys of the members that follow the last import. During an upgrade, the
-// previous release of this gateway may have added them.
-func (d *Directory) importLaterMembers(ctx context.Context) *pb.Error {
-	totals, err := d.readTotals(ctx)
-	if err != nil {
-		return err
-	}
-	countText, isImported := strings.CutPrefix(totals.ImportedClusterId, d.getImportPrefix())
-	if !isImported {
-		// A gateway of the previous release has started since, and will repeat the whole import after its upgrade.
-		return nil
-	}
-	importedCount, _ := strconv.ParseUint(countText, 10, 32)
-	var imported Cache
-	hasNewKeys := false
-	err = d.readMembers(ctx, new(uint32(importedCount)), func(page *pb.RegistryResult) *pb.Error {
-		// Every release gives a name in ASCII the same key.
-		isASCII := func(name string) bool { return utf8.RuneCountInString(name) == len(name) }
-		names := slices.DeleteFunc(slices.Clone(page.Members), isASCII)
-		hasNewKeys = hasNewKeys || len(names) > 0
-		return d.importNames(ctx, &imported, names)
-	})
-	if err != nil || !hasNewKeys {
-		return err
-	}
-	return d.finishImport(ctx, totals.MemberCount)
-}
-
 func (d *Directory) executeImport(ctx context.Context) {
 	totals, err := d.readTotals(ctx)
-	if err == nil && !strings.HasPrefix(totals.ImportedClusterId, d.getImportPrefix()) {
-		var imported Cache
-		err = d.readMembers(ctx, new(uint32), func(page *pb.RegistryResult) *pb.Error {
-			d.replicateMembership(ctx, page.RemovalSequence, page.Members)
-			return d.importNames(ctx, &imported, page.Members)
-		})
-		err = cmp.Or(err, apierror.GetFirst(concurrent.MapItems(d.ledgers, func(ledger *groupclient.Ledger) *pb.Error {
-			return readAccountNames(ctx, ledger, new([]byte), func(names []string) *pb.Error {
-				return d.importNames(ctx, &imported, names)
-			})
-		})...))
-		if err == nil {
-			err = d.finishImport(ctx, totals.MemberCount)
-		}
+	if err == nil && !strings.HasPrefix(totals.ImportedClusterId, d.getImportRecord()) {
+		err = d.importAllNames(ctx)
 	}
 	if err == nil {
 		d.isImported.Store(true)
 	}
+}
+
+func (d *Directory) importAllNames(ctx context.Context) *pb.Error {
+	// After this command, the registry refuses the additions of a gateway with older look-alike rules.
+	start := &pb.RegistryCommand_ImportMembers{ImportMembers: &pb.MemberNames{}}
+	if _, err := d.ExecuteCommand(ctx, &pb.RegistryCommand{Kind: start}); err != nil {
+		return err
+	}
+	var imported Cache
+	err := d.readMembers(ctx, new(uint32), func(page *pb.RegistryResult) *pb.Error {
+		d.replicateMembership(ctx, page.RemovalSequence, page.Members)
+		return d.importNames(ctx, &imported, page.Members)
+	})
+	err = cmp.Or(err, apierror.GetFirst(concurrent.MapItems(d.ledgers, func(ledger *groupclient.Ledger) *pb.Error {
+		return readAccountNames(ctx, ledger, new([]byte), func(names []string) *pb.Error {
+			return d.importNames(ctx, &imported, names)
+		})
+	})...))
+	if err == nil {
+		end := &pb.RegistryCommand_FinishImport{FinishImport: d.getImportRecord()}
+		_, err = d.ExecuteCommand(ctx, &pb.RegistryCommand{Kind: end})
+	}
+	return err
 }
 
 // importNames imports those of names that are not yet in imported.
