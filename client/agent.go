@@ -208,12 +208,16 @@ func (a *Agent) startAction(cycleID string) func(context.Context) {
 			Payer: a.config.Participant, SubmissionId: leg.Terms.SubmissionId,
 		}
 		return func(ctx context.Context) {
-			err := a.slots.runCall(ctx, request.Ledger, func(ctx context.Context) error {
-				if incoming, outgoing := a.getLegStates(cycle); max(incoming, outgoing) > pb.LegLocked {
-					return errLegEnded
-				}
-				_, err := a.client.LockLeg(ctx, request)
-				return err
+			err := a.slots.runCall(ctx, legCall{
+				ledger: request.Ledger, isLock: true,
+				hasLegEnded: func() bool {
+					incoming, outgoing := a.getLegStates(cycle)
+					return max(incoming, outgoing) > pb.LegLocked
+				},
+				send: func(ctx context.Context) error {
+					_, err := a.client.LockLeg(ctx, request)
+					return err
+				},
 			})
 			a.finishAction(ctx, "lock", cycleID, &cycle.lockStarted, err)
 		}
@@ -224,12 +228,16 @@ func (a *Agent) startAction(cycleID string) func(context.Context) {
 			Ledger: leg.Leg.Ledger, Secret: cycle.secret, SubmissionId: leg.Terms.SubmissionId,
 		}
 		return func(ctx context.Context) {
-			err := a.slots.runCall(ctx, request.Ledger, func(ctx context.Context) error {
-				if incoming, _ := a.getLegStates(cycle); incoming > pb.LegLocked {
-					return errLegEnded
-				}
-				_, err := a.client.ClaimLeg(ctx, request)
-				return err
+			err := a.slots.runCall(ctx, legCall{
+				ledger: request.Ledger,
+				hasLegEnded: func() bool {
+					incoming, _ := a.getLegStates(cycle)
+					return incoming > pb.LegLocked
+				},
+				send: func(ctx context.Context) error {
+					_, err := a.client.ClaimLeg(ctx, request)
+					return err
+				},
 			})
 			a.finishAction(ctx, "claim", cycleID, &cycle.claimStarted, err)
 		}

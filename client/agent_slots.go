@@ -19,12 +19,15 @@ const (
 	minStallTimeout = time.Second
 )
 
-// errLegEnded is the result of a call that was not sent. It is no answer from the ledger.
+// errLegEnded is the result of a call that was not sent.
 var errLegEnded = errors.New("a leg of the cycle has ended while the call was queued")
 
 // callSlots limits an agent's concurrent calls. A ledger takes at most half of the unreserved slots that the others
 // leave, and always one. When a responsive ledger lacks slots, each stalled ledger is throttled until its next answer,
-// and its calls beyond throttledSlotCount are cancelled and queued again. A ledger's waiting calls start in order.
+// and its calls beyond throttledSlotCount are cancelled and queued again.
+//
+// A ledger's waiting claims start first, in order. Its locks follow, the newest first: beyond the agent's capacity the
+// oldest one is always about to miss lock_timeout, so in their order none would be in time.
 type callSlots struct {
 	mutex     sync.Mutex
 	freeCount int
@@ -34,7 +37,8 @@ type callSlots struct {
 type ledgerCalls struct {
 	// running has a *slotRequest for each granted slot, oldest first.
 	running list.List
-	waiters []*slotRequest
+	// waitingClaims and waitingLocks are in the order of their arrival.
+	waitingClaims, waitingLocks []*slotRequest
 	// unansweredSince is zero if the ledger's last call was answered. The ledger is stalled stallTimeout after it.
 	unansweredSince time.Time
 	// stallTimeout doubles when a throttle ends, so that a slow ledger's calls are not cancelled repeatedly.
@@ -43,9 +47,20 @@ type ledgerCalls struct {
 	isThrottled  bool
 }
 
+// legCall is a lock or a claim.
+type legCall struct {
+	ledger uint32
+	isLock bool
+	// hasLegEnded reports that the call is no longer needed. It must not use callSlots.
+	hasLegEnded func() bool
+	// send must be idempotent, because it is repeated if a throttle cancels it.
+	send func(context.Context) error
+}
+
 type slotRequest struct {
+	legCall
 	cancelCall context.CancelFunc
-	// granted is closed when the call has its slot. grantedAt and element are then set.
+	// granted is closed when the call has its slot, and then has grantedAt and element, or when it is dropped.
 	granted   chan struct{}
 	grantedAt time.Time
 	element   *list.Element
@@ -55,44 +70,56 @@ func newCallSlots() *callSlots {
 	return &callSlots{freeCount: maxAgentCalls - reservedSlotCount, byLedger: map[uint32]*ledgerCalls{}}
 }
 
-// runCall returns the error of call, or that of ctx if it has ended when a slot is free. call must be idempotent,
-// because it is repeated if a throttle cancels it. All concurrent calls must share ctx and end with it.
-func (s *callSlots) runCall(ctx context.Context, ledger uint32, call func(context.Context) error) error {
+// runCall returns the error of call, errLegEnded, or the error of ctx if that has ended when a slot is free. All
+// concurrent calls must share ctx and end with it.
+func (s *callSlots) runCall(ctx context.Context, call legCall) error {
 	for {
 		callCtx, cancelCall := context.WithCancel(ctx)
-		request := s.requestSlot(ledger, cancelCall)
-		<-request.granted
+		request := s.requestSlot(call, cancelCall)
+		if <-request.granted; request.element == nil {
+			cancelCall()
+			return errLegEnded
+		}
 		err := callCtx.Err()
 		if err == nil {
-			err = call(callCtx)
+			err = call.send(callCtx)
 		}
 		isCancelled := err != nil && callCtx.Err() != nil
 		cancelCall()
-		s.releaseSlot(ledger, request, !isCancelled && !errors.Is(err, errLegEnded) && !GetError(err).GetRetryable())
+		s.releaseSlot(request, !isCancelled && !GetError(err).GetRetryable())
 		if !isCancelled || ctx.Err() != nil {
 			return err
 		}
 	}
 }
 
-func (s *callSlots) requestSlot(ledger uint32, cancelCall context.CancelFunc) *slotRequest {
+func (s *callSlots) requestSlot(call legCall, cancelCall context.CancelFunc) *slotRequest {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.byLedger[ledger] == nil {
-		s.byLedger[ledger] = &ledgerCalls{stallTimeout: minStallTimeout}
+	if s.byLedger[call.ledger] == nil {
+		s.byLedger[call.ledger] = &ledgerCalls{stallTimeout: minStallTimeout}
 	}
-	calls, request := s.byLedger[ledger], &slotRequest{cancelCall: cancelCall, granted: make(chan struct{})}
-	calls.waiters = append(calls.waiters, request)
+	calls := s.byLedger[call.ledger]
+	request := &slotRequest{legCall: call, cancelCall: cancelCall, granted: make(chan struct{})}
+	// The oldest locks get no slot for as long as an overload lasts.
+	for ; len(calls.waitingLocks) > 0 && calls.waitingLocks[0].hasLegEnded(); calls.waitingLocks = calls.waitingLocks[1:] {
+		close(calls.waitingLocks[0].granted)
+	}
+	if call.isLock {
+		calls.waitingLocks = append(calls.waitingLocks, request)
+	} else {
+		calls.waitingClaims = append(calls.waitingClaims, request)
+	}
 	now := time.Now()
 	s.grantSlots(calls, now)
 	s.reclaimSlots(calls, now)
 	return request
 }
 
-func (s *callSlots) releaseSlot(ledger uint32, request *slotRequest, isAnswered bool) {
+func (s *callSlots) releaseSlot(request *slotRequest, isAnswered bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	calls, now := s.byLedger[ledger], time.Now()
+	calls, now := s.byLedger[request.ledger], time.Now()
 	calls.running.Remove(request.element)
 	s.freeCount++
 	if isAnswered {
@@ -106,23 +133,25 @@ func (s *callSlots) releaseSlot(ledger uint32, request *slotRequest, isAnswered 
 
 // grantSlots requires s.mutex.
 func (s *callSlots) grantSlots(calls *ledgerCalls, now time.Time) {
-	for ; len(calls.waiters) > 0 && calls.running.Len() < max(s.freeCount, 1); calls.waiters = calls.waiters[1:] {
+	for calls.hasWaiters() && calls.running.Len() < max(s.freeCount, 1) {
 		if calls.isThrottled && calls.running.Len() >= throttledSlotCount {
 			return
 		}
-		if calls.unansweredSince.IsZero() {
-			calls.unansweredSince = now
+		request := calls.takeWaiter()
+		if !request.hasLegEnded() {
+			if calls.unansweredSince.IsZero() {
+				calls.unansweredSince = now
+			}
+			request.grantedAt, request.element = now, calls.running.PushBack(request)
+			s.freeCount--
 		}
-		request := calls.waiters[0]
-		request.grantedAt, request.element = now, calls.running.PushBack(request)
-		s.freeCount--
 		close(request.granted)
 	}
 }
 
 // reclaimSlots throttles the stalled ledgers if requester has waiting calls and is not stalled. It requires s.mutex.
 func (s *callSlots) reclaimSlots(requester *ledgerCalls, now time.Time) {
-	if len(requester.waiters) == 0 || requester.isStalled(now) {
+	if !requester.hasWaiters() || requester.isStalled(now) {
 		return
 	}
 	for _, calls := range s.byLedger {
@@ -136,6 +165,19 @@ func (s *callSlots) reclaimSlots(requester *ledgerCalls, now time.Time) {
 			element = element.Prev()
 		}
 	}
+}
+
+func (c *ledgerCalls) hasWaiters() bool { return len(c.waitingClaims)+len(c.waitingLocks) > 0 }
+
+// takeWaiter requires hasWaiters.
+func (c *ledgerCalls) takeWaiter() (request *slotRequest) {
+	if len(c.waitingClaims) > 0 {
+		request, c.waitingClaims = c.waitingClaims[0], c.waitingClaims[1:]
+		return request
+	}
+	lastIndex := len(c.waitingLocks) - 1
+	request, c.waitingLocks = c.waitingLocks[lastIndex], c.waitingLocks[:lastIndex]
+	return request
 }
 
 func (c *ledgerCalls) isStalled(now time.Time) bool {

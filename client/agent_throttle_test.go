@@ -11,12 +11,16 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+func newLock(ledger uint32, send func(context.Context) error) legCall {
+	return legCall{ledger: ledger, isLock: true, hasLegEnded: func() bool { return false }, send: send}
+}
+
 // runCalls runs callCount concurrent calls to ledger, and repeats each after an error, as an agent does.
 func runCalls(ctx context.Context, slots *callSlots, ledger uint32, callCount int, call func(context.Context) error) {
 	var calls sync.WaitGroup
 	for range callCount {
 		calls.Go(func() {
-			for slots.runCall(ctx, ledger, call) != nil && ctx.Err() == nil {
+			for slots.runCall(ctx, newLock(ledger, call)) != nil && ctx.Err() == nil {
 				_ = newDelayedCall(maxRetryDelay, nil)(ctx)
 			}
 		})
@@ -101,4 +105,36 @@ func measureSlowLedger(t *testing.T, latency time.Duration, burstSize int) (elap
 		elapsed = time.Since(start)
 	})
 	return elapsed
+}
+
+func TestEveryLedgerGetsASlotWhileAllOthersAreDead(t *testing.T) {
+	slots, totalCount := newCallSlots(), 0
+	for ledger := range uint32(reservedSlotCount) {
+		for range maxAgentCalls {
+			slots.requestSlot(newLock(ledger, nil), func() {})
+		}
+		runningCount := slots.byLedger[ledger].running.Len()
+		if expected := max((maxAgentCalls-reservedSlotCount)>>(ledger+1), 1); runningCount < expected {
+			t.Errorf("ledger=%d has %d slots, expected at least %d", ledger, runningCount, expected)
+		}
+		totalCount += runningCount
+	}
+	if totalCount > maxAgentCalls {
+		t.Errorf("the agent has %d concurrent calls, expected at most %d", totalCount, maxAgentCalls)
+	}
+}
+
+func TestWaitingClaimsPrecedeLocks(t *testing.T) {
+	t.Parallel()
+	slots, claim := newCallSlots(), newLock(1, nil)
+	slots.freeCount, claim.isLock = 0, false
+	running := slots.requestSlot(claim, func() {})
+	oldLock, firstClaim := slots.requestSlot(newLock(1, nil), func() {}), slots.requestSlot(claim, func() {})
+	secondClaim, newestLock := slots.requestSlot(claim, func() {}), slots.requestSlot(newLock(1, nil), func() {})
+	for index, expected := range []*slotRequest{firstClaim, secondClaim, newestLock, oldLock} {
+		if slots.releaseSlot(running, true); expected.element == nil {
+			t.Fatalf("the call with index=%d has no slot", index)
+		}
+		running = expected
+	}
 }

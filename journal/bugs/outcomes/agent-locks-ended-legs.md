@@ -18,3 +18,17 @@ Both builds briefly held up to several hundred file descriptors; whether concurr
 **Cost.** One more acquisition of the agent's mutex for each call.
 
 **Test.** `TestAgentDropsQueuedCallsForEndedLegs`.
+
+## No lock at all beyond the capacity
+
+**Cause.** Locks started in the order of their arrival. In a lasting overload the queue grows until its oldest lock is about to be dropped, so every
+lock that was sent had only a moment left of `lock_timeout`. In virtual time, with two ledgers that each offer 400 locks a second to a capacity of 100,
+**none** of the locks of 10 s was in time.
+
+**Fix.** A ledger's locks start with the newest, and its claims precede them in their order, because a late claim can cost money. Each ledger now gets at least 900
+timely locks in those 10 s, of 1,000 possible. The oldest locks then never get a slot, so each new call drops those whose legs have ended.
+
+**Not changed.** An agent whose events arrive later than `lock_timeout`, as on a machine with several times more load than cores, can lock nothing in any order.
+The burst of 30,000 cycles on such a machine was not repeated.
+
+**Tests.** `TestOverloadedAgentKeepsLockingOnEveryLedger` and `TestWaitingClaimsPrecedeLocks`.
