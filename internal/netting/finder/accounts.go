@@ -155,7 +155,7 @@ func (f *Finder) countDust(account graph.Account, debtLimit int64) {
 	}
 }
 
-// resetDust follows a transfer into account or a new debt of it.
+// resetDust follows a transfer into account, a new debt of it, or its renewal.
 func (f *Finder) resetDust(account graph.Account) {
 	if limits := f.getLimits(account); limits.dust != (graph.DustRecord{}) {
 		limits.dust = graph.DustRecord{}

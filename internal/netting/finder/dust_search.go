@@ -1,7 +1,6 @@
 package finder
 
 import (
-	"cmp"
 	"maps"
 	"math/bits"
 	"slices"
@@ -14,7 +13,7 @@ import (
 // The other searches read no amounts, so they take an account that the dust rule restricts for unfunded. Its
 // funds still serve every cycle that is not dust for it: one with a debt of at most graph.DustRatio times those funds.
 // They also serve dust cycles, but each debt only once for each bit length of the funds. Cash therefore takes every
-// cycle that it has not been through, and stops when it only circulates. See journal/bugs/netting/dust-waits.md.
+// cycle that it has not been through, and waits for renewDustAccounts when it only circulates.
 // After any change, a pass therefore looks for such cycles from each restricted account.
 const (
 	dustPassIntervalMS = 1_000
@@ -92,9 +91,7 @@ func (f *Finder) continueDustPass() {
 		state.truncated, state.isExhaustive = nil, false
 		state.isStale, state.nextPassAtMS = false, f.nowMS+dustPassIntervalMS
 		maps.DeleteFunc(state.usedLengths, func(owed debt, _ uint64) bool { return f.getDebtAmount(owed) == 0 })
-		state.queue = slices.SortedFunc(maps.Keys(state.accounts), func(left, right graph.Account) int {
-			return cmp.Or(cmp.Compare(left.Participant, right.Participant), cmp.Compare(left.Ledger, right.Ledger))
-		})
+		state.queue = slices.SortedFunc(maps.Keys(state.accounts), compareAccounts)
 	}
 	scanCount := 0
 	for len(state.queue) > 0 && scanCount < dustStepScanCount && f.hasCapacity(shareAll) {

@@ -10,7 +10,6 @@ import (
 	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/netting/graph"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // getOpenAmount returns the part of an obligation that is not settled.
@@ -123,22 +122,38 @@ func TestCashBelowTheDustRatioTakesANewCycle(t *testing.T) {
 	}
 }
 
-// A finder that was never idle would take 200 cycles, and one for each minor unit of larger debts.
-func TestKnownIssueCirculatingCashClearsItsDebts(t *testing.T) {
-	f := newFixture(t, newConfig())
-	var id string
+// newCirculationFixture returns an idle finder whose 96 minor units of "a" have paid a part of four debts of amount.
+func newCirculationFixture(t *testing.T, amount int64) (f *fixture, lastID string) {
+	f = newFixture(t, newConfig())
 	for ledgerID := uint32(1); ledgerID <= 2; ledgerID++ {
 		partner := fmt.Sprint("partner", ledgerID)
-		id = f.postObligation(ledgerID, "a", partner, 9_600)
-		f.postFunded(3-ledgerID, partner, "a", 9_600)
+		lastID = f.postObligation(ledgerID, "a", partner, amount)
+		f.postFunded(3-ledgerID, partner, "a", amount)
 	}
 	f.depositFunds(1, "a", 96)
 	f.runUntilIdle()
-	var err error
-	if amount := f.getOpenAmount(2, id); amount > 0 {
-		err = fmt.Errorf("open amount=%d, although a has 96 free minor units for a fundable cycle", amount)
+	return f, lastID
+}
+
+func TestCirculatingCashClearsItsDebts(t *testing.T) {
+	t.Parallel()
+	for amount, timeout := range map[int64]time.Duration{9_600: 10 * time.Minute, 96_000: 2 * time.Hour} {
+		f, id := newCirculationFixture(t, amount)
+		settledCount := len(f.settled)
+		if f.runFor(55 * time.Second); len(f.settled) != settledCount {
+			t.Errorf("%d cycles settled within a minute of the idle state, expected 0", len(f.settled)-settledCount)
+		}
+		f.expectSettledWithin(timeout, 2, id)
 	}
-	knownissue.ExpectFailure(t, "although a has 96", err)
+}
+
+func TestCashThatCannotClearItsDebtsStopsCirculating(t *testing.T) {
+	t.Parallel()
+	f, _ := newCirculationFixture(t, largeDebt)
+	settledCount := len(f.settled)
+	if f.runFor(10 * time.Minute); len(f.settled) != settledCount {
+		t.Errorf("%d more cycles settled, expected 0", len(f.settled)-settledCount)
+	}
 }
 
 // The search from "a" reads the 120,000 arcs of the hubs before it reaches "b".

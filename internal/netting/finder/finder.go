@@ -96,17 +96,18 @@ type Finder struct {
 	lockWindows  lockWindowTable
 	cycles       cycleTable
 
-	pending   []pendingChanges
-	hold      holdState
-	probes    ledgerProbes
-	takeover  takeoverState
-	window    windowState
-	linkTasks [linkTaskCount]linkTask
-	schedule  schedule
-	batch     batchState
-	sweeps    sweepState
-	dustPass  dustPassState
-	workers   []*worker
+	pending     []pendingChanges
+	hold        holdState
+	probes      ledgerProbes
+	takeover    takeoverState
+	window      windowState
+	linkTasks   [linkTaskCount]linkTask
+	schedule    schedule
+	batch       batchState
+	sweeps      sweepState
+	dustPass    dustPassState
+	dustRenewal dustRenewal
+	workers     []*worker
 	// minWorkerScanCount is the work that pays for waking one more goroutine.
 	minWorkerScanCount int
 

@@ -87,6 +87,7 @@ func (f *Finder) Plan(nowMS int64) []Cycle {
 	f.dustPass.isStale = f.dustPass.isStale || f.cycles.inFlightCount > 0 || f.window.postings.GetCount() > 0
 	f.expireRefusals()
 	f.expireCycles()
+	f.renewDustAccounts()
 	f.updateInheritedExposure()
 	f.updateInFlightLimit()
 	f.advanceBackOffs()

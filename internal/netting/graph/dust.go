@@ -29,6 +29,9 @@ func (r DustRecord) AddCycle(debtLimit int64) DustRecord {
 	return r
 }
 
+// CountRounds returns about how many cycles of cash, which is positive, pay the debts that have restricted the account.
+func (r DustRecord) CountRounds(cash int64) int64 { return r.minCash * DustRatio / cash }
+
 // LimitCash returns the part of the account's cash that cycles may use.
 func (r DustRecord) LimitCash(cash int64) int64 {
 	if cash < r.minCash {

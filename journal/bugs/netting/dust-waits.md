@@ -16,7 +16,7 @@ cycles. The finder was idle after 9.6 s instead of 22.8 s with `-liquidity-range
 discharged no more obligations. No bound exists: a leg locks at most its payer's cash, so cash C that circulates through
 debts of D needs D/C cycles in sequence, up to 10^18.
 
-**Left.** Such cash stops until its account receives a transfer or posts a debt (`TestKnownIssueCirculatingCashClearsItsDebts`).
+Such cash then stopped until its account received a transfer or posted a debt. "Circulating cash" below ends that.
 
 **Test.** `TestCashBelowTheDustRatioTakesANewCycle`.
 
@@ -32,3 +32,23 @@ remainders that need bit lengths.
 debts among 30 firms, which took 7 ms before. The three that searched through each unused debt took over 20 s on both books above.
 
 **Tests.** `TestCashBelowTheDustRatioTakesANewCycle` and `TestDustRuleLeavesNoFundableCycleOfAnUnpaidDebt`, in `offline`.
+
+## Circulating cash
+
+**Problem.** 96 minor units that could clear four debts of 9,600 in 200 cycles stopped after 17 rounds, without any fault.
+
+| Option | Verdict |
+|---|---|
+| A larger `DustRatio` | Moves the limit, and lengthens the tail of every scarce day in proportion. Not built. |
+| One swap that visits the participant twice, and so needs no cash | Right for this example, but not for loops of over 8 hops. Ledgers, agents and the reservation order assume one leg for each payer. Not built. |
+| Circulate all the time, and still report the finder as idle | A replay reads the final state after the idle state, and would race with these cycles. Not built. |
+| Renew the allowance of 16 cycles each minute | Chosen. |
+
+**Fix.** `finder/dust_renewal.go` renews at most 64 accounts a minute, those that need the fewest rounds first. Without postings it waits
+for a minute without cycles, so an idle finder stays idle for that long. The example clears within 10 minutes, and debts of 96,000 within 2 hours.
+Funds below 1/16,384 of their debts get no renewal: a cent that circulates through debts of millions would add 23,000 statement entries a day for years.
+
+**Cost.** `bench/netting -shape tiered -rate 1000 -participants 5000 -duration 300s -liquidity .1`, one run each: 272,419 cycles and 186,467 discharged
+obligations before, 272,304 and 186,397 after; idle after 6.4 s and 5.4 s. Busy accounts post often, which renews them anyway.
+
+**Tests.** `TestCirculatingCashClearsItsDebts` and `TestCashThatCannotClearItsDebtsStopsCirculating`.
