@@ -124,6 +124,26 @@ func TestSettlementContinuesWithoutTheArchive(t *testing.T) {
 	running.requireLedgersAgree(api)
 }
 
+func TestGroupsStayAttachedWhileALinkToTheArchiveIsCut(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "finder_count=0")
+	api := started.NewOperatorClient()
+	running := startLoad(t, api)
+	// The archive is at site 1. The shard's leader is at another after this restart, and loses its link to site 1.
+	release := started.StopProcess(config.NodeID{Role: config.RoleCoordinator, Group: 1, Member: 1}, false)
+	running.waitForProgress()
+	release()
+	started.RequireReady()
+	secondID, target := config.NodeID{Role: config.RoleCoordinator, Group: 1, Member: 2}, "site/3"
+	if started.GetNodeStatuses(t.Context(), []config.NodeID{secondID})[secondID].GetLeader() {
+		target = "site/1"
+	}
+	started.InjectFault(fault.Fault{Action: fault.ActionCutLink, Target: target})
+	running.waitForProgress()
+	requireAttached(t, started.Access)
+	running.requireLedgersAgree(api)
+}
+
 func checkDetachedAndLagging(ctx context.Context, api *client.Client) error {
 	status, err := api.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
 	if err != nil {

@@ -77,7 +77,8 @@ func requireFirstTimeout(t *testing.T, api *client.Client, expected time.Duratio
 }
 
 func TestNodeWithDifferentFileIsUnreadyAndUsesStoredSettings(t *testing.T) {
-	started := clustertest.Start(t, "replica_count=1", "finder_count=0")
+	// No stored setting acts on a log archive.
+	started := clustertest.Start(t, "replica_count=1", "finder_count=0", "archive_count=0")
 	api := started.NewOperatorClient()
 	startLoad(t, api).stop()
 	for _, id := range started.Config.Settings.ListNodeIDs() {

@@ -86,6 +86,11 @@ func (s *Service) serveCall(ctx context.Context, handle func(group string) error
 	return handle(group)
 }
 
+// Ping implements the log archive service.
+func (s *Service) Ping(_ *pb.ArchiveEmpty, stream pb.LogArchiveService_PingServer) error {
+	return s.serveCall(stream.Context(), func(string) error { return nil })
+}
+
 // pendingResponse awaits a synchronization. It replaces an earlier one, which it covers.
 type pendingResponse struct {
 	response  *pb.ArchiveResponse
@@ -170,7 +175,7 @@ func (s *Service) SaveSnapshot(stream pb.LogArchiveService_SaveSnapshotServer) e
 		if err != nil {
 			return status.Errorf(codes.Aborted, "save the snapshot of group=%s: %v", group, err)
 		}
-		return stream.SendAndClose(&pb.ArchiveSnapshotResult{})
+		return stream.SendAndClose(&pb.ArchiveEmpty{})
 	})
 }
 

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/cervane/cervane/internal/base/chunks"
+	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -18,8 +20,12 @@ import (
 type archiveLink struct {
 	node       *Node
 	connection grpc.ClientConnInterface
-	client     pb.LogArchiveServiceClient
-	requests   *queue[*pb.ArchiveRequest]
+	// routes holds the direct client, and then one through each peer.
+	routes []pb.LogArchiveServiceClient
+	route  atomic.Pointer[archiveRoute]
+	// silence is signalled while responses are overdue.
+	silence  chan struct{}
+	requests *queue[*pb.ArchiveRequest]
 	// ctx ends when the replica stops, or when another archive replaces this one.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -43,11 +49,26 @@ func (n *Node) startArchiveLink(connection grpc.ClientConnInterface) {
 		n.archive.cancel()
 	}
 	link := &archiveLink{
-		node: n, connection: connection, client: pb.NewLogArchiveServiceClient(connection), requests: newQueue[*pb.ArchiveRequest](),
+		node: n, connection: connection, routes: []pb.LogArchiveServiceClient{pb.NewLogArchiveServiceClient(connection)},
+		silence: make(chan struct{}, 1), requests: newQueue[*pb.ArchiveRequest](),
+	}
+	for index, peer := range n.config.Members {
+		if uint64(index+1) != n.config.MemberID {
+			link.routes = append(link.routes, pb.NewLogArchiveServiceClient(peer))
+		}
 	}
 	link.ctx, link.cancel = context.WithCancel(n.ctx)
+	link.setRoute(directRouteIndex)
 	n.archive = link
 	n.workers.Go(link.sendRequests)
+	n.workers.Go(link.maintainRoute)
+}
+
+// getArchiveLink returns nil if the group has no log archive.
+func (n *Node) getArchiveLink() *archiveLink {
+	n.coreMutex.Lock()
+	defer n.coreMutex.Unlock()
+	return n.archive
 }
 
 func (n *Node) getArchiveDetachmentCount() uint64 {
@@ -64,6 +85,9 @@ func (l *archiveLink) dispatchOutput(output core.Output) {
 	}
 	if output.NeedsArchiveSnapshot {
 		l.node.workers.Go(l.transferSnapshot)
+	}
+	if output.IsArchiveSilent {
+		wait.NotifyWaiter(l.silence)
 	}
 }
 
@@ -92,9 +116,10 @@ func (l *archiveLink) driveCore(input func(now core.Instant)) {
 func (l *archiveLink) runStream(requests []*pb.ArchiveRequest) error {
 	var receiver sync.WaitGroup
 	defer receiver.Wait()
-	ctx, cancel := context.WithCancelCause(l.ctx)
+	route := l.route.Load()
+	ctx, cancel := context.WithCancelCause(route.ctx)
 	defer cancel(nil)
-	stream, err := l.client.Append(ctx, grpc.MaxRetryRPCBufferSize(0))
+	stream, err := l.routes[route.index].Append(ctx, grpc.MaxRetryRPCBufferSize(0))
 	if err != nil {
 		return err
 	}
@@ -140,11 +165,12 @@ func (l *archiveLink) transferSnapshot() {
 }
 
 func (l *archiveLink) sendSnapshot() error {
-	ctx, cancel := context.WithCancel(l.ctx)
+	route := l.route.Load()
+	ctx, cancel := context.WithCancel(route.ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(transferStallTimeout, cancel)
 	defer watchdog.Stop()
-	stream, err := l.client.SaveSnapshot(ctx)
+	stream, err := l.routes[route.index].SaveSnapshot(ctx)
 	if err != nil {
 		return err
 	}

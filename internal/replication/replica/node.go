@@ -241,6 +241,7 @@ func (n *Node) Register(server grpc.ServiceRegistrar) {
 	groupService := &service{node: n}
 	pb.RegisterGroupServiceServer(server, groupService)
 	groupService.registerRelayServices(server)
+	groupService.registerArchiveRelay(server)
 }
 
 // Stop hands over leadership, ends the member's open RPCs and closes its

@@ -115,16 +115,14 @@ func (n *Node) runRebuild() {
 
 // stageArchiveCopy writes the archive's copy beside the replica's data, if that copy is later than last.
 func (n *Node) stageArchiveCopy(last *pb.ArchivePosition) (isLoaded bool, err error) {
-	n.coreMutex.Lock()
-	link := n.archive
-	n.coreMutex.Unlock()
+	link := n.getArchiveLink()
 	var witnesses sync.WaitGroup
 	defer witnesses.Wait()
 	ctx, cancel := context.WithCancel(link.ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(copyHeaderTimeout, cancel)
 	defer watchdog.Stop()
-	stream, err := link.client.FetchCopy(ctx, last)
+	stream, err := link.routes[directRouteIndex].FetchCopy(ctx, last)
 	if err != nil {
 		return false, err
 	}

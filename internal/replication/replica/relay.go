@@ -96,14 +96,19 @@ func (s *service) relayCall(method string, downstream grpc.ServerStream) error {
 		if method != "WatchLeadership" {
 			n.metrics.relayedCalls.Inc()
 		}
-		go func() {
-			// A failure of either stream also ends the copy in the other direction, which reports it.
-			if copyMessages(upstream, downstream) == nil {
-				_ = upstream.CloseSend()
-			}
-		}()
-		return copyMessages(downstream, upstream)
+		return joinStreams(downstream, upstream)
 	})
+}
+
+// joinStreams copies messages in both directions, until upstream ends.
+func joinStreams(downstream grpc.ServerStream, upstream grpc.ClientStream) error {
+	go func() {
+		// A failure of either stream also ends the copy in the other direction, which reports it.
+		if copyMessages(upstream, downstream) == nil {
+			_ = upstream.CloseSend()
+		}
+	}()
+	return copyMessages(downstream, upstream)
 }
 
 // messageStream is what grpc.ClientStream and grpc.ServerStream have in common.

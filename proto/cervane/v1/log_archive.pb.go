@@ -23,6 +23,42 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ArchiveEmpty struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveEmpty) Reset() {
+	*x = ArchiveEmpty{}
+	mi := &file_cervane_v1_log_archive_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveEmpty) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveEmpty) ProtoMessage() {}
+
+func (x *ArchiveEmpty) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_log_archive_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveEmpty.ProtoReflect.Descriptor instead.
+func (*ArchiveEmpty) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_log_archive_proto_rawDescGZIP(), []int{0}
+}
+
 // ArchivePosition identifies an entry.
 type ArchivePosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -36,7 +72,7 @@ type ArchivePosition struct {
 
 func (x *ArchivePosition) Reset() {
 	*x = ArchivePosition{}
-	mi := &file_cervane_v1_log_archive_proto_msgTypes[0]
+	mi := &file_cervane_v1_log_archive_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -48,7 +84,7 @@ func (x *ArchivePosition) String() string {
 func (*ArchivePosition) ProtoMessage() {}
 
 func (x *ArchivePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_log_archive_proto_msgTypes[0]
+	mi := &file_cervane_v1_log_archive_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -61,7 +97,7 @@ func (x *ArchivePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePosition.ProtoReflect.Descriptor instead.
 func (*ArchivePosition) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_log_archive_proto_rawDescGZIP(), []int{0}
+	return file_cervane_v1_log_archive_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ArchivePosition) GetIndex() uint64 {
@@ -96,7 +132,7 @@ type ArchiveEntries struct {
 
 func (x *ArchiveEntries) Reset() {
 	*x = ArchiveEntries{}
-	mi := &file_cervane_v1_log_archive_proto_msgTypes[1]
+	mi := &file_cervane_v1_log_archive_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -108,7 +144,7 @@ func (x *ArchiveEntries) String() string {
 func (*ArchiveEntries) ProtoMessage() {}
 
 func (x *ArchiveEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_log_archive_proto_msgTypes[1]
+	mi := &file_cervane_v1_log_archive_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -121,7 +157,7 @@ func (x *ArchiveEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveEntries.ProtoReflect.Descriptor instead.
 func (*ArchiveEntries) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_log_archive_proto_rawDescGZIP(), []int{1}
+	return file_cervane_v1_log_archive_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ArchiveEntries) GetFirstIndex() uint64 {
@@ -150,7 +186,7 @@ type ArchiveLeaseToken struct {
 
 func (x *ArchiveLeaseToken) Reset() {
 	*x = ArchiveLeaseToken{}
-	mi := &file_cervane_v1_log_archive_proto_msgTypes[2]
+	mi := &file_cervane_v1_log_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -162,7 +198,7 @@ func (x *ArchiveLeaseToken) String() string {
 func (*ArchiveLeaseToken) ProtoMessage() {}
 
 func (x *ArchiveLeaseToken) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_log_archive_proto_msgTypes[2]
+	mi := &file_cervane_v1_log_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -175,7 +211,7 @@ func (x *ArchiveLeaseToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveLeaseToken.ProtoReflect.Descriptor instead.
 func (*ArchiveLeaseToken) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_log_archive_proto_rawDescGZIP(), []int{2}
+	return file_cervane_v1_log_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ArchiveLeaseToken) GetIncarnation() uint64 {
@@ -204,7 +240,7 @@ type ArchiveChainStart struct {
 
 func (x *ArchiveChainStart) Reset() {
 	*x = ArchiveChainStart{}
-	mi := &file_cervane_v1_log_archive_proto_msgTypes[3]
+	mi := &file_cervane_v1_log_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +252,7 @@ func (x *ArchiveChainStart) String() string {
 func (*ArchiveChainStart) ProtoMessage() {}
 
 func (x *ArchiveChainStart) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_log_archive_proto_msgTypes[3]
+	mi := &file_cervane_v1_log_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,7 +265,7 @@ func (x *ArchiveChainStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChainStart.ProtoReflect.Descriptor instead.
 func (*ArchiveChainStart) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_log_archive_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_log_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ArchiveChainStart) GetBase() *ArchivePosition {
@@ -269,7 +305,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_cervane_v1_log_archive_proto_msgTypes[4]
+	mi := &file_cervane_v1_log_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +317,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_log_archive_proto_msgTypes[4]
+	mi := &file_cervane_v1_log_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +330,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_log_archive_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_log_archive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ArchiveRequest) GetTerm() uint64 {
@@ -369,7 +405,7 @@ type ArchiveResponse struct {
 
 func (x *ArchiveResponse) Reset() {
 	*x = ArchiveResponse{}
-	mi := &file_cervane_v1_log_archive_proto_msgTypes[5]
+	mi := &file_cervane_v1_log_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +417,7 @@ func (x *ArchiveResponse) String() string {
 func (*ArchiveResponse) ProtoMessage() {}
 
 func (x *ArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_log_archive_proto_msgTypes[5]
+	mi := &file_cervane_v1_log_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +430,7 @@ func (x *ArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_log_archive_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_log_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ArchiveResponse) GetTerm() uint64 {
@@ -469,7 +505,7 @@ type ArchiveSnapshotChunk struct {
 
 func (x *ArchiveSnapshotChunk) Reset() {
 	*x = ArchiveSnapshotChunk{}
-	mi := &file_cervane_v1_log_archive_proto_msgTypes[6]
+	mi := &file_cervane_v1_log_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +517,7 @@ func (x *ArchiveSnapshotChunk) String() string {
 func (*ArchiveSnapshotChunk) ProtoMessage() {}
 
 func (x *ArchiveSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_log_archive_proto_msgTypes[6]
+	mi := &file_cervane_v1_log_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +530,7 @@ func (x *ArchiveSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*ArchiveSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_log_archive_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_log_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ArchiveSnapshotChunk) GetData() []byte {
@@ -502,42 +538,6 @@ func (x *ArchiveSnapshotChunk) GetData() []byte {
 		return x.Data
 	}
 	return nil
-}
-
-type ArchiveSnapshotResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ArchiveSnapshotResult) Reset() {
-	*x = ArchiveSnapshotResult{}
-	mi := &file_cervane_v1_log_archive_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ArchiveSnapshotResult) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ArchiveSnapshotResult) ProtoMessage() {}
-
-func (x *ArchiveSnapshotResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_log_archive_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ArchiveSnapshotResult.ProtoReflect.Descriptor instead.
-func (*ArchiveSnapshotResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_log_archive_proto_rawDescGZIP(), []int{7}
 }
 
 // ArchiveCopyPart has one field. A copy is a header, the chunks of its snapshot if it has one, and its entries.
@@ -636,7 +636,7 @@ func (x *ArchiveEntries_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveEntries_Entry.ProtoReflect.Descriptor instead.
 func (*ArchiveEntries_Entry) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_log_archive_proto_rawDescGZIP(), []int{1, 0}
+	return file_cervane_v1_log_archive_proto_rawDescGZIP(), []int{2, 0}
 }
 
 func (x *ArchiveEntries_Entry) GetTerm() uint64 {
@@ -719,7 +719,8 @@ var File_cervane_v1_log_archive_proto protoreflect.FileDescriptor
 const file_cervane_v1_log_archive_proto_rawDesc = "" +
 	"\n" +
 	"\x1ccervane/v1/log_archive.proto\x12\n" +
-	"cervane.v1\"T\n" +
+	"cervane.v1\"\x0e\n" +
+	"\fArchiveEmpty\"T\n" +
 	"\x0fArchivePosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x17\n" +
@@ -763,8 +764,7 @@ const file_cervane_v1_log_archive_proto_rawDesc = "" +
 	"\vis_stopping\x18\t \x01(\bR\n" +
 	"isStopping\"*\n" +
 	"\x14ArchiveSnapshotChunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\x17\n" +
-	"\x15ArchiveSnapshotResult\"\xae\x02\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xae\x02\n" +
 	"\x0fArchiveCopyPart\x12:\n" +
 	"\x06header\x18\x01 \x01(\v2\".cervane.v1.ArchiveCopyPart.HeaderR\x06header\x12#\n" +
 	"\rsnapshot_data\x18\x02 \x01(\fR\fsnapshotData\x124\n" +
@@ -772,10 +772,11 @@ const file_cervane_v1_log_archive_proto_rawDesc = "" +
 	"\x06Header\x12%\n" +
 	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\x12!\n" +
 	"\fcommit_index\x18\x02 \x01(\x04R\vcommitIndex\x12/\n" +
-	"\x04last\x18\x03 \x01(\v2\x1b.cervane.v1.ArchivePositionR\x04last2\xfa\x01\n" +
-	"\x11LogArchiveService\x12E\n" +
-	"\x06Append\x12\x1a.cervane.v1.ArchiveRequest\x1a\x1b.cervane.v1.ArchiveResponse(\x010\x01\x12U\n" +
-	"\fSaveSnapshot\x12 .cervane.v1.ArchiveSnapshotChunk\x1a!.cervane.v1.ArchiveSnapshotResult(\x01\x12G\n" +
+	"\x04last\x18\x03 \x01(\v2\x1b.cervane.v1.ArchivePositionR\x04last2\xaf\x02\n" +
+	"\x11LogArchiveService\x12<\n" +
+	"\x04Ping\x12\x18.cervane.v1.ArchiveEmpty\x1a\x18.cervane.v1.ArchiveEmpty0\x01\x12E\n" +
+	"\x06Append\x12\x1a.cervane.v1.ArchiveRequest\x1a\x1b.cervane.v1.ArchiveResponse(\x010\x01\x12L\n" +
+	"\fSaveSnapshot\x12 .cervane.v1.ArchiveSnapshotChunk\x1a\x18.cervane.v1.ArchiveEmpty(\x01\x12G\n" +
 	"\tFetchCopy\x12\x1b.cervane.v1.ArchivePosition\x1a\x1b.cervane.v1.ArchiveCopyPart0\x01B\xa1\x01\n" +
 	"\x0ecom.cervane.v1B\x0fLogArchiveProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
@@ -795,39 +796,41 @@ func file_cervane_v1_log_archive_proto_rawDescGZIP() []byte {
 
 var file_cervane_v1_log_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_cervane_v1_log_archive_proto_goTypes = []any{
-	(*ArchivePosition)(nil),        // 0: cervane.v1.ArchivePosition
-	(*ArchiveEntries)(nil),         // 1: cervane.v1.ArchiveEntries
-	(*ArchiveLeaseToken)(nil),      // 2: cervane.v1.ArchiveLeaseToken
-	(*ArchiveChainStart)(nil),      // 3: cervane.v1.ArchiveChainStart
-	(*ArchiveRequest)(nil),         // 4: cervane.v1.ArchiveRequest
-	(*ArchiveResponse)(nil),        // 5: cervane.v1.ArchiveResponse
-	(*ArchiveSnapshotChunk)(nil),   // 6: cervane.v1.ArchiveSnapshotChunk
-	(*ArchiveSnapshotResult)(nil),  // 7: cervane.v1.ArchiveSnapshotResult
+	(*ArchiveEmpty)(nil),           // 0: cervane.v1.ArchiveEmpty
+	(*ArchivePosition)(nil),        // 1: cervane.v1.ArchivePosition
+	(*ArchiveEntries)(nil),         // 2: cervane.v1.ArchiveEntries
+	(*ArchiveLeaseToken)(nil),      // 3: cervane.v1.ArchiveLeaseToken
+	(*ArchiveChainStart)(nil),      // 4: cervane.v1.ArchiveChainStart
+	(*ArchiveRequest)(nil),         // 5: cervane.v1.ArchiveRequest
+	(*ArchiveResponse)(nil),        // 6: cervane.v1.ArchiveResponse
+	(*ArchiveSnapshotChunk)(nil),   // 7: cervane.v1.ArchiveSnapshotChunk
 	(*ArchiveCopyPart)(nil),        // 8: cervane.v1.ArchiveCopyPart
 	(*ArchiveEntries_Entry)(nil),   // 9: cervane.v1.ArchiveEntries.Entry
 	(*ArchiveCopyPart_Header)(nil), // 10: cervane.v1.ArchiveCopyPart.Header
 }
 var file_cervane_v1_log_archive_proto_depIdxs = []int32{
 	9,  // 0: cervane.v1.ArchiveEntries.entries:type_name -> cervane.v1.ArchiveEntries.Entry
-	0,  // 1: cervane.v1.ArchiveChainStart.base:type_name -> cervane.v1.ArchivePosition
-	0,  // 2: cervane.v1.ArchiveChainStart.replaced:type_name -> cervane.v1.ArchivePosition
-	1,  // 3: cervane.v1.ArchiveRequest.entries:type_name -> cervane.v1.ArchiveEntries
-	3,  // 4: cervane.v1.ArchiveRequest.chain_start:type_name -> cervane.v1.ArchiveChainStart
-	0,  // 5: cervane.v1.ArchiveRequest.committed:type_name -> cervane.v1.ArchivePosition
-	2,  // 6: cervane.v1.ArchiveRequest.lease_token:type_name -> cervane.v1.ArchiveLeaseToken
-	0,  // 7: cervane.v1.ArchiveResponse.committed:type_name -> cervane.v1.ArchivePosition
-	2,  // 8: cervane.v1.ArchiveResponse.lease_token:type_name -> cervane.v1.ArchiveLeaseToken
+	1,  // 1: cervane.v1.ArchiveChainStart.base:type_name -> cervane.v1.ArchivePosition
+	1,  // 2: cervane.v1.ArchiveChainStart.replaced:type_name -> cervane.v1.ArchivePosition
+	2,  // 3: cervane.v1.ArchiveRequest.entries:type_name -> cervane.v1.ArchiveEntries
+	4,  // 4: cervane.v1.ArchiveRequest.chain_start:type_name -> cervane.v1.ArchiveChainStart
+	1,  // 5: cervane.v1.ArchiveRequest.committed:type_name -> cervane.v1.ArchivePosition
+	3,  // 6: cervane.v1.ArchiveRequest.lease_token:type_name -> cervane.v1.ArchiveLeaseToken
+	1,  // 7: cervane.v1.ArchiveResponse.committed:type_name -> cervane.v1.ArchivePosition
+	3,  // 8: cervane.v1.ArchiveResponse.lease_token:type_name -> cervane.v1.ArchiveLeaseToken
 	10, // 9: cervane.v1.ArchiveCopyPart.header:type_name -> cervane.v1.ArchiveCopyPart.Header
-	1,  // 10: cervane.v1.ArchiveCopyPart.entries:type_name -> cervane.v1.ArchiveEntries
-	0,  // 11: cervane.v1.ArchiveCopyPart.Header.last:type_name -> cervane.v1.ArchivePosition
-	4,  // 12: cervane.v1.LogArchiveService.Append:input_type -> cervane.v1.ArchiveRequest
-	6,  // 13: cervane.v1.LogArchiveService.SaveSnapshot:input_type -> cervane.v1.ArchiveSnapshotChunk
-	0,  // 14: cervane.v1.LogArchiveService.FetchCopy:input_type -> cervane.v1.ArchivePosition
-	5,  // 15: cervane.v1.LogArchiveService.Append:output_type -> cervane.v1.ArchiveResponse
-	7,  // 16: cervane.v1.LogArchiveService.SaveSnapshot:output_type -> cervane.v1.ArchiveSnapshotResult
-	8,  // 17: cervane.v1.LogArchiveService.FetchCopy:output_type -> cervane.v1.ArchiveCopyPart
-	15, // [15:18] is the sub-list for method output_type
-	12, // [12:15] is the sub-list for method input_type
+	2,  // 10: cervane.v1.ArchiveCopyPart.entries:type_name -> cervane.v1.ArchiveEntries
+	1,  // 11: cervane.v1.ArchiveCopyPart.Header.last:type_name -> cervane.v1.ArchivePosition
+	0,  // 12: cervane.v1.LogArchiveService.Ping:input_type -> cervane.v1.ArchiveEmpty
+	5,  // 13: cervane.v1.LogArchiveService.Append:input_type -> cervane.v1.ArchiveRequest
+	7,  // 14: cervane.v1.LogArchiveService.SaveSnapshot:input_type -> cervane.v1.ArchiveSnapshotChunk
+	1,  // 15: cervane.v1.LogArchiveService.FetchCopy:input_type -> cervane.v1.ArchivePosition
+	0,  // 16: cervane.v1.LogArchiveService.Ping:output_type -> cervane.v1.ArchiveEmpty
+	6,  // 17: cervane.v1.LogArchiveService.Append:output_type -> cervane.v1.ArchiveResponse
+	0,  // 18: cervane.v1.LogArchiveService.SaveSnapshot:output_type -> cervane.v1.ArchiveEmpty
+	8,  // 19: cervane.v1.LogArchiveService.FetchCopy:output_type -> cervane.v1.ArchiveCopyPart
+	16, // [16:20] is the sub-list for method output_type
+	12, // [12:16] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name

@@ -21,6 +21,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
+	LogArchiveService_Ping_FullMethodName         = "/cervane.v1.LogArchiveService/Ping"
 	LogArchiveService_Append_FullMethodName       = "/cervane.v1.LogArchiveService/Append"
 	LogArchiveService_SaveSnapshot_FullMethodName = "/cervane.v1.LogArchiveService/SaveSnapshot"
 	LogArchiveService_FetchCopy_FullMethodName    = "/cervane.v1.LogArchiveService/FetchCopy"
@@ -30,12 +31,15 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// LogArchiveService is for the replicas of a group only. Each call concerns the caller's group.
+// LogArchiveService is for the replicas of a group only. Each call concerns the caller's group. A replica serves
+// it too, by repeating the calls of its peers on the archive.
 type LogArchiveServiceClient interface {
+	// Ping returns no message, and does not wait for the disk.
+	Ping(ctx context.Context, in *ArchiveEmpty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ArchiveEmpty], error)
 	// Append carries a leader's entries. A response follows a synchronization, and covers every earlier request.
 	Append(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ArchiveRequest, ArchiveResponse], error)
 	// SaveSnapshot takes an exported snapshot.
-	SaveSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ArchiveSnapshotChunk, ArchiveSnapshotResult], error)
+	SaveSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ArchiveSnapshotChunk, ArchiveEmpty], error)
 	// FetchCopy sends the group's latest snapshot and the entries after it, or nothing if the caller's log is as recent.
 	FetchCopy(ctx context.Context, in *ArchivePosition, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ArchiveCopyPart], error)
 }
@@ -48,9 +52,28 @@ func NewLogArchiveServiceClient(cc grpc.ClientConnInterface) LogArchiveServiceCl
 	return &logArchiveServiceClient{cc}
 }
 
+func (c *logArchiveServiceClient) Ping(ctx context.Context, in *ArchiveEmpty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ArchiveEmpty], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &LogArchiveService_ServiceDesc.Streams[0], LogArchiveService_Ping_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ArchiveEmpty, ArchiveEmpty]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type LogArchiveService_PingClient = grpc.ServerStreamingClient[ArchiveEmpty]
+
 func (c *logArchiveServiceClient) Append(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ArchiveRequest, ArchiveResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &LogArchiveService_ServiceDesc.Streams[0], LogArchiveService_Append_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &LogArchiveService_ServiceDesc.Streams[1], LogArchiveService_Append_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -61,22 +84,22 @@ func (c *logArchiveServiceClient) Append(ctx context.Context, opts ...grpc.CallO
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type LogArchiveService_AppendClient = grpc.BidiStreamingClient[ArchiveRequest, ArchiveResponse]
 
-func (c *logArchiveServiceClient) SaveSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ArchiveSnapshotChunk, ArchiveSnapshotResult], error) {
+func (c *logArchiveServiceClient) SaveSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ArchiveSnapshotChunk, ArchiveEmpty], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &LogArchiveService_ServiceDesc.Streams[1], LogArchiveService_SaveSnapshot_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &LogArchiveService_ServiceDesc.Streams[2], LogArchiveService_SaveSnapshot_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[ArchiveSnapshotChunk, ArchiveSnapshotResult]{ClientStream: stream}
+	x := &grpc.GenericClientStream[ArchiveSnapshotChunk, ArchiveEmpty]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type LogArchiveService_SaveSnapshotClient = grpc.ClientStreamingClient[ArchiveSnapshotChunk, ArchiveSnapshotResult]
+type LogArchiveService_SaveSnapshotClient = grpc.ClientStreamingClient[ArchiveSnapshotChunk, ArchiveEmpty]
 
 func (c *logArchiveServiceClient) FetchCopy(ctx context.Context, in *ArchivePosition, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ArchiveCopyPart], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &LogArchiveService_ServiceDesc.Streams[2], LogArchiveService_FetchCopy_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &LogArchiveService_ServiceDesc.Streams[3], LogArchiveService_FetchCopy_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -97,12 +120,15 @@ type LogArchiveService_FetchCopyClient = grpc.ServerStreamingClient[ArchiveCopyP
 // All implementations must embed UnimplementedLogArchiveServiceServer
 // for forward compatibility.
 //
-// LogArchiveService is for the replicas of a group only. Each call concerns the caller's group.
+// LogArchiveService is for the replicas of a group only. Each call concerns the caller's group. A replica serves
+// it too, by repeating the calls of its peers on the archive.
 type LogArchiveServiceServer interface {
+	// Ping returns no message, and does not wait for the disk.
+	Ping(*ArchiveEmpty, grpc.ServerStreamingServer[ArchiveEmpty]) error
 	// Append carries a leader's entries. A response follows a synchronization, and covers every earlier request.
 	Append(grpc.BidiStreamingServer[ArchiveRequest, ArchiveResponse]) error
 	// SaveSnapshot takes an exported snapshot.
-	SaveSnapshot(grpc.ClientStreamingServer[ArchiveSnapshotChunk, ArchiveSnapshotResult]) error
+	SaveSnapshot(grpc.ClientStreamingServer[ArchiveSnapshotChunk, ArchiveEmpty]) error
 	// FetchCopy sends the group's latest snapshot and the entries after it, or nothing if the caller's log is as recent.
 	FetchCopy(*ArchivePosition, grpc.ServerStreamingServer[ArchiveCopyPart]) error
 	mustEmbedUnimplementedLogArchiveServiceServer()
@@ -115,10 +141,13 @@ type LogArchiveServiceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedLogArchiveServiceServer struct{}
 
+func (UnimplementedLogArchiveServiceServer) Ping(*ArchiveEmpty, grpc.ServerStreamingServer[ArchiveEmpty]) error {
+	return status.Error(codes.Unimplemented, "method Ping not implemented")
+}
 func (UnimplementedLogArchiveServiceServer) Append(grpc.BidiStreamingServer[ArchiveRequest, ArchiveResponse]) error {
 	return status.Error(codes.Unimplemented, "method Append not implemented")
 }
-func (UnimplementedLogArchiveServiceServer) SaveSnapshot(grpc.ClientStreamingServer[ArchiveSnapshotChunk, ArchiveSnapshotResult]) error {
+func (UnimplementedLogArchiveServiceServer) SaveSnapshot(grpc.ClientStreamingServer[ArchiveSnapshotChunk, ArchiveEmpty]) error {
 	return status.Error(codes.Unimplemented, "method SaveSnapshot not implemented")
 }
 func (UnimplementedLogArchiveServiceServer) FetchCopy(*ArchivePosition, grpc.ServerStreamingServer[ArchiveCopyPart]) error {
@@ -145,6 +174,17 @@ func RegisterLogArchiveServiceServer(s grpc.ServiceRegistrar, srv LogArchiveServ
 	s.RegisterService(&LogArchiveService_ServiceDesc, srv)
 }
 
+func _LogArchiveService_Ping_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ArchiveEmpty)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(LogArchiveServiceServer).Ping(m, &grpc.GenericServerStream[ArchiveEmpty, ArchiveEmpty]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type LogArchiveService_PingServer = grpc.ServerStreamingServer[ArchiveEmpty]
+
 func _LogArchiveService_Append_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(LogArchiveServiceServer).Append(&grpc.GenericServerStream[ArchiveRequest, ArchiveResponse]{ServerStream: stream})
 }
@@ -153,11 +193,11 @@ func _LogArchiveService_Append_Handler(srv interface{}, stream grpc.ServerStream
 type LogArchiveService_AppendServer = grpc.BidiStreamingServer[ArchiveRequest, ArchiveResponse]
 
 func _LogArchiveService_SaveSnapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(LogArchiveServiceServer).SaveSnapshot(&grpc.GenericServerStream[ArchiveSnapshotChunk, ArchiveSnapshotResult]{ServerStream: stream})
+	return srv.(LogArchiveServiceServer).SaveSnapshot(&grpc.GenericServerStream[ArchiveSnapshotChunk, ArchiveEmpty]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type LogArchiveService_SaveSnapshotServer = grpc.ClientStreamingServer[ArchiveSnapshotChunk, ArchiveSnapshotResult]
+type LogArchiveService_SaveSnapshotServer = grpc.ClientStreamingServer[ArchiveSnapshotChunk, ArchiveEmpty]
 
 func _LogArchiveService_FetchCopy_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ArchivePosition)
@@ -178,6 +218,11 @@ var LogArchiveService_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*LogArchiveServiceServer)(nil),
 	Methods:     []grpc.MethodDesc{},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Ping",
+			Handler:       _LogArchiveService_Ping_Handler,
+			ServerStreams: true,
+		},
 		{
 			StreamName:    "Append",
 			Handler:       _LogArchiveService_Append_Handler,

@@ -12,6 +12,8 @@ import (
 
 const (
 	archiveProbeInterval = 100 * time.Millisecond
+	// archiveSilenceTimeout leaves most of the lease for a change of the route.
+	archiveSilenceTimeout = 200 * time.Millisecond
 	// archiveResponseTimeout is the silence after which the requests in flight count as lost.
 	archiveResponseTimeout = 5 * time.Second
 	// archiveSnapshotInterval separates the end of a snapshot's transfer from the next one.
@@ -127,6 +129,7 @@ func (c *Core) advanceArchive() {
 		c.config.Logger.Error("the log archive has a commit that the log lacks", "committed", a.response.GetCommitted())
 		c.stopAfterLostCommit()
 	}
+	c.output.IsArchiveSilent = now-archiveSilenceTimeout >= max(a.waitingSince, a.respondedAt)
 	if len(a.inflight) > 0 && now-max(a.inflight[0].sentAt, a.respondedAt) > archiveResponseTimeout {
 		a.startProbing()
 	}

@@ -133,6 +133,8 @@ type Output struct {
 	ArchiveRequests []*pb.ArchiveRequest
 	// NeedsArchiveSnapshot asks the driver to send the latest snapshot there, and then to call FinishArchiveSnapshot.
 	NeedsArchiveSnapshot bool
+	// IsArchiveSilent is true while responses are overdue. The driver may then try another route.
+	IsArchiveSilent bool
 }
 
 // Position describes the last entry that an Applier has applied.
