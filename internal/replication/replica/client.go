@@ -98,7 +98,7 @@ func (c *Client) Query(ctx context.Context, payload []byte, consistency Consiste
 		if err != nil {
 			return err
 		}
-		return receiveAnswer(ctx, &response, stream)
+		return receiveAnswer(ctx, &response, witnessingStream{stream, c.config.OnCommitted})
 	})
 	if err != nil {
 		return nil, err

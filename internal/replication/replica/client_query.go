@@ -5,6 +5,7 @@ import (
 	"io"
 	"sync/atomic"
 
+	"github.com/cervane/cervane/internal/replication/replica/core"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -14,6 +15,20 @@ type transferFlagKey struct{}
 // transport's keepalive ends a transfer whose member has failed.
 func WithTransferFlag(ctx context.Context, isTransferring *atomic.Bool) context.Context {
 	return context.WithValue(ctx, transferFlagKey{}, isTransferring)
+}
+
+// witnessingStream passes the commit in each chunk to ClientConfig.OnCommitted.
+type witnessingStream struct {
+	pb.GroupService_QueryClient
+	onCommitted func(committed core.CommitBound)
+}
+
+func (s witnessingStream) Recv() (*pb.GroupChunk, error) {
+	chunk, err := s.GroupService_QueryClient.Recv()
+	if chunk.GetAppliedTerm() != 0 && s.onCommitted != nil {
+		s.onCommitted(core.CommitBound{TimeMS: chunk.AppliedTimeMs, Term: chunk.AppliedTerm})
+	}
+	return chunk, err
 }
 
 func receiveAnswer(ctx context.Context, answer io.Writer, stream pb.GroupService_QueryClient) error {

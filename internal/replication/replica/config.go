@@ -212,7 +212,7 @@ type ClientConfig struct {
 	// SubmitTimeout bounds the wait for a command's reply, over any number of
 	// failovers. It must exceed the commit delay. The default is 3 s.
 	SubmitTimeout time.Duration
-	// OnCommitted, which may be nil, precedes replies and records. It receives what the group has committed with them.
+	// OnCommitted, which may be nil, precedes replies, answers and records. It receives what the group has committed with them.
 	OnCommitted func(committed core.CommitBound)
 	// OnTermID, which may be nil, precedes replies. It receives the group's last core.TermStart.
 	OnTermID func(term, termID uint64)

@@ -50,7 +50,11 @@ func (s *service) Query(query *pb.GroupQuery, stream pb.GroupService_QueryServer
 		if err != nil {
 			return err
 		}
-		_, err = chunks.Writer(func(data []byte) error { return stream.Send(&pb.GroupChunk{Data: data}) }).Write(response)
+		timeMS := n.appliedTimeMS.Load()
+		term := n.appliedTerm.Load()
+		_, err = chunks.Writer(func(data []byte) error {
+			return stream.Send(&pb.GroupChunk{Data: data, AppliedTimeMs: timeMS, AppliedTerm: term})
+		}).Write(response)
 		return err
 	})
 }

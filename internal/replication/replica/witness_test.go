@@ -44,6 +44,23 @@ func TestSubscriberWitnessesTheTimeOfItsRecords(t *testing.T) {
 	}
 }
 
+// A watermark has no term, so the entries of a deposed leader would hide its loss.
+func TestQueryWitnessesTheTermOfItsAnswer(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t, nil)
+	g.addKey("key")
+	g.waitUntilCaughtUp()
+	for _, consistency := range []Consistency{Linearizable, Stale} {
+		var witnessed core.CommitBound
+		reader := g.newClient(Caller{Role: machine.RoleLedger})
+		reader.config.OnCommitted = func(committed core.CommitBound) { witnessed = committed }
+		_, err := reader.Query(t.Context(), []byte("key"), consistency)
+		if err != nil || witnessed.Term == 0 || witnessed.TimeMS == 0 {
+			t.Errorf("consistency=%d: Query = %v and witnessed=%+v, expected a term and a time", consistency, err, witnessed)
+		}
+	}
+}
+
 func TestClientWitnessesTheTermIDOfItsReplies(t *testing.T) {
 	g := startGroup(t, nil)
 	var witnessed atomic.Pointer[core.TermStart]

@@ -14,12 +14,13 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/witness"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 var (
 	errStopRequested = errors.New("the admin requested a stop")
-	errStarting      = errors.New("starting")
+	errStarting      = errors.New(witness.StartingReason)
 )
 
 func (e *Environment) registerAdminServices() {

@@ -36,7 +36,7 @@ func startArchive(e *Environment) error {
 		return err
 	}
 	service := logarchive.NewService(logarchive.ServiceConfig{
-		Store: store, IdentifyGroup: identifyReplicaGroup, OnCommitted: e.witness.observeCommit,
+		Store: store, IdentifyGroup: identifyReplicaGroup, OnCommitted: e.witness.ObserveCommit,
 		OnFailure: func(err error) { e.cancel(fmt.Errorf("log archive: %w", err)) },
 	})
 	pb.RegisterLogArchiveServiceServer(e.Server, service)

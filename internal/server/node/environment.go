@@ -19,6 +19,7 @@ import (
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/transport"
+	"github.com/cervane/cervane/internal/server/witness"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -46,8 +47,10 @@ type Environment struct {
 	cancel       context.CancelCauseFunc
 	tasks        sync.WaitGroup
 	permit       *permitFiles
-	witness      *witnessServer
+	witness      *witness.Server
 	successors   *successorTracker
+	// entryTimes is empty unless the node is a ledger's replica, whose state lock guards it.
+	entryTimes entryTimes
 
 	// The role's start function sets these, before isStarted.
 	replica        *replica.Node
@@ -81,7 +84,7 @@ func newEnvironment(ctx context.Context, options Options) (*Environment, error) 
 	e.createNetwork()
 	e.successors = newSuccessorTracker(e)
 	e.permit = &permitFiles{directory: config.GetPermitDirectory(e.CredentialsDirectory)}
-	e.witness = newWitnessServer(e)
+	e.witness = e.newWitnessServer()
 	e.ctx, e.cancel = context.WithCancelCause(ctx)
 	return e, nil
 }

@@ -24,7 +24,7 @@ func (f forwardingLedger) Query(request machine.Request) machine.Continuation {
 		if forwarded := watcher.DecodeForwardedQuery(request.Payload); forwarded != nil {
 			return func(machine.HistoryReader) ([]byte, error) { return f.role.forwardQuery(forwarded), nil }
 		}
-		request.Payload = f.role.environment.witness.entryTimes.alignLaggingQuery(request.Payload,
+		request.Payload = f.role.environment.entryTimes.alignLaggingQuery(request.Payload,
 			func() int64 { return f.GetStatus().TimeMs })
 	}
 	return f.Ledger.Query(request)

@@ -133,7 +133,7 @@ func (e *Environment) startNode() error {
 	e.registerAdminServices()
 	e.isStarted.Store(true)
 	go func() { e.cancel(fmt.Errorf("serve gRPC on %s: %w", e.node.Address, e.Server.Serve(listener))) }()
-	e.Go("save witnessed commits", e.witness.file.savePeriodically)
+	e.Go("save witnessed commits", e.witness.SavePeriodically)
 	e.Go("reload configuration", e.reloadPeriodically)
 	e.Logger.Info("node started", "address", e.node.Address, "version", version.Get())
 	return nil

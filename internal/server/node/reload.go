@@ -24,7 +24,7 @@ func (e *Environment) reloadPeriodically(ctx context.Context) error {
 	// The first pass always reloads, in case a file changed during the start.
 	var previousFingerprint, previousFailure string
 	for wait.SleepUntilMultiple(ctx, reloadInterval) {
-		e.witness.readSteadyTime()
+		e.witness.UpdateClock()
 		e.permit.removeIfUsed()
 		fingerprint := e.getFileFingerprint()
 		// A failure is retried, because its cure may be a change of owner or the passing of time.

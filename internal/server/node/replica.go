@@ -19,6 +19,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/witness"
 )
 
 const (
@@ -39,11 +40,14 @@ func (e *Environment) StartReplica(
 	// A follower has few threads, and a new leader starts with a backlog.
 	hooks.OnElected = e.threadScaler.AddAllThreads
 	hooks.OnSettings = e.settings.observeStored
-	e.witness.watermarks, _ = stateMachine.(watermarkReader)
+	e.witness.Watermarks, _ = stateMachine.(witness.WatermarkReader)
 	onApplied := hooks.OnApplied
 	hooks.OnApplied = func(entry *machine.Entry) {
 		e.permit.observeEntry()
-		e.witness.observeEntry(entry.TimeMS)
+		e.witness.ObserveEntry(entry.TimeMS)
+		if e.ID.Role == config.RoleLedger {
+			e.entryTimes.addTime(entry.TimeMS)
+		}
 		if onApplied != nil {
 			onApplied(entry)
 		}
@@ -58,7 +62,7 @@ func (e *Environment) StartReplica(
 	if err != nil {
 		return nil, err
 	}
-	e.replica = member
+	e.replica, e.witness.Replica = member, member
 	if e.ID.Role == config.RoleCoordinator {
 		// A new leader of a shard would otherwise begin with a TLS handshake with every replica of every ledger.
 		for _, ledger := range e.GetLedgerClients() {
@@ -131,11 +135,11 @@ func (e *Environment) newClient(group config.NodeID) *replica.Client {
 		Group:         name,
 		Members:       e.network.GetGroupConnections(group.Role, group.Group),
 		SubmitTimeout: submitTimeout + commitDelay,
-		OnCommitted:   func(committed core.CommitBound) { e.witness.observeCommit(name, committed) },
-		OnTermID:      func(term, termID uint64) { e.witness.file.observeTerm(name, term, termID) },
+		OnCommitted:   func(committed core.CommitBound) { e.witness.ObserveCommit(name, committed) },
+		OnTermID:      func(term, termID uint64) { e.witness.ObserveTermID(name, term, termID) },
 		Faults:        e.getReplicaFaults(),
 
-		GetSenderTimeMS: e.witness.appliedTimeMS.Load,
+		GetSenderTimeMS: e.witness.GetAppliedTimeMS,
 	})
 }
 
@@ -151,6 +155,7 @@ func (e *Environment) closeClients() {
 }
 
 func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hooks replica.Hooks) replica.Config {
+	witnesses := &witness.Client{ID: e.ID, Network: e.network, Logger: e.Logger}
 	replicaConfig := replica.Config{
 		Group:         e.ID.GetGroupName(),
 		MemberID:      uint64(e.ID.Member),
@@ -170,10 +175,10 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 		Successors:     e.successors,
 		RecordPath:     selectRecordPath(GetRecordPath(e.Cluster.ID, e.ID, e.node.Generation), e.Logger),
 		Archive:        e.connectToArchive(e.Cluster.Settings),
-		QueryWitnesses: e.queryWitnesses,
-		ListWitnesses:  e.listLateWitnesses,
+		QueryWitnesses: witnesses.QueryWitnesses,
+		ListWitnesses:  witnesses.ListWitnesses,
 		OnSenderTime: func(group string, timeMS int64) {
-			e.witness.observeCommit(group, core.CommitBound{TimeMS: timeMS})
+			e.witness.ObserveCommit(group, core.CommitBound{TimeMS: timeMS})
 		},
 	}
 	e.setGroupSettings(&replicaConfig, e.Cluster.Settings)
@@ -181,6 +186,18 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 		replicaConfig.FS = e.options.Faults.WrapFileSystem(vfs.Default)
 	}
 	return replicaConfig
+}
+
+func (e *Environment) newWitnessServer() *witness.Server {
+	memoryPath := GetRecordPath(witness.FileName+e.Cluster.ID, e.ID, e.node.Generation)
+	if !isTmpfs(filepath.Dir(memoryPath)) {
+		// A write to a disk would delay each reply.
+		memoryPath = ""
+	}
+	return witness.NewServer(witness.Config{
+		ClusterID: e.Cluster.ID, DataDirectory: e.file.DataDirectory, MemoryPath: memoryPath,
+		GetClockOffset: e.getReplicaFaults().GetClockOffset, Logger: e.Logger,
+	})
 }
 
 // GetRecordPath returns the file in memory that holds a replica's voting record.

@@ -9,7 +9,7 @@
 - [A cut-off during a backup's pause paid nothing](cut-off-during-backup.md)
 - [An export passed with a damaged day](damaged-export.md)
 - [A healthy group reported a loss during a start](false-loss-report.md)
-- [A member of a rolled-back group reported no loss](fenced-without-loss-report.md) (known issue)
+- [A member of a rolled-back group reported no loss](fenced-without-loss-report.md)
 - [The first loss report undid a later change of members](first-report-adds-removed-member.md)
 - [The loss report trusted a wiped group, and omitted the controls of format 1](loss-report-gaps.md)
 - [A restore undid local settings silently](loss-report-local-settings.md)

@@ -17,6 +17,11 @@ the continued group. An accepted loss now starts from a term that counts the sec
 **What is left.** A leader that is cut off stamps entries for up to 2 s. They hide a rollback of that length from a watermark,
 but not from a process that has received a reply.
 
+**Closed later.** The answer to a query now carries the time and term too, so the replica that fetches a watermark is a witness with a term, and saves
+it like a reply. A reader of a balance becomes one as well. The alternative was to stop a leader's stamps 300 ms after it last heard a quorum. That is
+no bound, because a reset stream starts an election after 20 ms. What remains needs that witness's machine to fail too, which is the
+[general limit](rollback-witnesses.md#what-cannot-be-noticed). `TestQueryWitnessesTheTermOfItsAnswer` checks it.
+
 **Cost.** One round trip after a leader's pause.
 
 **Tests.** `TestDeposedLeadersEntriesDoNotHideARollback` and `TestWitnessThatMissedAnAcceptedLossDoesNotFenceTheGroup`.

@@ -16,9 +16,10 @@ A margin for the call's duration would not cover wrong clocks, and would discard
 from a snapshot gives a lagging watcher no progress until its first entry is as old as the lag. A ledger's replica keeps 8,192 times.
 A watermark exactly 1 ms after the last surviving entry is no evidence.
 
-**Still open.** A replica of a release before state-machine version 5 does not round. In a ledger that restarts during a rolling upgrade, only the
+**Open until only 0.4.0 could run beside the next release.** A replica of a release before state-machine version 5 does not round. In a ledger that restarts during a rolling upgrade, only the
 comparison of clocks covers its watermarks under `watcher_lag`. A watermark does not show who gave it, and the destination's leader may be of the
 earlier release too. Ignoring all watermarks until version 5 would hide a real rollback to avoid a fence under an injected fault, so that was rejected.
-The expected failure is `TestKnownIssueLaggingWatermarkOfAnEarlierReleaseIsNoEvidence`.
+Such peers are now refused, so the expected failure went. The comparison of clocks was about to go with it, but stays: a truncated relay can
+end at a timeout that the source has fired inside the gap.
 
 **Tests.** `TestLaggingWatermarkIsTheTimeOfAnEntry`, `TestWatermarkOfATruncatedRelayIsNoEvidence`, `TestEntryTimesAreBoundedAndCoverEveryLag`.

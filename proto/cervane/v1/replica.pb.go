@@ -707,8 +707,12 @@ func (*GroupEmpty) Descriptor() ([]byte, []int) {
 }
 
 type GroupChunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// In the answer to a query: the time and the term of an entry that the member has applied, no earlier than the state
+	// that the query has read.
+	AppliedTimeMs int64  `protobuf:"varint,2,opt,name=applied_time_ms,json=appliedTimeMs,proto3" json:"applied_time_ms,omitempty"`
+	AppliedTerm   uint64 `protobuf:"varint,3,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +752,20 @@ func (x *GroupChunk) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *GroupChunk) GetAppliedTimeMs() int64 {
+	if x != nil {
+		return x.AppliedTimeMs
+	}
+	return 0
+}
+
+func (x *GroupChunk) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
+	}
+	return 0
 }
 
 type GroupCommand struct {
@@ -2699,10 +2717,12 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"start_term\x18\x04 \x01(\x04R\tstartTerm\x12\x19\n" +
 	"\bend_term\x18\x05 \x01(\x04R\aendTerm\"\f\n" +
 	"\n" +
-	"GroupEmpty\" \n" +
+	"GroupEmpty\"k\n" +
 	"\n" +
 	"GroupChunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"]\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12&\n" +
+	"\x0fapplied_time_ms\x18\x02 \x01(\x03R\rappliedTimeMs\x12!\n" +
+	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\"]\n" +
 	"\fGroupCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12#\n" +

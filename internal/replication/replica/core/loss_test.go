@@ -161,6 +161,23 @@ func TestWitnessRevealsARollbackOfEveryMember(t *testing.T) {
 	}
 }
 
+// A witness starts between the queries of the first replica and of the others.
+func TestReplicaReportsALossThatItsPeersFindAfterItsSurvey(t *testing.T) {
+	t.Parallel()
+	g := startRecordingGroup(t)
+	disks := g.copyDisks()
+	g.commitCommand()
+	lostMS := g.members[0].applier.GetPosition().TimeMS
+	g.config.HasWitnesses = true
+	for index, m := range g.members {
+		g.rebootOnDisk(m, disks[index])
+	}
+	g.runFor(time.Second)
+	g.members[0].core.ReceiveWitnessReport(g.getInstant(), &pb.WitnessReport{})
+	g.runWithWitnesses(lostMS)
+	g.expectDataLoss("but the group has committed", g.members...)
+}
+
 // The two others confirm a command while the leader is away, and are then rolled back.
 func TestDeposedLeadersEntriesDoNotHideARollback(t *testing.T) {
 	for name, isPaused := range map[string]bool{"pause and watermark": true, "partition and reply": false} {

@@ -48,7 +48,9 @@ func (c *Core) evaluateSurvey() {
 	case c.fence.isLifted:
 	case c.selectMissing() != 0:
 		c.evaluatePartialSurvey()
-	case c.fence.isSurveyComplete:
+	// A peer may have heard a witness that was silent to this replica.
+	case c.fence.isSurveyComplete && (c.loss.isAccepted || c.describeDataLoss() == ""):
+		c.loss.suspected, c.loss.description = nil, ""
 		c.requireLog(selectEarlierLog(c.fence.requiredLog, c.getSurveyedLog()))
 	case !c.requestWitnessReport() && !c.detectDataLoss():
 		c.fence.isSurveyComplete = true

@@ -1,4 +1,4 @@
-package node
+package witness
 
 import (
 	"context"
@@ -22,7 +22,7 @@ func TestWitnessFileKeepsTheLastReplyOfItsOwnCluster(t *testing.T) {
 	cancel()
 	// Each call is one run of a node.
 	saveCommits := func(group string, commits ...core.CommitBound) {
-		file := loadWitnessFile(directory, "", "first", logger)
+		file := loadCommitFile(directory, "", "first", logger)
 		for _, committed := range commits {
 			file.observeCommit(group, committed)
 		}
@@ -33,21 +33,21 @@ func TestWitnessFileKeepsTheLastReplyOfItsOwnCluster(t *testing.T) {
 	saveCommits("ledger-2", core.CommitBound{TimeMS: 100, Term: 1})
 	saveCommits("ledger-3", core.CommitBound{TimeMS: 100})
 
-	loaded := loadWitnessFile(directory, "", "first", logger).loaded
+	loaded := loadCommitFile(directory, "", "first", logger).loaded
 	if commit := loaded["ledger-1"]; commit.GetTerm() != 7 || commit.GetTimeMs() != 600 || len(loaded) != 2 {
 		t.Errorf("loaded = %v, expected term=7 and time_ms=600 for ledger-1, and one commit for ledger-2", loaded)
 	}
-	if loaded = loadWitnessFile(directory, "", "second", logger).loaded; len(loaded) != 0 {
+	if loaded = loadCommitFile(directory, "", "second", logger).loaded; len(loaded) != 0 {
 		t.Errorf("loaded = %v in another cluster, expected nothing", loaded)
 	}
 
-	path := filepath.Join(directory, witnessFileName)
+	path := filepath.Join(directory, FileName)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for offset := range content {
 		content[offset] ^= 1
 		require.NoError(t, os.WriteFile(path, content, 0o600))
-		if loaded = loadWitnessFile(directory, "", "first", logger).loaded; len(loaded) != 0 {
+		if loaded = loadCommitFile(directory, "", "first", logger).loaded; len(loaded) != 0 {
 			t.Errorf("loaded = %v with a flipped bit at offset=%d, expected nothing", loaded, offset)
 		}
 		content[offset] ^= 1
@@ -57,7 +57,7 @@ func TestWitnessFileKeepsTheLastReplyOfItsOwnCluster(t *testing.T) {
 func TestWitnessFileKeepsTheLastReplyAcrossACrash(t *testing.T) {
 	const group, lastTerm = "ledger-1", 2 * maxWitnessedTermCount
 	directory, memoryPath, logger := t.TempDir(), filepath.Join(t.TempDir(), "memory"), slog.New(slog.DiscardHandler)
-	crashed := loadWitnessFile(directory, memoryPath, "first", logger)
+	crashed := loadCommitFile(directory, memoryPath, "first", logger)
 	for term := uint64(1); term <= lastTerm; term++ {
 		crashed.observeTerm(group, term, 100+term)
 		crashed.observeTerm(group, term, 100+term)
@@ -66,8 +66,8 @@ func TestWitnessFileKeepsTheLastReplyAcrossACrash(t *testing.T) {
 	// The last payload is shorter than the one before it.
 	crashed.observeCommit(group, core.CommitBound{TimeMS: 1, Term: lastTerm + 1})
 
-	for _, other := range []*witnessFile{
-		loadWitnessFile(t.TempDir(), memoryPath, "first", logger), loadWitnessFile(directory, memoryPath, "second", logger),
+	for _, other := range []*commitFile{
+		loadCommitFile(t.TempDir(), memoryPath, "first", logger), loadCommitFile(directory, memoryPath, "second", logger),
 	} {
 		if len(other.loaded) != 0 || len(other.listTerms(group)) != 0 {
 			t.Errorf("latest = %v in another directory or cluster, expected no commit or term", other.latest)
@@ -78,7 +78,7 @@ func TestWitnessFileKeepsTheLastReplyAcrossACrash(t *testing.T) {
 	cancel()
 	// The first run follows the crash, and the second a stop.
 	for runIndex := range int64(2) {
-		file := loadWitnessFile(directory, memoryPath, "first", logger)
+		file := loadCommitFile(directory, memoryPath, "first", logger)
 		terms := file.listTerms(group)
 		if file.loaded[group].GetTerm() != lastTerm+1 || len(terms) != maxWitnessedTermCount || terms[len(terms)-1].TermId != 100+lastTerm {
 			t.Fatalf("run_index=%d: latest = %v, expected term=%d and the last %d term IDs", runIndex, file.latest, lastTerm+1, maxWitnessedTermCount)
@@ -93,7 +93,7 @@ func TestWitnessFileKeepsTheLastReplyAcrossACrash(t *testing.T) {
 
 func TestMergedReportHasTheLastTimeOfEachWitnessedTerm(t *testing.T) {
 	const group = "ledger-1"
-	file := loadWitnessFile(t.TempDir(), "", "first", slog.New(slog.DiscardHandler))
+	file := loadCommitFile(t.TempDir(), "", "first", slog.New(slog.DiscardHandler))
 	// A rolled-back group with a slow clock has used term 5 again.
 	expected := &pb.WitnessReport{Terms: []*pb.WitnessedTerm{
 		{Term: 5, TermId: 1, LastTimeMs: 900}, {Term: 5, TermId: 3, LastTimeMs: 200}, {Term: 6, TermId: 5, LastTimeMs: 300},
@@ -104,7 +104,7 @@ func TestMergedReportHasTheLastTimeOfEachWitnessedTerm(t *testing.T) {
 			file.observeCommit(group, core.CommitBound{Term: term.Term, TimeMS: term.LastTimeMs - ageMS})
 		}
 	}
-	reports := &witnessReports{}
+	reports := &reportCollector{}
 	reports.addReport(&pb.WitnessReport{Terms: file.listTerms(group)})
 	reports.addReport(&pb.WitnessReport{})
 	if actual := (&pb.WitnessReport{Terms: reports.mergeReports().Terms}); !proto.Equal(actual, expected) {

@@ -1,8 +1,9 @@
-package node
+package witness
 
 import (
 	"context"
 	"io"
+	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
@@ -16,21 +17,32 @@ import (
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/transport"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const (
-	// witnessTimeout bounds the delay that a silent witness adds to the start of a group, and witnessLoadTimeout that
+	// callTimeout bounds the delay that a silent witness adds to the start of a group, and loadTimeout that
 	// of a ledger which is loading its state.
-	witnessTimeout     = 2 * time.Second
-	witnessLoadTimeout = time.Minute
+	callTimeout = 2 * time.Second
+	loadTimeout = time.Minute
 	// readinessTimeout bounds the question to a silent witness whether it is starting.
-	readinessTimeout    = 250 * time.Millisecond
-	witnessPollInterval = 20 * time.Millisecond
+	readinessTimeout = 250 * time.Millisecond
+	pollInterval     = 20 * time.Millisecond
 )
 
-// witnessReports collects the reports of one query. It is safe for concurrent use.
-type witnessReports struct {
+// StartingReason is the answer of a node's /readyz while it loads its state.
+const StartingReason = "starting"
+
+// Client asks the witnesses of the replica ID.
+type Client struct {
+	ID      config.NodeID
+	Network *transport.Network
+	Logger  *slog.Logger
+}
+
+// reportCollector collects the reports of one query. It is safe for concurrent use.
+type reportCollector struct {
 	startTime time.Time
 
 	mutex     sync.Mutex
@@ -42,13 +54,13 @@ type witnessReports struct {
 	silent                    []replica.Witness
 }
 
-func (r *witnessReports) addSilentWitness(witness replica.Witness) {
+func (r *reportCollector) addSilentWitness(witness replica.Witness) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.silent = append(r.silent, witness)
 }
 
-func (r *witnessReports) addReport(report *pb.WitnessReport) {
+func (r *reportCollector) addReport(report *pb.WitnessReport) {
 	offset := time.Duration(report.SteadyTimeNs) - time.Since(r.startTime)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -63,7 +75,7 @@ func (r *witnessReports) addReport(report *pb.WitnessReport) {
 
 // mergeReports returns the latest commit, every term, and the median of the clocks. Those of running groups take
 // precedence, because cycles need the groups' clocks to agree.
-func (r *witnessReports) mergeReports() *pb.WitnessReport {
+func (r *reportCollector) mergeReports() *pb.WitnessReport {
 	merged, offsets := r.committed.BuildReport(), r.groupOffsets
 	merged.SavedCommit, merged.Terms = r.saved, r.terms
 	if len(offsets) == 0 {
@@ -86,39 +98,39 @@ func listWitnesses(settings config.Settings, own config.NodeID) map[string][]con
 	return witnesses
 }
 
-// queryWitnesses implements replica.Config.QueryWitnesses.
-func (e *Environment) queryWitnesses(ctx context.Context) (*pb.WitnessReport, []replica.Witness) {
-	ctx, cancel := context.WithTimeout(ctx, witnessLoadTimeout)
+// QueryWitnesses implements replica.Config.QueryWitnesses.
+func (c *Client) QueryWitnesses(ctx context.Context) (*pb.WitnessReport, []replica.Witness) {
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
-	reports := &witnessReports{startTime: time.Now()}
+	reports := &reportCollector{startTime: time.Now()}
 	var queries sync.WaitGroup
-	for _, ids := range listWitnesses(e.network.GetCluster().Settings, e.ID) {
-		queries.Go(func() { e.queryWitnessGroup(ctx, ids, reports) })
+	for _, ids := range listWitnesses(c.Network.GetCluster().Settings, c.ID) {
+		queries.Go(func() { c.queryWitnessGroup(ctx, ids, reports) })
 	}
 	queries.Wait()
 	return reports.mergeReports(), reports.silent
 }
 
-func (e *Environment) isWatermarkHolder(id config.NodeID) bool {
-	return id.Role == config.RoleLedger && e.ID.Role == config.RoleLedger
+func (c *Client) isWatermarkHolder(id config.NodeID) bool {
+	return id.Role == config.RoleLedger && c.ID.Role == config.RoleLedger
 }
 
 // queryWitnessGroup needs only a majority of the replicas that share a watermark. Each other process knows only what
 // it has received itself.
-func (e *Environment) queryWitnessGroup(ctx context.Context, ids []config.NodeID, reports *witnessReports) {
+func (c *Client) queryWitnessGroup(ctx context.Context, ids []config.NodeID, reports *reportCollector) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var reportCount atomic.Int32
 	var calls sync.WaitGroup
 	for _, id := range ids {
 		calls.Go(func() {
-			report := e.fetchWitnessReport(ctx, id)
+			report := c.fetchWitnessReport(ctx, id)
 			if report == nil {
-				reports.addSilentWitness(e.newLateWitness(id))
+				reports.addSilentWitness(c.newLateWitness(id))
 				return
 			}
 			reports.addReport(report)
-			if e.isWatermarkHolder(id) && 2*int(reportCount.Add(1)) > len(ids) {
+			if c.isWatermarkHolder(id) && 2*int(reportCount.Add(1)) > len(ids) {
 				cancel()
 			}
 		})
@@ -126,34 +138,34 @@ func (e *Environment) queryWitnessGroup(ctx context.Context, ids []config.NodeID
 	calls.Wait()
 }
 
-// listLateWitnesses implements replica.Config.ListWitnesses.
-func (e *Environment) listLateWitnesses() (witnesses []replica.Witness) {
-	for _, ids := range listWitnesses(e.network.GetCluster().Settings, e.ID) {
+// ListWitnesses implements replica.Config.ListWitnesses.
+func (c *Client) ListWitnesses() (witnesses []replica.Witness) {
+	for _, ids := range listWitnesses(c.Network.GetCluster().Settings, c.ID) {
 		for _, id := range ids {
-			witnesses = append(witnesses, e.newLateWitness(id))
+			witnesses = append(witnesses, c.newLateWitness(id))
 		}
 	}
 	return witnesses
 }
 
-func (e *Environment) newLateWitness(id config.NodeID) replica.Witness {
+func (c *Client) newLateWitness(id config.NodeID) replica.Witness {
 	return func(ctx context.Context, query *pb.WitnessQuery) (*pb.WitnessReport, error) {
-		connection := e.network.NewConnection(id)
+		connection := c.Network.NewConnection(id)
 		defer connection.Close()
-		ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		return pb.NewWitnessServiceClient(connection).GetWitnessReport(ctx, query)
 	}
 }
 
 // fetchWitnessReport returns nil if the witness is silent, or has not loaded its state when ctx ends.
-func (e *Environment) fetchWitnessReport(ctx context.Context, id config.NodeID) *pb.WitnessReport {
-	connection := e.network.NewConnection(id)
+func (c *Client) fetchWitnessReport(ctx context.Context, id config.NodeID) *pb.WitnessReport {
+	connection := c.Network.NewConnection(id)
 	defer connection.Close()
 	// Any other witness is asked later, because a gateway or a finder starts only once a group serves.
-	isAwaited := e.isWatermarkHolder(id)
+	isAwaited := c.isWatermarkHolder(id)
 	for wasStarting := false; ; {
-		callCtx, cancel := context.WithTimeout(ctx, witnessTimeout)
+		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		report, err := pb.NewWitnessServiceClient(connection).GetWitnessReport(callCtx, &pb.WitnessQuery{},
 			grpc.WaitForReady(isAwaited))
 		cancel()
@@ -161,9 +173,9 @@ func (e *Environment) fetchWitnessReport(ctx context.Context, id config.NodeID) 
 			return report
 		}
 		// A node that was starting during the last call may have finished just after it.
-		isStarting := err != nil && isAwaited && e.isNodeStarting(ctx, id)
-		if err != nil && !isStarting && !wasStarting || !wait.SleepUnlessDone(ctx, witnessPollInterval) {
-			e.Logger.Debug("witness has not reported", "witness", id, "error", err)
+		isStarting := err != nil && isAwaited && c.isNodeStarting(ctx, id)
+		if err != nil && !isStarting && !wasStarting || !wait.SleepUnlessDone(ctx, pollInterval) {
+			c.Logger.Debug("witness has not reported", "witness", id, "error", err)
 			return nil
 		}
 		wasStarting = isStarting
@@ -172,10 +184,10 @@ func (e *Environment) fetchWitnessReport(ctx context.Context, id config.NodeID) 
 
 // isNodeStarting asks a node's metrics address, which is all that it serves while it loads its snapshot. The answer is
 // not authenticated, and can only prolong a wait.
-func (e *Environment) isNodeStarting(ctx context.Context, id config.NodeID) bool {
+func (c *Client) isNodeStarting(ctx context.Context, id config.NodeID) bool {
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
-	node, err := e.network.GetCluster().GetNode(id)
+	node, err := c.Network.GetCluster().GetNode(id)
 	if err != nil {
 		return false
 	}
@@ -189,6 +201,6 @@ func (e *Environment) isNodeStarting(ctx context.Context, id config.NodeID) bool
 		return false
 	}
 	defer response.Body.Close()
-	reason, err := io.ReadAll(io.LimitReader(response.Body, int64(len(errStarting.Error())+2)))
-	return err == nil && strings.TrimSpace(string(reason)) == errStarting.Error()
+	reason, err := io.ReadAll(io.LimitReader(response.Body, int64(len(StartingReason)+2)))
+	return err == nil && strings.TrimSpace(string(reason)) == StartingReason
 }

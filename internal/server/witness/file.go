@@ -1,4 +1,4 @@
-package node
+package witness
 
 import (
 	"context"
@@ -19,18 +19,19 @@ import (
 )
 
 const (
-	witnessFileName = "witness"
-	// witnessSaveInterval bounds the age of the commits that a crash of the node's machine forgets.
-	witnessSaveInterval = time.Second
+	// FileName is that of the saved commits, in a node's data directory.
+	FileName = "witness"
+	// saveInterval bounds the age of the commits that a crash of the node's machine forgets.
+	saveInterval = time.Second
 	// maxWitnessedTermCount bounds the terms of one group, which asks a late witness each second.
 	maxWitnessedTermCount = 8
 )
 
-var witnessFormat = disk.Format{Name: "cervane-witness", Version: 1}
+var fileFormat = disk.Format{Name: "cervane-witness", Version: 1}
 
-// witnessFile keeps, by group, the commit of the last reply and the last terms across restarts. A failure of the file
+// commitFile keeps, by group, the commit of the last reply and the last terms across restarts. A failure of the file
 // is only logged, because it removes evidence and never adds any.
-type witnessFile struct {
+type commitFile struct {
 	directory string
 	logger    *slog.Logger
 	// loaded is the content at the node's start. Later replies may be from a group that has lost those commits.
@@ -45,23 +46,23 @@ type witnessFile struct {
 	hasMemoryFailed bool
 }
 
-// loadWitnessFile merges the file in dataDirectory with the one at memoryPath, which may be empty.
-func loadWitnessFile(dataDirectory, memoryPath, clusterID string, logger *slog.Logger) *witnessFile {
-	f := &witnessFile{
+// loadCommitFile merges the file in dataDirectory with the one at memoryPath, which may be empty.
+func loadCommitFile(dataDirectory, memoryPath, clusterID string, logger *slog.Logger) *commitFile {
+	f := &commitFile{
 		directory: dataDirectory, logger: logger, memory: replica.MemoryFile{Path: memoryPath, Directory: dataDirectory},
 		latest: &pb.StoredWitnessCommits{
 			ClusterId: clusterID, Commits: map[string]*pb.SavedCommit{}, Terms: map[string]*pb.WitnessedTerms{},
 		},
 	}
 	onDisk, inMemory := &pb.StoredWitnessCommits{}, &pb.StoredWitnessCommits{}
-	_, err := disk.Directory{FS: vfs.Default, Path: dataDirectory}.ReadMessage(witnessFileName, witnessFormat, onDisk)
+	_, err := disk.Directory{FS: vfs.Default, Path: dataDirectory}.ReadMessage(FileName, fileFormat, onDisk)
 	f.mergeStored(onDisk, err)
 	f.mergeStored(inMemory, inMemory.UnmarshalVT(f.memory.ReadPayload()))
 	f.loaded, f.isDirty = maps.Clone(f.latest.Commits), inMemory.ClusterId == clusterID
 	return f
 }
 
-func (f *witnessFile) mergeStored(stored *pb.StoredWitnessCommits, readErr error) {
+func (f *commitFile) mergeStored(stored *pb.StoredWitnessCommits, readErr error) {
 	if readErr != nil {
 		f.logger.Warn("cannot read the witnessed commits", "error", readErr)
 	}
@@ -75,7 +76,7 @@ func (f *witnessFile) mergeStored(stored *pb.StoredWitnessCommits, readErr error
 }
 
 // observeCommit ignores a bound without a term, which no accepted loss would supersede.
-func (f *witnessFile) observeCommit(group string, committed core.CommitBound) {
+func (f *commitFile) observeCommit(group string, committed core.CommitBound) {
 	if committed.Term == 0 {
 		return
 	}
@@ -89,7 +90,7 @@ func (f *witnessFile) observeCommit(group string, committed core.CommitBound) {
 }
 
 // extendTerm raises the LastTimeMs of the most recent use of committed.Term. The caller holds f.mutex.
-func (f *witnessFile) extendTerm(group string, committed core.CommitBound) (isExtended bool) {
+func (f *commitFile) extendTerm(group string, committed core.CommitBound) (isExtended bool) {
 	terms := f.latest.Terms[group].GetTerms()
 	for index, known := range slices.Backward(terms) {
 		if known.Term != committed.Term {
@@ -106,7 +107,7 @@ func (f *witnessFile) extendTerm(group string, committed core.CommitBound) (isEx
 	return false
 }
 
-func (f *witnessFile) observeTerm(group string, term, termID uint64) {
+func (f *commitFile) observeTerm(group string, term, termID uint64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	terms := f.latest.Terms[group].GetTerms()
@@ -118,14 +119,14 @@ func (f *witnessFile) observeTerm(group string, term, termID uint64) {
 	f.recordChange()
 }
 
-func (f *witnessFile) listTerms(group string) []*pb.WitnessedTerm {
+func (f *commitFile) listTerms(group string) []*pb.WitnessedTerm {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.latest.Terms[group].GetTerms()
 }
 
 // recordChange writes f.latest to f.memory. The caller holds f.mutex.
-func (f *witnessFile) recordChange() {
+func (f *commitFile) recordChange() {
 	if f.isDirty = true; f.memory.Path == "" {
 		return
 	}
@@ -140,10 +141,10 @@ func (f *witnessFile) recordChange() {
 }
 
 // savePeriodically saves once more when ctx ends, and then removes the file in memory.
-func (f *witnessFile) savePeriodically(ctx context.Context) error {
+func (f *commitFile) savePeriodically(ctx context.Context) error {
 	hasFailed := false
 	for isRunning := true; isRunning; {
-		isRunning = wait.SleepUntilMultiple(ctx, witnessSaveInterval)
+		isRunning = wait.SleepUntilMultiple(ctx, saveInterval)
 		f.mutex.Lock()
 		isDue, stored := f.isDirty || hasFailed, proto.CloneOf(f.latest)
 		f.isDirty = false
@@ -165,10 +166,10 @@ func (f *witnessFile) savePeriodically(ctx context.Context) error {
 	return nil
 }
 
-func (f *witnessFile) writeCommits(stored *pb.StoredWitnessCommits) error {
+func (f *commitFile) writeCommits(stored *pb.StoredWitnessCommits) error {
 	directory, err := disk.CreateDirectory(vfs.Default, f.directory)
 	if err != nil {
 		return err
 	}
-	return directory.WriteMessage(witnessFileName, witnessFormat, stored)
+	return directory.WriteMessage(FileName, fileFormat, stored)
 }

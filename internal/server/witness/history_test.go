@@ -1,4 +1,4 @@
-package node
+package witness
 
 import (
 	"testing"
@@ -8,7 +8,7 @@ import (
 
 func TestWitnessKeepsTheLastTimeBeforeAGap(t *testing.T) {
 	const lostTimeMS, restartTimeMS = 10_000, 11_000
-	var history witnessHistory
+	var history timeHistory
 	for timeMS := int64(4); timeMS <= 100_000; timeMS += 4 {
 		if timeMS <= lostTimeMS || timeMS >= restartTimeMS {
 			history.addTime(witnessedTime{timeMS: timeMS})
@@ -27,7 +27,7 @@ func TestWitnessKeepsTheLastTimeBeforeAGap(t *testing.T) {
 
 // A lagging watcher gets watermarks from inside the gap after the restart.
 func TestWatermarkThatFollowsTheRestartIsNoEvidence(t *testing.T) {
-	var history witnessHistory
+	var history timeHistory
 	history.addTime(witnessedTime{timeMS: 10_000, learnedAtMS: 10_100})
 	history.addTime(witnessedTime{timeMS: 10_500, learnedAtMS: 15_500})
 	if actual := history.findEarlierTimeMS(11_000, 10_900); actual != 10_000 {
@@ -42,5 +42,19 @@ func TestEveryOtherNodeIsAWitness(t *testing.T) {
 	}
 	if expected := len(settings.ListNodeIDs()) - settings.ReplicaCount; witnessCount != expected {
 		t.Errorf("witness_count = %d, expected %d", witnessCount, expected)
+	}
+}
+
+type constantWatermark int64
+
+func (w constantWatermark) GetWatermarkMS(uint32) int64 { return int64(w) }
+
+// A relay with too many reveals ends 1 ms after the time of an entry.
+func TestWatermarkOfATruncatedRelayIsNoEvidence(t *testing.T) {
+	const gapStartMS, gapEndMS = 10_000, 15_000
+	witness := &Server{Watermarks: constantWatermark(gapStartMS + 1)}
+	witness.ObserveEntry(16_000)
+	if actual := witness.findEarlierWatermarkMS(1, gapEndMS, 17_000); actual != gapStartMS {
+		t.Errorf("earlier_time_ms = %d, expected %d", actual, gapStartMS)
 	}
 }

@@ -1,4 +1,4 @@
-package node
+package witness
 
 import "slices"
 
@@ -14,11 +14,11 @@ type witnessedTime struct {
 	timeMS, learnedAtMS int64
 }
 
-// witnessHistory holds, in ascending order, the last time before each recent gap in what a node has heard of a group.
+// timeHistory holds, in ascending order, the last time before each recent gap in what a node has heard of a group.
 // The group's later commits therefore do not hide one that it has lost.
-type witnessHistory []witnessedTime
+type timeHistory []witnessedTime
 
-func (h *witnessHistory) addTime(next witnessedTime) {
+func (h *timeHistory) addTime(next witnessedTime) {
 	count := len(*h)
 	switch {
 	case count > 0 && next.timeMS <= (*h)[count-1].timeMS:
@@ -30,7 +30,7 @@ func (h *witnessHistory) addTime(next witnessedTime) {
 }
 
 // findEarlierTimeMS returns the latest time before beforeMS that was learned no later than learnedByMS, or 0.
-func (h *witnessHistory) findEarlierTimeMS(beforeMS, learnedByMS int64) int64 {
+func (h *timeHistory) findEarlierTimeMS(beforeMS, learnedByMS int64) int64 {
 	for _, witnessed := range slices.Backward(*h) {
 		if witnessed.timeMS < beforeMS && witnessed.learnedAtMS <= learnedByMS {
 			return witnessed.timeMS

@@ -1,0 +1,159 @@
+// Package witness lets a group whose majority has restarted check its log and its clock against the other nodes. Every
+// node runs a Server, and each replica has a Client. See docs/internals/replication.md.
+package witness
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/replication/replica/core"
+	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// WatermarkReader is the state machine of a ledger.
+type WatermarkReader interface {
+	GetWatermarkMS(sourceLedger uint32) int64
+}
+
+// Config describes the node of a Server.
+type Config struct {
+	ClusterID, DataDirectory string
+	// MemoryPath, unless empty, is a file on a tmpfs that keeps the commits across a crash of the process.
+	MemoryPath string
+	// GetClockOffset, which may be nil, is added to the wall clock.
+	GetClockOffset func() time.Duration
+	Logger         *slog.Logger
+}
+
+// Server tells a restarted group what this node knows of its commits, and of the time.
+type Server struct {
+	pb.UnimplementedWitnessServiceServer
+	// Replica is nil unless the node has one. It is set before the Server is called.
+	Replica *replica.Node
+	// Watermarks is nil unless the node is a ledger's replica. It is set before the replica starts.
+	Watermarks WatermarkReader
+
+	config    Config
+	startTime time.Time
+	// watermarkHistories is indexed by ledger. The replica's state lock guards it.
+	watermarkHistories [config.MaxLedgerCount + 1]timeHistory
+	appliedTimeMS      atomic.Int64
+	file               *commitFile
+
+	mutex sync.Mutex
+	clock core.SteadyClock
+	// commits holds, by group, what has come with its replies, records and commands to this process.
+	commits map[string]witnessedCommits
+}
+
+type witnessedCommits struct {
+	latest  core.CommitBound
+	history timeHistory
+}
+
+// NewServer loads the commits that earlier runs of the node have saved.
+func NewServer(serverConfig Config) *Server {
+	server := &Server{config: serverConfig, startTime: time.Now(), commits: map[string]witnessedCommits{}}
+	server.file = loadCommitFile(serverConfig.DataDirectory, serverConfig.MemoryPath, serverConfig.ClusterID, serverConfig.Logger)
+	server.clock = core.NewSteadyClock(server.readClocks())
+	return server
+}
+
+// SavePeriodically writes the observed commits to the data directory each second, and when ctx ends.
+func (s *Server) SavePeriodically(ctx context.Context) error { return s.file.savePeriodically(ctx) }
+
+// ObserveTermID implements replica.ClientConfig.OnTermID for group.
+func (s *Server) ObserveTermID(group string, term, termID uint64) {
+	s.file.observeTerm(group, term, termID)
+}
+
+// GetAppliedTimeMS returns the last argument of ObserveEntry, or 0.
+func (s *Server) GetAppliedTimeMS() int64 { return s.appliedTimeMS.Load() }
+
+func (s *Server) readClocks() core.Instant {
+	now := time.Now()
+	instant := core.Instant{Monotonic: now.Sub(s.startTime), Wall: time.Duration(now.UnixNano())}
+	if getOffset := s.config.GetClockOffset; getOffset != nil {
+		instant.Wall += getOffset()
+	}
+	return instant
+}
+
+// UpdateClock returns the node's steady clock. It is called about once a second.
+func (s *Server) UpdateClock() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.clock.Update(s.readClocks())
+}
+
+// ObserveCommit records that group has committed an entry, before the node acts on it.
+func (s *Server) ObserveCommit(group string, committed core.CommitBound) {
+	s.file.observeCommit(group, committed)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	commits := s.commits[group]
+	commits.latest = commits.latest.Merge(committed)
+	commits.history.addTime(witnessedTime{timeMS: committed.TimeMS})
+	s.commits[group] = commits
+}
+
+// ObserveEntry runs under the replica's state lock, before the role acts on the entry of timeMS.
+func (s *Server) ObserveEntry(timeMS int64) {
+	s.appliedTimeMS.Store(timeMS)
+	if s.Watermarks == nil {
+		return
+	}
+	for ledger := uint32(1); ledger <= config.MaxLedgerCount; ledger++ {
+		s.watermarkHistories[ledger].addTime(witnessedTime{s.Watermarks.GetWatermarkMS(ledger), timeMS})
+	}
+}
+
+// findEarlierWatermarkMS returns the last time that a watermark of ledger covers, or 0. The watermark itself is 1 ms
+// after an entry if its relay was truncated. The caller holds the replica's state lock.
+func (s *Server) findEarlierWatermarkMS(ledger uint32, beforeMS, learnedByMS int64) int64 {
+	return max(s.watermarkHistories[ledger].findEarlierTimeMS(beforeMS, learnedByMS)-1, 0)
+}
+
+// GetWitnessReport implements the witness service.
+func (s *Server) GetWitnessReport(ctx context.Context, query *pb.WitnessQuery) (*pb.WitnessReport, error) {
+	caller, err := auth.GetPeerIdentity(ctx)
+	if err != nil {
+		return nil, status.Error(codes.Unauthenticated, err.Error())
+	}
+	var watermark core.CommitBound
+	var earlierTimeMS int64
+	member, isReplaying := s.Replica, false
+	if s.Watermarks != nil && caller.Role == config.RoleLedger && caller.Group <= config.MaxLedgerCount {
+		// The fence does not matter: what the replica applies was committed.
+		progress := member.GetStatus()
+		isReplaying = progress.Fenced && progress.AppliedIndex < progress.CommitIndex
+		// A truncated relay can end at a timeout that the source has fired inside the gap, after its restart.
+		restartedAtMS := member.GetTimeMS() - query.GetRestartAgeMs()
+		member.WithState(func() {
+			watermark.TimeMS = s.Watermarks.GetWatermarkMS(caller.Group)
+			earlierTimeMS = s.findEarlierWatermarkMS(caller.Group, query.GetRestartTimeMs(), restartedAtMS)
+		})
+	}
+	s.mutex.Lock()
+	commits := s.commits[caller.GetGroupName()]
+	report := watermark.Merge(commits.latest).BuildReport()
+	report.EarlierTimeMs = max(earlierTimeMS, commits.history.findEarlierTimeMS(query.GetRestartTimeMs(), 0))
+	s.mutex.Unlock()
+	report.SavedCommit, report.Terms = s.file.loaded[caller.GetGroupName()], s.file.listTerms(caller.GetGroupName())
+	report.SteadyTimeNs, report.IsReplaying = int64(s.UpdateClock()), isReplaying
+	if member != nil {
+		if median := member.GetMedianTime(); median != 0 {
+			report.SteadyTimeNs, report.IsGroupTime = int64(median), true
+		}
+	}
+	return report, nil
+}
