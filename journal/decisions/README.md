@@ -9,6 +9,7 @@
 - [Close of day](close-of-day.md)
 - [The close pays inside the ledger](close-payments.md)
 - [Columnar history](columnar-history.md)
+- [Completion of the legs that a ledger has lost](completion-of-lost-legs.md)
 - [What the console says when it does not know](console-uncertain-results.md)
 - [A console with no build step and no backend of its own](console-without-build-step.md)
 - [The shard's data path](coordinator-data-path.md)

@@ -3,6 +3,7 @@ package audit
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"slices"
 
@@ -31,6 +32,8 @@ type legUpdate struct {
 	state                          pb.LegState
 	// isTimelyClaim is true for a claim before the first timeout that is no relay.
 	isTimelyClaim bool
+	// isCompletion is the result of that function.
+	isCompletion bool
 }
 
 func (u *legUpdate) describeLeg() string {
@@ -40,8 +43,8 @@ func (u *legUpdate) describeLeg() string {
 // attempt joins the legs of one swap across its ledgers.
 type attempt struct {
 	attemptTerms
-	openCount, claimedCount uint8
-	hasTimelyClaim          bool
+	openCount, claimedCount       uint8
+	hasTimelyClaim, hasCompletion bool
 	// states, payers, payees and the cursors of the claims are by leg index. A leg that was not seen is UNSPECIFIED.
 	states         [maxHopCount]uint8
 	payers, payees [maxHopCount]fingerprint
@@ -123,6 +126,8 @@ func (a *attempt) observeLeg(update *legUpdate, cursor uint64, findings *finding
 		a.payers[index], a.payees[index] = update.payer, update.payee
 	case isOpenState(previous):
 		a.openCount--
+	case update.isCompletion && previous != pb.LegState_LEG_STATE_CLAIMED:
+		// The leg has ended because its ledger had lost the next step.
 	default:
 		findings.addFinding(checkLegTransition, "%s goes to %s after it was %s", update.describeLeg(), update.state,
 			previous)
@@ -134,6 +139,7 @@ func (a *attempt) observeLeg(update *legUpdate, cursor uint64, findings *finding
 		a.claimCursors[index] = cursor
 	}
 	a.states[index], a.hasTimelyClaim = uint8(update.state), a.hasTimelyClaim || update.isTimelyClaim
+	a.hasCompletion = a.hasCompletion || update.isCompletion
 	if a.isFullyClaimed() {
 		a.checkFirstClaim(findings)
 	}
@@ -141,7 +147,8 @@ func (a *attempt) observeLeg(update *legUpdate, cursor uint64, findings *finding
 
 // checkFirstClaim runs once every claim that can have caused one of the attempt's has been read.
 func (a *attempt) checkFirstClaim(findings *findings) {
-	if !a.hasTimelyClaim {
+	// The first claim may be one that a completion has replaced.
+	if !a.hasTimelyClaim && !a.hasCompletion {
 		findings.addFinding(checkTimeout,
 			"cycle_id=%x has claims, but each is a relay or follows the first timeout", a.hashlock)
 	}
@@ -172,9 +179,9 @@ func (a *attempt) isClaimedBeforeEnd(end *historyEnd) bool {
 	return false
 }
 
-// findLosers reports whether the attempt is split into claimed and lost legs,
-// and returns the participants that pay without being paid.
-func (a *attempt) findLosers(end *historyEnd) (losers []string, isSplit bool) {
+// findUnpaidLegs reports whether the attempt is split into claimed and lost legs,
+// and returns the lost legs whose payees pay without being paid.
+func (a *attempt) findUnpaidLegs(end *historyEnd) (unpaid []UnpaidLeg, isSplit bool) {
 	if a.claimedCount == 0 {
 		return nil, false
 	}
@@ -184,8 +191,11 @@ func (a *attempt) findLosers(end *historyEnd) (losers []string, isSplit bool) {
 		}
 		isSplit = true
 		if following := (index + 1) % a.hopCount; a.hasLeg(following) && !a.isLegLost(following, end) {
-			losers = append(losers, end.ledgers[a.ledgers[following]-1].getNames()[a.payers[following]])
+			unpaid = append(unpaid, UnpaidLeg{
+				Payee: end.ledgers[a.ledgers[following]-1].getNames()[a.payers[following]], Ledger: uint32(a.ledgers[index]),
+				Amount: a.amount, CycleID: hex.EncodeToString(a.hashlock[:]), LegIndex: uint32(index),
+			})
 		}
 	}
-	return losers, isSplit
+	return unpaid, isSplit
 }

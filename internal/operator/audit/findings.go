@@ -78,6 +78,7 @@ type FindingList struct {
 	Messages                                [checkCount][]string
 	Overdue, LateOutcomes, LateReservations []MissedBound
 	UntimedOutcomes                         []string
+	UnpaidLegs                              []UnpaidLeg
 }
 
 func (f *findings) addList(other *FindingList) {
@@ -89,6 +90,7 @@ func (f *findings) addList(other *FindingList) {
 	f.Overdue, f.LateOutcomes = append(f.Overdue, other.Overdue...), append(f.LateOutcomes, other.LateOutcomes...)
 	f.LateReservations = append(f.LateReservations, other.LateReservations...)
 	f.UntimedOutcomes = append(f.UntimedOutcomes, other.UntimedOutcomes...)
+	f.UnpaidLegs = append(f.UnpaidLegs, other.UnpaidLegs...)
 }
 
 func (f *findings) addFinding(failed check, format string, arguments ...any) {
@@ -116,6 +118,12 @@ func (f *findings) addUntimedOutcome(submissionID string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.UntimedOutcomes = append(f.UntimedOutcomes, submissionID)
+}
+
+func (f *findings) addUnpaidLegs(legs []UnpaidLeg) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.UnpaidLegs = append(f.UnpaidLegs, legs...)
 }
 
 func (f *findings) addLateReservation(missed MissedBound) {
@@ -150,6 +158,9 @@ func (f *findings) getViolationCount() int {
 func (f *findings) finishReport(end *historyEnd, report *Report) {
 	report.Overdue = f.explainMissedBounds(f.Overdue, checkEscrowBound, end)
 	report.LateOutcomes = f.explainMissedBounds(f.LateOutcomes, checkOutcomeBound, end)
+	report.UnpaidLegs = slices.SortedFunc(slices.Values(f.UnpaidLegs), func(a, b UnpaidLeg) int {
+		return cmp.Or(cmp.Compare(a.Payee, b.Payee), cmp.Compare(a.Ledger, b.Ledger), cmp.Compare(a.CycleID, b.CycleID))
+	})
 	report.UntimedOutcomes = slices.Sorted(slices.Values(f.UntimedOutcomes))
 	f.checkLateReservations(end)
 	report.Passed = f.getViolationCount() == 0

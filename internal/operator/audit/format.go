@@ -39,6 +39,7 @@ func WriteReport(writer io.Writer, report *Report) error {
 		}
 	}
 	writeList(&text, "Violations", violations)
+	writeList(&text, "Members that have paid without being paid", describeUnpaidLegs(report.UnpaidLegs))
 	writeList(&text, "OVERDUE escrows", describeMissedBounds(report.Overdue))
 	writeList(&text, "Late outcomes", describeMissedBounds(report.LateOutcomes))
 	writeList(&text, "Outcomes whose time is unknown", report.UntimedOutcomes)
@@ -57,6 +58,18 @@ func describeMissedBounds(cases []MissedBound) []string {
 		if missed.Explanation != "" {
 			lines[index] += " (" + missed.Explanation + ")"
 		}
+	}
+	return lines
+}
+
+// describeUnpaidLegs returns one line for each payee and ledger. legs is in that order.
+func describeUnpaidLegs(legs []UnpaidLeg) (lines []string) {
+	for len(legs) > 0 {
+		first, legCount, amount := legs[0], 0, int64(0)
+		for ; len(legs) > 0 && legs[0].Payee == first.Payee && legs[0].Ledger == first.Ledger; legs = legs[1:] {
+			legCount, amount = legCount+1, addSaturating(amount, legs[0].Amount)
+		}
+		lines = append(lines, fmt.Sprintf("%q lacks amount=%d of leg_count=%d on ledger=%d", first.Payee, amount, legCount, first.Ledger))
 	}
 	return lines
 }

@@ -32,6 +32,7 @@ func (l *ledgerAudit) queueLegUpdate(event *legEvent) {
 		firstTimeoutMS: terms.FirstTimeoutMs, finalTimeoutMS: getFinalTimeoutMS(terms),
 		isTimelyClaim: event.Status.State == pb.LegState_LEG_STATE_CLAIMED && !isRelayed(event) &&
 			l.timeMS < terms.FirstTimeoutMs,
+		isCompletion: isCompletion(event),
 	}
 	update.terms.isGuarded = terms.RefundGuard
 	for index, ledger := range terms.Ledgers {

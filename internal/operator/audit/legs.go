@@ -52,6 +52,11 @@ func getClaimTimeoutMS(event *legEvent) int64 {
 
 func isRelayed(event *legEvent) bool { return event.Cause == pb.ReleaseCause_RELEASE_CAUSE_RELAY }
 
+// isCompletion reports whether event repeats a lock or a claim that its ledger has lost. No timeout applies to it.
+func isCompletion(event *legEvent) bool {
+	return event.Cause == pb.ReleaseCause_RELEASE_CAUSE_COMPLETION
+}
+
 func getFinalTimeoutMS(terms *pb.SwapTerms) int64 {
 	return getLegTimeoutMS(terms, 0)
 }
@@ -143,6 +148,9 @@ func (l *ledgerAudit) observeLeg(event *legEvent, timeMS int64) {
 		l.batchCounts.LockedLegs++
 	case pb.LegState_LEG_STATE_CLAIMED:
 		l.batchCounts.ClaimedLegs++
+		if isCompletion(event) {
+			l.batchCounts.CompletedLegs++
+		}
 		l.batchCounts.ValueCleared = addSaturating(l.batchCounts.ValueCleared, event.Terms.Amount)
 		if !event.isClaimedWithSecret {
 			l.addViolation(checkSecret, "%s is claimed with a secret that does not match its hashlock",
@@ -166,6 +174,7 @@ func (l *ledgerAudit) checkLegTime(event *legEvent, timeMS int64) {
 		refundFromMS = event.Terms.FirstTimeoutMs
 	}
 	switch {
+	case isCompletion(event):
 	case isOpenState(state) && timeMS >= event.Terms.LeaseUntilMs:
 		l.addViolation(checkTimeout, "%s is %s at time_ms=%d, not before lease_until_ms=%d",
 			describeLeg(event), state, timeMS, event.Terms.LeaseUntilMs)
@@ -266,7 +275,7 @@ func (l *ledgerAudit) checkReservationBound(event *legEvent, heldUntilMS int64) 
 func (l *ledgerAudit) reportEscrow(event *legEvent, heldUntilMS int64) {
 	terms, status := event.Terms, event.Status
 	isReleased := status.State != pb.LegState_LEG_STATE_LOCKED
-	if boundMS := getFinalTimeoutMS(terms) + releaseBoundMS; heldUntilMS > boundMS {
+	if boundMS := getFinalTimeoutMS(terms) + releaseBoundMS; heldUntilMS > boundMS && !isCompletion(event) {
 		l.findings.addOverdue(MissedBound{
 			SubmissionID: strings.Clone(terms.SubmissionId), CycleID: hex.EncodeToString(terms.Hashlock),
 			LegIndex: status.LegIndex, Ledger: l.ledger, CycleLedgers: slices.Clone(terms.Ledgers),

@@ -99,7 +99,8 @@ func (c *cycleAudit) finishAudit(end *historyEnd, result *PartResult) {
 					record.id, record.reportedCycleID)
 			}
 		case pb.CycleStatus_CYCLE_STATUS_PARTIAL:
-			if !isSplit && end.areLedgersComplete(record.listLedgers()) {
+			isCompleted := record.findAttempt(func(a *attempt) bool { return a.hasCompletion }) != nil
+			if !isSplit && !isCompleted && end.areLedgersComplete(record.listLedgers()) {
 				c.findings.addFinding(checkUnsettledOutcome, "submission_id=%q is PARTIAL, but its legs are not mixed",
 					record.id)
 			}
@@ -114,9 +115,13 @@ func (c *cycleAudit) checkAllOrNothing(record *submission, end *historyEnd, resu
 		if !current.isFullyClaimed() && current.isClaimedBeforeEnd(end) && end.areLedgersComplete(record.listLedgers()) {
 			current.checkFirstClaim(c.findings)
 		}
-		losers, isSplit := current.findLosers(end)
+		unpaid, isSplit := current.findUnpaidLegs(end)
 		if !isSplit {
 			continue
+		}
+		var losers []string
+		for _, leg := range unpaid {
+			losers = append(losers, leg.Payee)
 		}
 		hasSplit = true
 		description := fmt.Sprintf("cycle_id=%x has leg states %v; %q paid amount=%d without being paid",
@@ -125,6 +130,7 @@ func (c *cycleAudit) checkAllOrNothing(record *submission, end *historyEnd, resu
 		if current.isGuarded || len(losers) == 0 ||
 			slices.ContainsFunc(losers, func(loser string) bool { return !end.deviations[loser] }) {
 			c.findings.addFinding(checkAllOrNothing, "%s", description)
+			c.findings.addUnpaidLegs(unpaid)
 		} else {
 			result.DeviationLosses = append(result.DeviationLosses, description)
 		}

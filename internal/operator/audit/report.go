@@ -40,6 +40,8 @@ type Report struct {
 	// UntimedOutcomes lists the submissions whose outcome neither a shard nor a ledger has recorded within its bound,
 	// although it could be derived by then. Their clients may have had it in time, so they are no violations.
 	UntimedOutcomes []string `json:"untimed_outcomes,omitempty"`
+	// UnpaidLegs lists, by payee, each missing leg whose payee has paid its own leg of the cycle. Each is a violation.
+	UnpaidLegs []UnpaidLeg `json:"unpaid_legs,omitempty"`
 	// DeviationLosses describes the losses of participants that deviated.
 	DeviationLosses []string `json:"deviation_losses,omitempty"`
 	// UnreadLedgers lists the ledgers whose final state was not available.
@@ -93,6 +95,15 @@ type MissedBound struct {
 	Explanation string `json:"explanation,omitempty"`
 }
 
+// UnpaidLeg is a leg of a claimed cycle that can no longer be claimed, as after an accepted loss of its ledger's data.
+type UnpaidLeg struct {
+	Payee    string `json:"payee"`
+	Ledger   uint32 `json:"ledger"`
+	Amount   int64  `json:"amount"`
+	CycleID  string `json:"cycle_id"`
+	LegIndex uint32 `json:"leg_index"`
+}
+
 // Counts summarises ledger events. Values are minor units, summed over all
 // currencies, and saturate instead of overflowing.
 type Counts struct {
@@ -109,6 +120,8 @@ type Counts struct {
 	LockedLegs   int64 `json:"locked_legs"`
 	ClaimedLegs  int64 `json:"claimed_legs"`
 	RefundedLegs int64 `json:"refunded_legs"`
+	// CompletedLegs are those of ClaimedLegs that their ledger had lost.
+	CompletedLegs int64 `json:"completed_legs,omitempty"`
 }
 
 // Add adds other to c.
@@ -123,6 +136,7 @@ func (c *Counts) Add(other Counts) {
 	c.LockedLegs += other.LockedLegs
 	c.ClaimedLegs += other.ClaimedLegs
 	c.RefundedLegs += other.RefundedLegs
+	c.CompletedLegs += other.CompletedLegs
 }
 
 func addSaturating(total, amount int64) int64 {

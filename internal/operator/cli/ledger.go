@@ -25,9 +25,12 @@ var ledgerTable = messageTable[*pb.LedgerInfo]{
 			return []any{ledger, s.getCurrency(ledger), "-", "-", "-", "unreachable"}
 		}
 		state := "active"
-		if status.PaymentsSuspended {
+		switch {
+		case status.AwaitsCompletion:
+			state = "awaits complete-legs"
+		case status.PaymentsSuspended:
 			state = "paused after restore"
-		} else if status.Paused {
+		case status.Paused:
 			state = "paused"
 		}
 		return []any{

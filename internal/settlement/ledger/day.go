@@ -21,6 +21,11 @@ func (l *Ledger) applyDayCommand(command *pb.LedgerCommand) *pb.LedgerResult {
 		return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"ledger=%d closes no day until all of its members are upgraded", l.config.ID)
 	}
+	if l.awaitsCompletion {
+		// A fence would refuse the lost legs of its day.
+		return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"ledger=%d closes no day until an operator has completed its lost legs", l.config.ID)
+	}
 	switch kind := command.GetDay().GetKind().(type) {
 	case *pb.DayCommand_Advance:
 		return l.advanceDay(kind.Advance, command.GetDay().StoresAction)

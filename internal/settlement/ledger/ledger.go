@@ -46,7 +46,9 @@ type Ledger struct {
 	resumeAtMS, backupResumeAtMS int64
 	// paymentsSuspended is true from a restore until an operator resumes the ledger.
 	paymentsSuspended bool
-	totals            totals
+	// awaitsCompletion is that of pb.LedgerStatus.
+	awaitsCompletion bool
+	totals           totals
 
 	accounts   accountTable
 	debts      *debtTable
@@ -278,6 +280,8 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 		return l.upgradeMarkers(kind.UpgradeMarkers)
 	case *pb.LedgerCommand_RecordDigests:
 		return l.recordDigests(kind.RecordDigests)
+	case *pb.LedgerCommand_Completion:
+		return l.applyCompletion(kind.Completion)
 	case *pb.LedgerCommand_RecordAnswers:
 		return l.recordAnswers(kind.RecordAnswers)
 	case *pb.LedgerCommand_Lock:

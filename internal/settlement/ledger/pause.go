@@ -20,7 +20,7 @@ func (l *Ledger) changePause(command *pb.SetPausedCommand) *pb.LedgerResult {
 	switch leaseMS := command.GetLeaseMs(); {
 	case command.LeaseMs == nil:
 		if !command.Paused || command.ResumePayments {
-			l.paymentsSuspended = false
+			l.paymentsSuspended, l.awaitsCompletion = false, false
 		}
 		l.setPaused(command.Paused, 0)
 	case !command.Paused || leaseMS < 0 || leaseMS > maxPauseLeaseMS:

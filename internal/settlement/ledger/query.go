@@ -130,6 +130,7 @@ func (l *Ledger) GetStatus() *pb.LedgerStatus {
 		Cursor:                    l.cursor,
 		Paused:                    l.paused,
 		PaymentsSuspended:         l.paymentsSuspended,
+		AwaitsCompletion:          l.awaitsCompletion,
 		AwaitsControls:            l.isAwaitingControls(),
 		BalanceTotal:              l.totals.balance,
 		EscrowTotal:               l.totals.escrow,
@@ -193,7 +194,7 @@ func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQue
 			findEnded = l.startHashlockLookup(wire.Hash(query.Hashlock))
 		}
 	}
-	result.Submissions, result.LossAcceptedBeforeMs = make([]*pb.SubmissionRecord, len(ids)), l.lossAcceptedBeforeMS
+	result.Submissions, result.LossAcceptedBeforeMs = make([]*pb.SubmissionRecord, len(ids)), l.getReportedLossTimeMS()
 	reader := l.newSwapReader()
 	for index, id := range ids {
 		if open := l.swaps.findSubmission(id, compact.HashString(id)); open != nil {

@@ -113,13 +113,19 @@ func (l *Ledger) mayHaveMissedLockReport(state *swapState) bool {
 // now, if it cannot. earmarkedCash belongs to legs that are ahead in the payer's
 // queue. The reason is CONTENTION only if the leg would fit after other cycles release their reservations.
 func (l *Ledger) checkLeg(state *swapState, target *leg, earmarkedCash int64) pb.RefusalReason {
-	payer, cash := l.accounts.records.Get(target.payer), target.getCash(state)
 	switch {
 	case !l.acceptsBusinessDate(state.businessDate):
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
-	case l.paused:
+	case l.paused || l.awaitsCompletion:
 		return pb.RefusalReason_REFUSAL_REASON_LEDGER_PAUSED
-	case payer.suspended || l.accounts.records.Get(target.payee).suspended:
+	}
+	return l.checkFundsAndDebts(state, target, earmarkedCash)
+}
+
+// checkFundsAndDebts is the part of checkLeg that concerns the parties of the leg.
+func (l *Ledger) checkFundsAndDebts(state *swapState, target *leg, earmarkedCash int64) pb.RefusalReason {
+	payer, cash := l.accounts.records.Get(target.payer), target.getCash(state)
+	if payer.suspended || l.accounts.records.Get(target.payee).suspended {
 		return pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_SUSPENDED
 	}
 	debtReason := l.checkDebts(target, state.amount)

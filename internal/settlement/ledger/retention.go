@@ -33,9 +33,9 @@ func (l *Ledger) retainHistory(command *pb.RetainCommand) *pb.LedgerResult {
 }
 
 // GetRetainedFromMS implements machine.Retainer. Nothing expires until every shard has reported,
-// or while an operator reconciles a restored ledger.
+// or while an operator reconciles a restored ledger or one that has lost data.
 func (l *Ledger) GetRetainedFromMS() int64 {
-	if len(l.retention.firstTimeoutsMS) == 0 || l.paymentsSuspended {
+	if len(l.retention.firstTimeoutsMS) == 0 || l.paymentsSuspended || l.awaitsCompletion {
 		return 0
 	}
 	return min(slices.Min(l.retention.firstTimeoutsMS)-l.retention.maxLeadMS, l.getUnarchivedFromMS())

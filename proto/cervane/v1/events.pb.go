@@ -147,6 +147,8 @@ const (
 	ReleaseCause_RELEASE_CAUSE_RELAY       ReleaseCause = 2
 	ReleaseCause_RELEASE_CAUSE_CANCEL      ReleaseCause = 3
 	ReleaseCause_RELEASE_CAUSE_TIMEOUT     ReleaseCause = 4
+	// The ledger had lost the leg, and has locked and claimed it again after its timeout. Both events have this cause.
+	ReleaseCause_RELEASE_CAUSE_COMPLETION ReleaseCause = 5
 )
 
 // Enum value maps for ReleaseCause.
@@ -157,6 +159,7 @@ var (
 		2: "RELEASE_CAUSE_RELAY",
 		3: "RELEASE_CAUSE_CANCEL",
 		4: "RELEASE_CAUSE_TIMEOUT",
+		5: "RELEASE_CAUSE_COMPLETION",
 	}
 	ReleaseCause_value = map[string]int32{
 		"RELEASE_CAUSE_UNSPECIFIED": 0,
@@ -164,6 +167,7 @@ var (
 		"RELEASE_CAUSE_RELAY":       2,
 		"RELEASE_CAUSE_CANCEL":      3,
 		"RELEASE_CAUSE_TIMEOUT":     4,
+		"RELEASE_CAUSE_COMPLETION":  5,
 	}
 )
 
@@ -1325,13 +1329,14 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\x1bOBLIGATION_ACTION_CANCELLED\x10\x03\x12\x1a\n" +
 	"\x16OBLIGATION_ACTION_PAID\x10\x04\x12\x1a\n" +
 	"\x16OBLIGATION_ACTION_HELD\x10\x05\x12\x1e\n" +
-	"\x1aOBLIGATION_ACTION_RELEASED\x10\x06*\x94\x01\n" +
+	"\x1aOBLIGATION_ACTION_RELEASED\x10\x06*\xb2\x01\n" +
 	"\fReleaseCause\x12\x1d\n" +
 	"\x19RELEASE_CAUSE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13RELEASE_CAUSE_CLAIM\x10\x01\x12\x17\n" +
 	"\x13RELEASE_CAUSE_RELAY\x10\x02\x12\x18\n" +
 	"\x14RELEASE_CAUSE_CANCEL\x10\x03\x12\x19\n" +
-	"\x15RELEASE_CAUSE_TIMEOUT\x10\x04*\xbb\x02\n" +
+	"\x15RELEASE_CAUSE_TIMEOUT\x10\x04\x12\x1c\n" +
+	"\x18RELEASE_CAUSE_COMPLETION\x10\x05*\xbb\x02\n" +
 	"\tEntryKind\x12\x1a\n" +
 	"\x16ENTRY_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12ENTRY_KIND_DEPOSIT\x10\x01\x12\x19\n" +

@@ -172,6 +172,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_ReleaseHeld
 	//	*LedgerCommand_Retain
 	//	*LedgerCommand_RecordDigests
+	//	*LedgerCommand_Completion
 	Kind isLedgerCommand_Kind `protobuf_oneof:"kind"`
 	// Set by a gateway that the member registry or an earlier read has told to refuse a command with a request_id. The
 	// ledger makes it the final result unless the ID is used. It is not compared when request_id is reused.
@@ -426,6 +427,15 @@ func (x *LedgerCommand) GetRecordDigests() *RecordDigestsCommand {
 	return nil
 }
 
+func (x *LedgerCommand) GetCompletion() *CompletionCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_Completion); ok {
+			return x.Completion
+		}
+	}
+	return nil
+}
+
 func (x *LedgerCommand) GetRejection() *Error {
 	if x != nil {
 		return x.Rejection
@@ -545,6 +555,11 @@ type LedgerCommand_RecordDigests struct {
 	RecordDigests *RecordDigestsCommand `protobuf:"bytes,63,opt,name=record_digests,json=recordDigests,proto3,oneof"`
 }
 
+type LedgerCommand_Completion struct {
+	// From the admin.
+	Completion *CompletionCommand `protobuf:"bytes,190,opt,name=completion,proto3,oneof"`
+}
+
 func (*LedgerCommand_Post) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Amend) isLedgerCommand_Kind() {}
@@ -590,6 +605,8 @@ func (*LedgerCommand_ReleaseHeld) isLedgerCommand_Kind() {}
 func (*LedgerCommand_Retain) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_RecordDigests) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_Completion) isLedgerCommand_Kind() {}
 
 // Reapplication is not compared when request_id is reused.
 type Reapplication struct {
@@ -697,6 +714,7 @@ type LedgerResult struct {
 	// Set by lock (that leg) and by claim (the swap's legs on this ledger), also with an error.
 	Legs []*LegStatus `protobuf:"bytes,5,rep,name=legs,proto3" json:"legs,omitempty"`
 	// Set by abandon: the ledger durably holds the submission's refusal marker, with this reason.
+	// Set by completion.complete_legs: why the legs could not be completed.
 	Refusal RefusalReason `protobuf:"varint,6,opt,name=refusal,proto3,enum=cervane.v1.RefusalReason" json:"refusal,omitempty"`
 	// See WriteResult.obligation_state.
 	ObligationState ObligationState `protobuf:"varint,7,opt,name=obligation_state,json=obligationState,proto3,enum=cervane.v1.ObligationState" json:"obligation_state,omitempty"`
@@ -1818,6 +1836,179 @@ func (x *AbandonCommand) GetShard() uint32 {
 	return 0
 }
 
+// CompletionCommand is one step in the completion of the legs that a ledger has lost with an accepted loss of its data.
+type CompletionCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*CompletionCommand_RestoreDebt
+	//	*CompletionCommand_CompleteLegs
+	//	*CompletionCommand_Finish
+	Kind          isCompletionCommand_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompletionCommand) Reset() {
+	*x = CompletionCommand{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompletionCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompletionCommand) ProtoMessage() {}
+
+func (x *CompletionCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompletionCommand.ProtoReflect.Descriptor instead.
+func (*CompletionCommand) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CompletionCommand) GetKind() isCompletionCommand_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *CompletionCommand) GetRestoreDebt() *PostCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*CompletionCommand_RestoreDebt); ok {
+			return x.RestoreDebt
+		}
+	}
+	return nil
+}
+
+func (x *CompletionCommand) GetCompleteLegs() *LostLegs {
+	if x != nil {
+		if x, ok := x.Kind.(*CompletionCommand_CompleteLegs); ok {
+			return x.CompleteLegs
+		}
+	}
+	return nil
+}
+
+func (x *CompletionCommand) GetFinish() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*CompletionCommand_Finish); ok {
+			return x.Finish
+		}
+	}
+	return false
+}
+
+type isCompletionCommand_Kind interface {
+	isCompletionCommand_Kind()
+}
+
+type CompletionCommand_RestoreDebt struct {
+	// Opens a lost obligation that lost legs have paid, unless its debtor has one with that ID, open or closed.
+	RestoreDebt *PostCommand `protobuf:"bytes,1,opt,name=restore_debt,json=restoreDebt,proto3,oneof"`
+}
+
+type CompletionCommand_CompleteLegs struct {
+	CompleteLegs *LostLegs `protobuf:"bytes,2,opt,name=complete_legs,json=completeLegs,proto3,oneof"`
+}
+
+type CompletionCommand_Finish struct {
+	// Ends LedgerStatus.awaits_completion.
+	Finish bool `protobuf:"varint,3,opt,name=finish,proto3,oneof"`
+}
+
+func (*CompletionCommand_RestoreDebt) isCompletionCommand_Kind() {}
+
+func (*CompletionCommand_CompleteLegs) isCompletionCommand_Kind() {}
+
+func (*CompletionCommand_Finish) isCompletionCommand_Kind() {}
+
+// LostLegs locks and claims a ledger's legs of a swap of which another ledger has a claim: all of them or none, and at
+// most once. The result is a duplicate if the ledger has a claim already.
+type LostLegs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// terms and digest are those that the other ledger has. Its first timeout must have passed.
+	Terms  *SwapTerms `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
+	Digest uint64     `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Secret []byte     `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
+	// Every leg of the cycle, with its allocations, by leg index.
+	Legs          []*Leg `protobuf:"bytes,4,rep,name=legs,proto3" json:"legs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostLegs) Reset() {
+	*x = LostLegs{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostLegs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostLegs) ProtoMessage() {}
+
+func (x *LostLegs) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostLegs.ProtoReflect.Descriptor instead.
+func (*LostLegs) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LostLegs) GetTerms() *SwapTerms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *LostLegs) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *LostLegs) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
+func (x *LostLegs) GetLegs() []*Leg {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
 // RecordAnswersCommand stores the ledger's time for submissions whose submitter has had their outcome without the shard.
 type RecordAnswersCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1830,7 +2021,7 @@ type RecordAnswersCommand struct {
 
 func (x *RecordAnswersCommand) Reset() {
 	*x = RecordAnswersCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +2033,7 @@ func (x *RecordAnswersCommand) String() string {
 func (*RecordAnswersCommand) ProtoMessage() {}
 
 func (x *RecordAnswersCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +2046,7 @@ func (x *RecordAnswersCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordAnswersCommand.ProtoReflect.Descriptor instead.
 func (*RecordAnswersCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecordAnswersCommand) GetSubmissionIds() []string {
@@ -1890,7 +2081,7 @@ type RefundRecord struct {
 
 func (x *RefundRecord) Reset() {
 	*x = RefundRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2093,7 @@ func (x *RefundRecord) String() string {
 func (*RefundRecord) ProtoMessage() {}
 
 func (x *RefundRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2106,7 @@ func (x *RefundRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefundRecord.ProtoReflect.Descriptor instead.
 func (*RefundRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RefundRecord) GetCycleId() string {
@@ -1944,7 +2135,7 @@ type SettlementRecord struct {
 
 func (x *SettlementRecord) Reset() {
 	*x = SettlementRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2147,7 @@ func (x *SettlementRecord) String() string {
 func (*SettlementRecord) ProtoMessage() {}
 
 func (x *SettlementRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2160,7 @@ func (x *SettlementRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlementRecord.ProtoReflect.Descriptor instead.
 func (*SettlementRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SettlementRecord) GetSubmissionId() string {
@@ -1998,7 +2189,7 @@ type RecordDigestsCommand struct {
 
 func (x *RecordDigestsCommand) Reset() {
 	*x = RecordDigestsCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2201,7 @@ func (x *RecordDigestsCommand) String() string {
 func (*RecordDigestsCommand) ProtoMessage() {}
 
 func (x *RecordDigestsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2214,7 @@ func (x *RecordDigestsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordDigestsCommand.ProtoReflect.Descriptor instead.
 func (*RecordDigestsCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecordDigestsCommand) GetSubmissionIds() []string {
@@ -2052,7 +2243,7 @@ type LegacyMarkers struct {
 
 func (x *LegacyMarkers) Reset() {
 	*x = LegacyMarkers{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2255,7 @@ func (x *LegacyMarkers) String() string {
 func (*LegacyMarkers) ProtoMessage() {}
 
 func (x *LegacyMarkers) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2268,7 @@ func (x *LegacyMarkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyMarkers.ProtoReflect.Descriptor instead.
 func (*LegacyMarkers) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LegacyMarkers) GetSubmissionIds() []string {
@@ -2106,7 +2297,7 @@ type RefusalPosition struct {
 
 func (x *RefusalPosition) Reset() {
 	*x = RefusalPosition{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2309,7 @@ func (x *RefusalPosition) String() string {
 func (*RefusalPosition) ProtoMessage() {}
 
 func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2322,7 @@ func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalPosition.ProtoReflect.Descriptor instead.
 func (*RefusalPosition) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RefusalPosition) GetShard() uint32 {
@@ -2159,7 +2350,7 @@ type RefusalQueueRecord struct {
 
 func (x *RefusalQueueRecord) Reset() {
 	*x = RefusalQueueRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2362,7 @@ func (x *RefusalQueueRecord) String() string {
 func (*RefusalQueueRecord) ProtoMessage() {}
 
 func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2375,7 @@ func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalQueueRecord.ProtoReflect.Descriptor instead.
 func (*RefusalQueueRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RefusalQueueRecord) GetAddedCount() uint64 {
@@ -2216,7 +2407,7 @@ type RetainCommand struct {
 
 func (x *RetainCommand) Reset() {
 	*x = RetainCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2419,7 @@ func (x *RetainCommand) String() string {
 func (*RetainCommand) ProtoMessage() {}
 
 func (x *RetainCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2432,7 @@ func (x *RetainCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainCommand.ProtoReflect.Descriptor instead.
 func (*RetainCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RetainCommand) GetShard() uint32 {
@@ -2286,7 +2477,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2489,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2502,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LockCommand) GetHashlock() []byte {
@@ -2358,7 +2549,7 @@ type ClaimCommand struct {
 
 func (x *ClaimCommand) Reset() {
 	*x = ClaimCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2561,7 @@ func (x *ClaimCommand) String() string {
 func (*ClaimCommand) ProtoMessage() {}
 
 func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2574,7 @@ func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommand.ProtoReflect.Descriptor instead.
 func (*ClaimCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClaimCommand) GetSecret() []byte {
@@ -2433,7 +2624,7 @@ type RelayCommand struct {
 
 func (x *RelayCommand) Reset() {
 	*x = RelayCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2636,7 @@ func (x *RelayCommand) String() string {
 func (*RelayCommand) ProtoMessage() {}
 
 func (x *RelayCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2649,7 @@ func (x *RelayCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCommand.ProtoReflect.Descriptor instead.
 func (*RelayCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RelayCommand) GetSourceLedger() uint32 {
@@ -2526,7 +2717,7 @@ type ReleaseHeldCommand struct {
 
 func (x *ReleaseHeldCommand) Reset() {
 	*x = ReleaseHeldCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2729,7 @@ func (x *ReleaseHeldCommand) String() string {
 func (*ReleaseHeldCommand) ProtoMessage() {}
 
 func (x *ReleaseHeldCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2742,7 @@ func (x *ReleaseHeldCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHeldCommand.ProtoReflect.Descriptor instead.
 func (*ReleaseHeldCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReleaseHeldCommand) GetSecrets() [][]byte {
@@ -2590,7 +2781,7 @@ type LockEvidence struct {
 
 func (x *LockEvidence) Reset() {
 	*x = LockEvidence{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2793,7 @@ func (x *LockEvidence) String() string {
 func (*LockEvidence) ProtoMessage() {}
 
 func (x *LockEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2806,7 @@ func (x *LockEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockEvidence.ProtoReflect.Descriptor instead.
 func (*LockEvidence) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LockEvidence) GetLockedLegs() uint32 {
@@ -2674,7 +2865,7 @@ type LedgerQuery struct {
 
 func (x *LedgerQuery) Reset() {
 	*x = LedgerQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2877,7 @@ func (x *LedgerQuery) String() string {
 func (*LedgerQuery) ProtoMessage() {}
 
 func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2890,7 @@ func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQuery.ProtoReflect.Descriptor instead.
 func (*LedgerQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LedgerQuery) GetKind() isLedgerQuery_Kind {
@@ -3108,7 +3299,7 @@ type HeldSwapsQuery struct {
 
 func (x *HeldSwapsQuery) Reset() {
 	*x = HeldSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3120,7 +3311,7 @@ func (x *HeldSwapsQuery) String() string {
 func (*HeldSwapsQuery) ProtoMessage() {}
 
 func (x *HeldSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3133,7 +3324,7 @@ func (x *HeldSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwapsQuery.ProtoReflect.Descriptor instead.
 func (*HeldSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HeldSwapsQuery) GetSwaps() []*HeldSwap {
@@ -3163,7 +3354,7 @@ type HeldSwap struct {
 
 func (x *HeldSwap) Reset() {
 	*x = HeldSwap{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3175,7 +3366,7 @@ func (x *HeldSwap) String() string {
 func (*HeldSwap) ProtoMessage() {}
 
 func (x *HeldSwap) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3188,7 +3379,7 @@ func (x *HeldSwap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwap.ProtoReflect.Descriptor instead.
 func (*HeldSwap) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HeldSwap) GetHashlock() []byte {
@@ -3230,7 +3421,7 @@ type HeldSwapsAnswer struct {
 
 func (x *HeldSwapsAnswer) Reset() {
 	*x = HeldSwapsAnswer{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3433,7 @@ func (x *HeldSwapsAnswer) String() string {
 func (*HeldSwapsAnswer) ProtoMessage() {}
 
 func (x *HeldSwapsAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3446,7 @@ func (x *HeldSwapsAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwapsAnswer.ProtoReflect.Descriptor instead.
 func (*HeldSwapsAnswer) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HeldSwapsAnswer) GetLedger() uint32 {
@@ -3288,7 +3479,7 @@ type SwapEvidence struct {
 
 func (x *SwapEvidence) Reset() {
 	*x = SwapEvidence{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3300,7 +3491,7 @@ func (x *SwapEvidence) String() string {
 func (*SwapEvidence) ProtoMessage() {}
 
 func (x *SwapEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3313,7 +3504,7 @@ func (x *SwapEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapEvidence.ProtoReflect.Descriptor instead.
 func (*SwapEvidence) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SwapEvidence) GetSecret() []byte {
@@ -3359,7 +3550,7 @@ type ForwardedQuery struct {
 
 func (x *ForwardedQuery) Reset() {
 	*x = ForwardedQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3562,7 @@ func (x *ForwardedQuery) String() string {
 func (*ForwardedQuery) ProtoMessage() {}
 
 func (x *ForwardedQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3575,7 @@ func (x *ForwardedQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedQuery.ProtoReflect.Descriptor instead.
 func (*ForwardedQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ForwardedQuery) GetLedger() uint32 {
@@ -3426,7 +3617,7 @@ type LegProgressQuery struct {
 
 func (x *LegProgressQuery) Reset() {
 	*x = LegProgressQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3438,7 +3629,7 @@ func (x *LegProgressQuery) String() string {
 func (*LegProgressQuery) ProtoMessage() {}
 
 func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3451,7 +3642,7 @@ func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegProgressQuery.ProtoReflect.Descriptor instead.
 func (*LegProgressQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LegProgressQuery) GetHashlocks() []byte {
@@ -3471,7 +3662,7 @@ type LedgerStatusQuery struct {
 
 func (x *LedgerStatusQuery) Reset() {
 	*x = LedgerStatusQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +3674,7 @@ func (x *LedgerStatusQuery) String() string {
 func (*LedgerStatusQuery) ProtoMessage() {}
 
 func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3687,7 @@ func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatusQuery.ProtoReflect.Descriptor instead.
 func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LedgerStatusQuery) GetAfterRevocationSequence() uint64 {
@@ -3516,7 +3707,7 @@ type PostsQuery struct {
 
 func (x *PostsQuery) Reset() {
 	*x = PostsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3528,7 +3719,7 @@ func (x *PostsQuery) String() string {
 func (*PostsQuery) ProtoMessage() {}
 
 func (x *PostsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3541,7 +3732,7 @@ func (x *PostsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostsQuery.ProtoReflect.Descriptor instead.
 func (*PostsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PostsQuery) GetPosts() []*PostCommand {
@@ -3561,7 +3752,7 @@ type DepositsQuery struct {
 
 func (x *DepositsQuery) Reset() {
 	*x = DepositsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3573,7 +3764,7 @@ func (x *DepositsQuery) String() string {
 func (*DepositsQuery) ProtoMessage() {}
 
 func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3586,7 +3777,7 @@ func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositsQuery.ProtoReflect.Descriptor instead.
 func (*DepositsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DepositsQuery) GetDeposits() []*TransferCommand {
@@ -3606,7 +3797,7 @@ type OpenStateQuery struct {
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3618,7 +3809,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3631,7 +3822,7 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *OpenStateQuery) GetAsDebtGraph() bool {
@@ -3653,7 +3844,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3665,7 +3856,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3678,7 +3869,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -3727,7 +3918,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3739,7 +3930,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3752,7 +3943,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -3842,7 +4033,7 @@ type ObligationKey struct {
 
 func (x *ObligationKey) Reset() {
 	*x = ObligationKey{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +4045,7 @@ func (x *ObligationKey) String() string {
 func (*ObligationKey) ProtoMessage() {}
 
 func (x *ObligationKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +4058,7 @@ func (x *ObligationKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKey.ProtoReflect.Descriptor instead.
 func (*ObligationKey) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ObligationKey) GetDebtor() string {
@@ -3893,7 +4084,7 @@ type ObligationKeysQuery struct {
 
 func (x *ObligationKeysQuery) Reset() {
 	*x = ObligationKeysQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3905,7 +4096,7 @@ func (x *ObligationKeysQuery) String() string {
 func (*ObligationKeysQuery) ProtoMessage() {}
 
 func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3918,7 +4109,7 @@ func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKeysQuery.ProtoReflect.Descriptor instead.
 func (*ObligationKeysQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ObligationKeysQuery) GetKeys() []*ObligationKey {
@@ -3947,7 +4138,7 @@ type SubmissionsQuery struct {
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3959,7 +4150,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3972,7 +4163,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -4030,7 +4221,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4042,7 +4233,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4055,7 +4246,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -4098,7 +4289,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4110,7 +4301,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4123,7 +4314,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -4161,7 +4352,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4173,7 +4364,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4186,7 +4377,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -4227,7 +4418,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4239,7 +4430,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4252,7 +4443,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -4300,7 +4491,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4312,7 +4503,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4325,7 +4516,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -4349,7 +4540,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4361,7 +4552,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4374,7 +4565,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -4419,7 +4610,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4431,7 +4622,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4444,7 +4635,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -4525,7 +4716,7 @@ type LedgerQueryResult struct {
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4537,7 +4728,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4550,7 +4741,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -4803,6 +4994,9 @@ type LedgerStatus struct {
 	PaymentsSuspended bool `protobuf:"varint,30,opt,name=payments_suspended,json=paymentsSuspended,proto3" json:"payments_suspended,omitempty"`
 	// True while an added ledger opens no account, because it has yet to inherit the members' controls.
 	AwaitsControls bool `protobuf:"varint,50,opt,name=awaits_controls,json=awaitsControls,proto3" json:"awaits_controls,omitempty"`
+	// True from an accepted loss of the ledger's data until its lost legs are completed, or an operator resumes it.
+	// Meanwhile it moves no money and closes no day.
+	AwaitsCompletion bool `protobuf:"varint,190,opt,name=awaits_completion,json=awaitsCompletion,proto3" json:"awaits_completion,omitempty"`
 	// The business days retain history from this time on. -1 before the first close, and absent from an earlier release.
 	DayRetentionFromMs *int64 `protobuf:"varint,95,opt,name=day_retention_from_ms,json=dayRetentionFromMs,proto3,oneof" json:"day_retention_from_ms,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -4811,7 +5005,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4823,7 +5017,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4836,7 +5030,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -5000,6 +5194,13 @@ func (x *LedgerStatus) GetAwaitsControls() bool {
 	return false
 }
 
+func (x *LedgerStatus) GetAwaitsCompletion() bool {
+	if x != nil {
+		return x.AwaitsCompletion
+	}
+	return false
+}
+
 func (x *LedgerStatus) GetDayRetentionFromMs() int64 {
 	if x != nil && x.DayRetentionFromMs != nil {
 		return *x.DayRetentionFromMs
@@ -5037,7 +5238,7 @@ type SubmissionRecord struct {
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5049,7 +5250,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5062,7 +5263,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -5158,7 +5359,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5170,7 +5371,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5183,7 +5384,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -5237,7 +5438,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5249,7 +5450,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5262,7 +5463,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -5321,7 +5522,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xc3\f\n" +
+	"writeCount\"\x85\r\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -5347,7 +5548,10 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x05relay\x18\r \x01(\v2\x18.cervane.v1.RelayCommandH\x00R\x05relay\x12D\n" +
 	"\frelease_held\x18\x82\x01 \x01(\v2\x1e.cervane.v1.ReleaseHeldCommandH\x00R\vreleaseHeld\x123\n" +
 	"\x06retain\x18( \x01(\v2\x19.cervane.v1.RetainCommandH\x00R\x06retain\x12I\n" +
-	"\x0erecord_digests\x18? \x01(\v2 .cervane.v1.RecordDigestsCommandH\x00R\rrecordDigests\x12/\n" +
+	"\x0erecord_digests\x18? \x01(\v2 .cervane.v1.RecordDigestsCommandH\x00R\rrecordDigests\x12@\n" +
+	"\n" +
+	"completion\x18\xbe\x01 \x01(\v2\x1d.cervane.v1.CompletionCommandH\x00R\n" +
+	"completion\x12/\n" +
 	"\trejection\x18F \x01(\v2\x11.cervane.v1.ErrorR\trejection\x12?\n" +
 	"\rreapplication\x18P \x01(\v2\x19.cervane.v1.ReapplicationR\rreapplicationB\x06\n" +
 	"\x04kindJ\x04\b\t\x10\n" +
@@ -5471,7 +5675,17 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"submission\x18= \x01(\v2\x1b.cervane.v1.CycleSubmissionR\n" +
 	"submission\x12\x14\n" +
-	"\x05shard\x18> \x01(\rR\x05shard\"\xb7\x01\n" +
+	"\x05shard\x18> \x01(\rR\x05shard\"\xb0\x01\n" +
+	"\x11CompletionCommand\x12<\n" +
+	"\frestore_debt\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\vrestoreDebt\x12;\n" +
+	"\rcomplete_legs\x18\x02 \x01(\v2\x14.cervane.v1.LostLegsH\x00R\fcompleteLegs\x12\x18\n" +
+	"\x06finish\x18\x03 \x01(\bH\x00R\x06finishB\x06\n" +
+	"\x04kind\"\x8c\x01\n" +
+	"\bLostLegs\x12+\n" +
+	"\x05terms\x18\x01 \x01(\v2\x15.cervane.v1.SwapTermsR\x05terms\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x16\n" +
+	"\x06secret\x18\x03 \x01(\fR\x06secret\x12#\n" +
+	"\x04legs\x18\x04 \x03(\v2\x0f.cervane.v1.LegR\x04legs\"\xb7\x01\n" +
 	"\x14RecordAnswersCommand\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12>\n" +
 	"\vsettlements\x18\x03 \x03(\v2\x1c.cervane.v1.SettlementRecordR\vsettlements\x122\n" +
@@ -5695,7 +5909,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"held_swaps\x18\x82\x01 \x01(\v2\x1b.cervane.v1.HeldSwapsAnswerR\theldSwaps\x126\n" +
 	"\x17loss_accepted_before_ms\x18\x83\x01 \x01(\x03R\x14lossAcceptedBeforeMs\x123\n" +
 	"\arefunds\x18\xb4\x01 \x03(\v2\x18.cervane.v1.RefundRecordR\arefunds\x12\x19\n" +
-	"\aversion\x18\xb5\x01 \x01(\rR\aversion\"\x88\t\n" +
+	"\aversion\x18\xb5\x01 \x01(\rR\aversion\"\xb6\t\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -5720,7 +5934,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x13revocation_sequence\x18F \x01(\x04R\x12revocationSequence\x12!\n" +
 	"\fevent_cursor\x18\x14 \x01(\x04R\veventCursor\x12-\n" +
 	"\x12payments_suspended\x18\x1e \x01(\bR\x11paymentsSuspended\x12'\n" +
-	"\x0fawaits_controls\x182 \x01(\bR\x0eawaitsControls\x126\n" +
+	"\x0fawaits_controls\x182 \x01(\bR\x0eawaitsControls\x12,\n" +
+	"\x11awaits_completion\x18\xbe\x01 \x01(\bR\x10awaitsCompletion\x126\n" +
 	"\x15day_retention_from_ms\x18_ \x01(\x03H\x00R\x12dayRetentionFromMs\x88\x01\x01\x1a?\n" +
 	"\x11WatermarksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -5770,7 +5985,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -5789,70 +6004,72 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*SetPausedCommand)(nil),        // 14: cervane.v1.SetPausedCommand
 	(*RevokedToken)(nil),            // 15: cervane.v1.RevokedToken
 	(*AbandonCommand)(nil),          // 16: cervane.v1.AbandonCommand
-	(*RecordAnswersCommand)(nil),    // 17: cervane.v1.RecordAnswersCommand
-	(*RefundRecord)(nil),            // 18: cervane.v1.RefundRecord
-	(*SettlementRecord)(nil),        // 19: cervane.v1.SettlementRecord
-	(*RecordDigestsCommand)(nil),    // 20: cervane.v1.RecordDigestsCommand
-	(*LegacyMarkers)(nil),           // 21: cervane.v1.LegacyMarkers
-	(*RefusalPosition)(nil),         // 22: cervane.v1.RefusalPosition
-	(*RefusalQueueRecord)(nil),      // 23: cervane.v1.RefusalQueueRecord
-	(*RetainCommand)(nil),           // 24: cervane.v1.RetainCommand
-	(*LockCommand)(nil),             // 25: cervane.v1.LockCommand
-	(*ClaimCommand)(nil),            // 26: cervane.v1.ClaimCommand
-	(*RelayCommand)(nil),            // 27: cervane.v1.RelayCommand
-	(*ReleaseHeldCommand)(nil),      // 28: cervane.v1.ReleaseHeldCommand
-	(*LockEvidence)(nil),            // 29: cervane.v1.LockEvidence
-	(*LedgerQuery)(nil),             // 30: cervane.v1.LedgerQuery
-	(*HeldSwapsQuery)(nil),          // 31: cervane.v1.HeldSwapsQuery
-	(*HeldSwap)(nil),                // 32: cervane.v1.HeldSwap
-	(*HeldSwapsAnswer)(nil),         // 33: cervane.v1.HeldSwapsAnswer
-	(*SwapEvidence)(nil),            // 34: cervane.v1.SwapEvidence
-	(*ForwardedQuery)(nil),          // 35: cervane.v1.ForwardedQuery
-	(*LegProgressQuery)(nil),        // 36: cervane.v1.LegProgressQuery
-	(*LedgerStatusQuery)(nil),       // 37: cervane.v1.LedgerStatusQuery
-	(*PostsQuery)(nil),              // 38: cervane.v1.PostsQuery
-	(*DepositsQuery)(nil),           // 39: cervane.v1.DepositsQuery
-	(*OpenStateQuery)(nil),          // 40: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 41: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 42: cervane.v1.ObligationsQuery
-	(*ObligationKey)(nil),           // 43: cervane.v1.ObligationKey
-	(*ObligationKeysQuery)(nil),     // 44: cervane.v1.ObligationKeysQuery
-	(*SubmissionsQuery)(nil),        // 45: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 46: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 47: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 48: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 49: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 50: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 51: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),          // 52: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),       // 53: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 54: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 55: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 56: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 57: cervane.v1.LegRecord
-	nil,                             // 58: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*DayCommand)(nil),              // 59: cervane.v1.DayCommand
-	(*Error)(nil),                   // 60: cervane.v1.Error
-	(*Actor)(nil),                   // 61: cervane.v1.Actor
-	(*Obligation)(nil),              // 62: cervane.v1.Obligation
-	(*Account)(nil),                 // 63: cervane.v1.Account
-	(*LegStatus)(nil),               // 64: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 65: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 66: cervane.v1.ObligationState
-	(*DayResult)(nil),               // 67: cervane.v1.DayResult
-	(*OperatorAction)(nil),          // 68: cervane.v1.OperatorAction
-	(*CycleSubmission)(nil),         // 69: cervane.v1.CycleSubmission
-	(*OperatorActionsQuery)(nil),    // 70: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                // 71: cervane.v1.DayQuery
-	(ObligationEligibility)(0),      // 72: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),        // 73: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 74: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 75: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 76: cervane.v1.Position
-	(*DerivedRefusal)(nil),          // 77: cervane.v1.DerivedRefusal
-	(CycleStatus)(0),                // 78: cervane.v1.CycleStatus
-	(*SwapTerms)(nil),               // 79: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 80: cervane.v1.Leg
+	(*CompletionCommand)(nil),       // 17: cervane.v1.CompletionCommand
+	(*LostLegs)(nil),                // 18: cervane.v1.LostLegs
+	(*RecordAnswersCommand)(nil),    // 19: cervane.v1.RecordAnswersCommand
+	(*RefundRecord)(nil),            // 20: cervane.v1.RefundRecord
+	(*SettlementRecord)(nil),        // 21: cervane.v1.SettlementRecord
+	(*RecordDigestsCommand)(nil),    // 22: cervane.v1.RecordDigestsCommand
+	(*LegacyMarkers)(nil),           // 23: cervane.v1.LegacyMarkers
+	(*RefusalPosition)(nil),         // 24: cervane.v1.RefusalPosition
+	(*RefusalQueueRecord)(nil),      // 25: cervane.v1.RefusalQueueRecord
+	(*RetainCommand)(nil),           // 26: cervane.v1.RetainCommand
+	(*LockCommand)(nil),             // 27: cervane.v1.LockCommand
+	(*ClaimCommand)(nil),            // 28: cervane.v1.ClaimCommand
+	(*RelayCommand)(nil),            // 29: cervane.v1.RelayCommand
+	(*ReleaseHeldCommand)(nil),      // 30: cervane.v1.ReleaseHeldCommand
+	(*LockEvidence)(nil),            // 31: cervane.v1.LockEvidence
+	(*LedgerQuery)(nil),             // 32: cervane.v1.LedgerQuery
+	(*HeldSwapsQuery)(nil),          // 33: cervane.v1.HeldSwapsQuery
+	(*HeldSwap)(nil),                // 34: cervane.v1.HeldSwap
+	(*HeldSwapsAnswer)(nil),         // 35: cervane.v1.HeldSwapsAnswer
+	(*SwapEvidence)(nil),            // 36: cervane.v1.SwapEvidence
+	(*ForwardedQuery)(nil),          // 37: cervane.v1.ForwardedQuery
+	(*LegProgressQuery)(nil),        // 38: cervane.v1.LegProgressQuery
+	(*LedgerStatusQuery)(nil),       // 39: cervane.v1.LedgerStatusQuery
+	(*PostsQuery)(nil),              // 40: cervane.v1.PostsQuery
+	(*DepositsQuery)(nil),           // 41: cervane.v1.DepositsQuery
+	(*OpenStateQuery)(nil),          // 42: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),           // 43: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),        // 44: cervane.v1.ObligationsQuery
+	(*ObligationKey)(nil),           // 45: cervane.v1.ObligationKey
+	(*ObligationKeysQuery)(nil),     // 46: cervane.v1.ObligationKeysQuery
+	(*SubmissionsQuery)(nil),        // 47: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 48: cervane.v1.OpenSwapsQuery
+	(*RevealsQuery)(nil),            // 49: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 50: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 51: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 52: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 53: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),          // 54: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),       // 55: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 56: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 57: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 58: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 59: cervane.v1.LegRecord
+	nil,                             // 60: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*DayCommand)(nil),              // 61: cervane.v1.DayCommand
+	(*Error)(nil),                   // 62: cervane.v1.Error
+	(*Actor)(nil),                   // 63: cervane.v1.Actor
+	(*Obligation)(nil),              // 64: cervane.v1.Obligation
+	(*Account)(nil),                 // 65: cervane.v1.Account
+	(*LegStatus)(nil),               // 66: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 67: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 68: cervane.v1.ObligationState
+	(*DayResult)(nil),               // 69: cervane.v1.DayResult
+	(*OperatorAction)(nil),          // 70: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),         // 71: cervane.v1.CycleSubmission
+	(*SwapTerms)(nil),               // 72: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 73: cervane.v1.Leg
+	(*OperatorActionsQuery)(nil),    // 74: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                // 75: cervane.v1.DayQuery
+	(ObligationEligibility)(0),      // 76: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),        // 77: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 78: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 79: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 80: cervane.v1.Position
+	(*DerivedRefusal)(nil),          // 81: cervane.v1.DerivedRefusal
+	(CycleStatus)(0),                // 82: cervane.v1.CycleStatus
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -5869,100 +6086,105 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	9,   // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
 	12,  // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
 	13,  // 13: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
-	59,  // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
-	22,  // 15: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
-	21,  // 16: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
-	17,  // 17: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
-	25,  // 18: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	26,  // 19: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	27,  // 20: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	28,  // 21: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
-	24,  // 22: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	20,  // 23: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
-	60,  // 24: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
-	3,   // 25: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
-	61,  // 26: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
-	2,   // 27: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
-	60,  // 28: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	62,  // 29: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	63,  // 30: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	64,  // 31: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	65,  // 32: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	66,  // 33: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	67,  // 34: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	60,  // 35: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	63,  // 36: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	68,  // 37: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
-	65,  // 38: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	69,  // 39: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
-	19,  // 40: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
-	18,  // 41: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
-	29,  // 42: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
-	65,  // 43: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
-	37,  // 44: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	41,  // 45: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	42,  // 46: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	45,  // 47: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	46,  // 48: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	47,  // 49: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	40,  // 50: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	48,  // 51: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	49,  // 52: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	50,  // 53: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	51,  // 54: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	52,  // 55: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	38,  // 56: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	39,  // 57: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	70,  // 58: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	44,  // 59: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	71,  // 60: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	36,  // 61: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	11,  // 62: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
-	13,  // 63: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
-	31,  // 64: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
-	35,  // 65: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
-	32,  // 66: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
-	34,  // 67: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
-	29,  // 68: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
-	5,   // 69: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10,  // 70: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	66,  // 71: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	72,  // 72: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	43,  // 73: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	60,  // 74: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	54,  // 75: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	63,  // 76: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	62,  // 77: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	55,  // 78: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	27,  // 79: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	73,  // 80: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	74,  // 81: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	75,  // 82: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	76,  // 83: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	76,  // 84: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,   // 85: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	68,  // 86: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13,  // 87: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	67,  // 88: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	77,  // 89: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	22,  // 90: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	21,  // 91: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
-	33,  // 92: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
-	18,  // 93: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
-	58,  // 94: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	15,  // 95: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	56,  // 96: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	65,  // 97: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	78,  // 98: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
-	79,  // 99: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	57,  // 100: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	80,  // 101: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	64,  // 102: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	103, // [103:103] is the sub-list for method output_type
-	103, // [103:103] is the sub-list for method input_type
-	103, // [103:103] is the sub-list for extension type_name
-	103, // [103:103] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	61,  // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	24,  // 15: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
+	23,  // 16: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
+	19,  // 17: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
+	27,  // 18: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	28,  // 19: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	29,  // 20: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	30,  // 21: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
+	26,  // 22: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	22,  // 23: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
+	17,  // 24: cervane.v1.LedgerCommand.completion:type_name -> cervane.v1.CompletionCommand
+	62,  // 25: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	3,   // 26: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
+	63,  // 27: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
+	2,   // 28: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
+	62,  // 29: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	64,  // 30: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	65,  // 31: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	66,  // 32: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	67,  // 33: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	68,  // 34: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	69,  // 35: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	62,  // 36: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	65,  // 37: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	70,  // 38: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	67,  // 39: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	71,  // 40: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	5,   // 41: cervane.v1.CompletionCommand.restore_debt:type_name -> cervane.v1.PostCommand
+	18,  // 42: cervane.v1.CompletionCommand.complete_legs:type_name -> cervane.v1.LostLegs
+	72,  // 43: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
+	73,  // 44: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
+	21,  // 45: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
+	20,  // 46: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
+	31,  // 47: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
+	67,  // 48: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
+	39,  // 49: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	43,  // 50: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	44,  // 51: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	47,  // 52: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	48,  // 53: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	49,  // 54: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	42,  // 55: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	50,  // 56: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	51,  // 57: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	52,  // 58: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	53,  // 59: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	54,  // 60: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	40,  // 61: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	41,  // 62: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	74,  // 63: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	46,  // 64: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	75,  // 65: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	38,  // 66: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	11,  // 67: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	13,  // 68: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
+	33,  // 69: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
+	37,  // 70: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
+	34,  // 71: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
+	36,  // 72: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
+	31,  // 73: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
+	5,   // 74: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10,  // 75: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	68,  // 76: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	76,  // 77: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	45,  // 78: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	62,  // 79: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	56,  // 80: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	65,  // 81: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	64,  // 82: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	57,  // 83: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	29,  // 84: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	77,  // 85: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	78,  // 86: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	79,  // 87: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	80,  // 88: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	80,  // 89: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,   // 90: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	70,  // 91: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13,  // 92: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	69,  // 93: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	81,  // 94: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	24,  // 95: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	23,  // 96: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
+	35,  // 97: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
+	20,  // 98: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
+	60,  // 99: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	15,  // 100: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	58,  // 101: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	67,  // 102: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	82,  // 103: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
+	72,  // 104: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	59,  // 105: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	73,  // 106: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	66,  // 107: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	108, // [108:108] is the sub-list for method output_type
+	108, // [108:108] is the sub-list for method input_type
+	108, // [108:108] is the sub-list for extension type_name
+	108, // [108:108] is the sub-list for extension extendee
+	0,   // [0:108] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -5999,10 +6221,16 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_ReleaseHeld)(nil),
 		(*LedgerCommand_Retain)(nil),
 		(*LedgerCommand_RecordDigests)(nil),
+		(*LedgerCommand_Completion)(nil),
 	}
 	file_cervane_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	file_cervane_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[30].OneofWrappers = []any{
+	file_cervane_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{
+		(*CompletionCommand_RestoreDebt)(nil),
+		(*CompletionCommand_CompleteLegs)(nil),
+		(*CompletionCommand_Finish)(nil),
+	}
+	file_cervane_v1_ledger_proto_msgTypes[32].OneofWrappers = []any{
 		(*LedgerQuery_Status)(nil),
 		(*LedgerQuery_Accounts)(nil),
 		(*LedgerQuery_Obligations)(nil),
@@ -6028,15 +6256,15 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_HeldSwaps)(nil),
 		(*LedgerQuery_Forwarded)(nil),
 	}
-	file_cervane_v1_ledger_proto_msgTypes[37].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[54].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[39].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[56].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   59,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,182 @@
+// Package completion completes the legs that a ledger has lost with an accepted loss of its data. The shards know the
+// legs of each claimed cycle, and its other ledgers the terms and the secret. No other group changes.
+package completion
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/groupclient"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// callTimeout covers an election of a group that has just restarted.
+	callTimeout = 20 * time.Second
+	// maxRequestBytes keeps a request far below a replica's payload limit, and its entry short.
+	maxRequestBytes = 256 << 10
+)
+
+// completer is one run for one ledger.
+type completer struct {
+	// ledgers is indexed by ledger - 1, and includes target.
+	ledgers []*groupclient.Ledger
+	shards  []*groupclient.Shard
+	target  *groupclient.Ledger
+}
+
+// CompleteLegs claims, on ledger, each leg of a claimed cycle that it has lost and whose funds and debts it has. It then
+// lets the ledger move money again. It needs every shard, and the other ledgers of those cycles. It may be repeated.
+func CompleteLegs(ctx context.Context, access *cluster.Access, ledger uint32) (*Report, error) {
+	settings := access.Config.Settings
+	if err := swap.ValidateLedger(ledger, settings.LedgerCount); err != nil {
+		return nil, err
+	}
+	c := &completer{}
+	for index := range uint32(settings.LedgerCount) {
+		c.ledgers = append(c.ledgers, access.NewLedgerClient(index+1))
+		defer c.ledgers[index].Close()
+	}
+	for index := range uint32(settings.GetShards().Count) {
+		c.shards = append(c.shards, access.NewShardClient(index+1))
+		defer c.shards[index].Close()
+	}
+	c.target = c.ledgers[ledger-1]
+	lost, err := c.findLostCycles(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.restoreDebts(ctx, lost); err != nil {
+		return nil, err
+	}
+	if err := c.completeCycles(ctx, lost); err != nil {
+		return nil, err
+	}
+	if _, err := c.executeCommands(ctx, []*pb.CompletionCommand{{Kind: &pb.CompletionCommand_Finish{Finish: true}}}); err != nil {
+		return nil, err
+	}
+	return buildReport(ledger, lost), nil
+}
+
+// readLossInterval returns the span of the ledger's accepted losses, on its own clock.
+func (c *completer) readLossInterval(ctx context.Context) (startMS, endMS int64, err error) {
+	// After this read, the replica that has answered it reports every loss.
+	result, err := queryLedger(ctx, c.target, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}})
+	if err != nil {
+		return 0, 0, err
+	}
+	if result.Version < machine.VersionLegCompletion {
+		return 0, 0, fmt.Errorf(`%s logs version=%d, which completes no legs; run "cervane cluster finish-upgrade" first`,
+			c.target.Name, result.Version)
+	}
+	for _, status := range c.target.Client.GetStatus(ctx) {
+		for _, loss := range status.GetAcceptedLosses() {
+			if endMS == 0 || loss.StartMs < startMS {
+				startMS = loss.StartMs
+			}
+			endMS = max(endMS, loss.EndMs)
+		}
+	}
+	if endMS == 0 {
+		return 0, 0, fmt.Errorf("%s has no accepted loss of data, and so lacks no leg", c.target.Name)
+	}
+	return startMS, endMS, nil
+}
+
+// restoreDebts opens each lost debt with the amount that the legs of lost have paid of it. No other group knows more.
+func (c *completer) restoreDebts(ctx context.Context, lost []*lostCycle) error {
+	type debtKey struct{ debtor, id string }
+	var commands []*pb.CompletionCommand
+	debts := map[debtKey]*pb.PostCommand{}
+	for _, cycle := range lost {
+		for _, leg := range cycle.iterateLegs(c.target.Number) {
+			for _, allocation := range leg.Allocations {
+				key := debtKey{leg.Payer, allocation.ObligationId}
+				if debts[key] == nil {
+					debts[key] = &pb.PostCommand{Debtor: leg.Payer, Id: allocation.ObligationId, Creditor: leg.Payee}
+					commands = append(commands, &pb.CompletionCommand{Kind: &pb.CompletionCommand_RestoreDebt{RestoreDebt: debts[key]}})
+				}
+				debts[key].Amount += allocation.Amount
+			}
+		}
+	}
+	// A debt that the ledger rejects keeps its legs from being completed, which the report then tells.
+	_, err := c.executeCommands(ctx, commands)
+	return err
+}
+
+// completeCycles sets the result of each of lost that has a claim. A cycle may need the funds of a later one, because
+// a shard logs outcomes in another order than that of their claims. So it repeats the others while any succeeds.
+func (c *completer) completeCycles(ctx context.Context, lost []*lostCycle) error {
+	pending := slices.DeleteFunc(slices.Clone(lost), func(cycle *lostCycle) bool { return cycle.claim == nil })
+	for previousCount := 0; len(pending) != previousCount; {
+		commands := make([]*pb.CompletionCommand, len(pending))
+		for index, cycle := range pending {
+			commands[index] = &pb.CompletionCommand{Kind: &pb.CompletionCommand_CompleteLegs{CompleteLegs: cycle.claim}}
+		}
+		results, err := c.executeCommands(ctx, commands)
+		if err != nil {
+			return err
+		}
+		for index, cycle := range pending {
+			cycle.result = results[index]
+		}
+		previousCount, pending = len(pending), slices.DeleteFunc(pending, (*lostCycle).isCompleted)
+	}
+	return nil
+}
+
+// executeCommands returns the result of each of commands, which apply in order.
+func (c *completer) executeCommands(ctx context.Context, commands []*pb.CompletionCommand) (results []*pb.LedgerResult, err error) {
+	for len(commands) > 0 {
+		var batch []*pb.LedgerCommand
+		for _, command := range commands[:max(pb.CountFittingItems(commands, maxRequestBytes), 1)] {
+			batch = append(batch, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Completion{Completion: command}})
+		}
+		responses := make(chan *pb.LedgerResponse, 1)
+		c.target.SubmitCommands(batch, replica.PriorityHigh, func(response *pb.LedgerResponse) { responses <- response })
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case response := <-responses:
+			if response.Cursor == 0 {
+				return nil, fmt.Errorf("write to %s: %w", c.target.Name, response.Results[0].Error)
+			}
+			results, commands = append(results, response.Results...), commands[len(batch):]
+		}
+	}
+	return results, nil
+}
+
+func queryLedger(ctx context.Context, ledger *groupclient.Ledger, query *pb.LedgerQuery) (*pb.LedgerQueryResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	result := &pb.LedgerQueryResult{}
+	if err := ledger.FetchResult(ctx, query, result); err != nil {
+		return nil, fmt.Errorf("read %s: %w", ledger.Name, err)
+	}
+	return result, nil
+}
+
+func queryShard(ctx context.Context, shard *groupclient.Shard, query *pb.CoordinatorQuery) (*pb.CoordinatorQueryResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	result := &pb.CoordinatorQueryResult{}
+	if err := shard.FetchResult(ctx, query, result); err != nil {
+		return nil, fmt.Errorf("read %s: %w", shard.Name, err)
+	}
+	return result, nil
+}
+
+// compareOutcomes puts the cycles in flight last.
+func compareOutcomes(left, right *lostCycle) int {
+	const inFlightMS = 1 << 62
+	return cmp.Compare(cmp.Or(left.FinishedAtMs, inFlightMS), cmp.Or(right.FinishedAtMs, inFlightMS))
+}

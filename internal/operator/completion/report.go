@@ -1,0 +1,107 @@
+package completion
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// Cause tells why a leg is still missing.
+type Cause string
+
+// The debts of a missing leg are open, as far as the ledger has them, so it can still be paid like any other debt.
+const (
+	// CauseFunds: the payer of a leg of the cycle on this ledger lacks the funds, or its escrow cap is too low.
+	CauseFunds Cause = "INSUFFICIENT_FUNDS"
+	// CauseDebt: a debt of such a leg is closed, held, not due, or too small.
+	CauseDebt Cause = "DEBT_NOT_PAYABLE"
+	// CauseSuspension: a party of such a leg is suspended.
+	CauseSuspension Cause = "SUSPENDED"
+	// CauseClosedDay: the ledger has closed the cycle's business day since.
+	CauseClosedDay Cause = "DAY_CLOSED"
+	// CauseNoClaim: no other ledger has a claim of the cycle, so nobody has paid or been paid.
+	CauseNoClaim Cause = "NO_OTHER_CLAIM"
+	// CauseRejection: the ledger has rejected the cycle, as when it has another one with the submission ID.
+	CauseRejection Cause = "REJECTED"
+)
+
+// Report is the result of CompleteLegs.
+type Report struct {
+	Ledger uint32 `json:"ledger"`
+	// CompletedLegCount counts the legs that were missing at the start of this run, and no longer are.
+	CompletedLegCount int `json:"completed_leg_count"`
+	// Members has each party of a missing leg, in order of name.
+	Members     []Member     `json:"members"`
+	MissingLegs []MissingLeg `json:"missing_legs"`
+}
+
+// Member sums the missing legs of one member, in minor units.
+type Member struct {
+	Name     string `json:"name"`
+	LegCount int    `json:"leg_count"`
+	// UnpaidAmount is what the member has not paid, and UnreceivedAmount what it has not been paid.
+	UnpaidAmount     int64 `json:"unpaid_amount"`
+	UnreceivedAmount int64 `json:"unreceived_amount"`
+}
+
+// MissingLeg is a lost leg that could not be completed.
+type MissingLeg struct {
+	SubmissionID  string   `json:"submission_id"`
+	CycleID       string   `json:"cycle_id"`
+	LegIndex      int      `json:"leg_index"`
+	Payer         string   `json:"payer"`
+	Payee         string   `json:"payee"`
+	Amount        int64    `json:"amount"`
+	ObligationIDs []string `json:"obligation_ids"`
+	Cause         Cause    `json:"cause"`
+}
+
+func buildReport(ledger uint32, lost []*lostCycle) *Report {
+	report, members := &Report{Ledger: ledger, Members: []Member{}, MissingLegs: []MissingLeg{}}, map[string]*Member{}
+	addLeg := func(name string) *Member {
+		members[name] = cmp.Or(members[name], &Member{Name: name})
+		members[name].LegCount++
+		return members[name]
+	}
+	for _, cycle := range lost {
+		for index, leg := range cycle.iterateLegs(ledger) {
+			if cycle.isCompleted() {
+				report.CompletedLegCount++
+				continue
+			}
+			missing := MissingLeg{
+				SubmissionID: cycle.SubmissionId, CycleID: cycle.CycleId, LegIndex: index, Payer: leg.Payer, Payee: leg.Payee,
+				Amount: cycle.Amount, Cause: getCause(cycle.result),
+			}
+			for _, allocation := range leg.Allocations {
+				missing.ObligationIDs = append(missing.ObligationIDs, allocation.ObligationId)
+			}
+			report.MissingLegs = append(report.MissingLegs, missing)
+			addLeg(leg.Payer).UnpaidAmount += cycle.Amount
+			addLeg(leg.Payee).UnreceivedAmount += cycle.Amount
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		report.Members = append(report.Members, *members[name])
+	}
+	return report
+}
+
+// getCause takes the result of a cycle that is not completed, or nil if there was no command.
+func getCause(result *pb.LedgerResult) Cause {
+	switch {
+	case result == nil:
+		return CauseNoClaim
+	case result.Error != nil:
+		return CauseRejection
+	case result.Refusal == pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION:
+		return CauseDebt
+	case result.Refusal == pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_SUSPENDED:
+		return CauseSuspension
+	case result.Refusal == pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED:
+		return CauseClosedDay
+	}
+	return CauseFunds
+}

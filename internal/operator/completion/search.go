@@ -1,0 +1,217 @@
+package completion
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/server/groupclient"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// clockMarginMS covers the distance between the clocks of a shard and a ledger.
+	clockMarginMS = 10 * 60 * 1000
+	// pageSize cycles are read by one query.
+	pageSize = 1000
+	// pollInterval separates the searches while a cycle is before its first timeout.
+	pollInterval = time.Second
+)
+
+// lostCycle is a shard's cycle of which the ledger has no claim.
+type lostCycle struct {
+	*pb.Cycle
+	// claim is nil unless another ledger has claimed a leg.
+	claim *pb.LostLegs
+	// result is that of the last command with claim.
+	result *pb.LedgerResult
+}
+
+func (c *lostCycle) isCompleted() bool {
+	return c.result != nil && c.result.Error == nil && c.result.Refusal == pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED
+}
+
+// iterateLegs yields the legs on ledger, with their indexes.
+func (c *lostCycle) iterateLegs(ledger uint32) iter.Seq2[int, *pb.Leg] {
+	return func(yield func(int, *pb.Leg) bool) {
+		for index, leg := range c.Legs {
+			if leg.Ledger == ledger && !yield(index, leg) {
+				return
+			}
+		}
+	}
+}
+
+func hasLedger(cycle *pb.Cycle, ledger uint32) bool {
+	return slices.ContainsFunc(cycle.Legs, func(leg *pb.Leg) bool { return leg.Ledger == ledger })
+}
+
+// findLostCycles returns, oldest first, the cycles that are SETTLED or have a claim, and lack the ledger's legs.
+func (c *completer) findLostCycles(ctx context.Context) ([]*lostCycle, error) {
+	startMS, endMS, err := c.readLossInterval(ctx)
+	if err != nil {
+		return nil, err
+	}
+	lost, err := c.listDecidedCycles(ctx, startMS, endMS)
+	if err != nil {
+		return nil, err
+	}
+	for _, other := range c.ledgers {
+		if err := c.readClaims(ctx, other, lost); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortStableFunc(lost, compareOutcomes)
+	return slices.DeleteFunc(lost, func(cycle *lostCycle) bool {
+		if cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED {
+			return false
+		}
+		// Without the refund guard, a leg may have timed out by itself.
+		return !cycle.claim.GetTerms().GetRefundGuard()
+	}), nil
+}
+
+// listDecidedCycles is listUnclaimedCycles, but waits until each has ended or passed its first timeout. Until then, a
+// cycle in flight can get its first claim. It omits the cycles that start meanwhile, which follow the loss.
+func (c *completer) listDecidedCycles(ctx context.Context, startMS, endMS int64) ([]*lostCycle, error) {
+	cycles, err := c.listUnclaimedCycles(ctx, startMS, endMS)
+	var lastTimeoutMS int64
+	for _, cycle := range cycles {
+		lastTimeoutMS = max(lastTimeoutMS, cycle.FirstTimeoutMs)
+	}
+	for err == nil {
+		cycles = slices.DeleteFunc(cycles, func(cycle *lostCycle) bool { return cycle.FirstTimeoutMs > lastTimeoutMS })
+		if hasPassed, err := c.havePassedFirstTimeouts(ctx, cycles); hasPassed || err != nil {
+			return cycles, err
+		}
+		if !wait.SleepUnlessDone(ctx, pollInterval) {
+			return nil, ctx.Err()
+		}
+		cycles, err = c.listUnclaimedCycles(ctx, startMS, endMS)
+	}
+	return nil, err
+}
+
+// listUnclaimedCycles returns the cycles of the interval that may have a claim, but have none on the ledger.
+func (c *completer) listUnclaimedCycles(ctx context.Context, startMS, endMS int64) (unclaimed []*lostCycle, err error) {
+	indexes := map[string]int{}
+	addPage := func(cycles []*pb.Cycle) error {
+		cycles = slices.DeleteFunc(cycles, func(cycle *pb.Cycle) bool {
+			isUnsettled := cycle.Status == pb.CycleStatus_CYCLE_STATUS_REFUSED || cycle.Status == pb.CycleStatus_CYCLE_STATUS_REFUNDED
+			return isUnsettled || cycle.SubmittedAtMs > endMS+clockMarginMS || !hasLedger(cycle, c.target.Number)
+		})
+		result, err := readSubmissions(ctx, c.target, cycles)
+		for index, record := range result.GetSubmissions() {
+			cycle := cycles[index]
+			// An expired record may have had a claim.
+			if swap.HasLegInState(record, pb.LegClaimed) || record.Expired || cycle.FirstTimeoutMs < result.CompleteFromMs {
+				continue
+			}
+			if earlier, isListed := indexes[cycle.SubmissionId]; isListed {
+				unclaimed[earlier].Cycle = cycle
+			} else {
+				indexes[cycle.SubmissionId], unclaimed = len(unclaimed), append(unclaimed, &lostCycle{Cycle: cycle})
+			}
+		}
+		return err
+	}
+	for _, shard := range c.shards {
+		if err := visitCycles(ctx, shard, startMS-clockMarginMS, addPage); err != nil {
+			return nil, err
+		}
+	}
+	return unclaimed, nil
+}
+
+// visitCycles passes to visit the cycles in flight, and then the outcomes back to fromMS. One that ends meanwhile may be in both.
+func visitCycles(ctx context.Context, shard *groupclient.Shard, fromMS int64, visit func(page []*pb.Cycle) error) error {
+	inFlight, recent := &pb.InFlightCyclesQuery{Limit: pageSize}, &pb.RecentCyclesQuery{Limit: pageSize}
+	for _, list := range []struct {
+		query     *pb.CoordinatorQuery
+		pageToken *[]byte
+	}{
+		{&pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_InFlight{InFlight: inFlight}}, &inFlight.PageToken},
+		{&pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Recent{Recent: recent}}, &recent.PageToken},
+	} {
+		for hasMore := true; hasMore; {
+			result, err := queryShard(ctx, shard, list.query)
+			if err != nil {
+				return err
+			}
+			*list.pageToken = result.NextPageToken
+			hasMore = len(result.NextPageToken) > 0 && !slices.ContainsFunc(result.Cycles,
+				func(cycle *pb.Cycle) bool { return cycle.Status.IsFinal() && cycle.FinishedAtMs < fromMS })
+			if err := visit(result.Cycles); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func readSubmissions(ctx context.Context, ledger *groupclient.Ledger, cycles []*pb.Cycle) (*pb.LedgerQueryResult, error) {
+	query := &pb.SubmissionsQuery{}
+	for _, cycle := range cycles {
+		query.SubmissionIds = append(query.SubmissionIds, cycle.SubmissionId)
+	}
+	return queryLedger(ctx, ledger, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Submissions{Submissions: query}})
+}
+
+// havePassedFirstTimeouts reports whether each of cycles has passed its first timeout on the ledger,
+// and on its other ledgers too if it is in flight.
+func (c *completer) havePassedFirstTimeouts(ctx context.Context, cycles []*lostCycle) (bool, error) {
+	timeoutsMS := map[uint32]int64{}
+	for _, cycle := range cycles {
+		for _, leg := range cycle.Legs {
+			if leg.Ledger == c.target.Number || !cycle.Status.IsFinal() {
+				timeoutsMS[leg.Ledger] = max(timeoutsMS[leg.Ledger], cycle.FirstTimeoutMs)
+			}
+		}
+	}
+	for ledger, timeoutMS := range timeoutsMS {
+		if result, err := readSubmissions(ctx, c.ledgers[ledger-1], nil); err != nil || result.TimeMs < timeoutMS {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// readClaims sets the claim of each of lost that has none yet, and of which source has claimed a leg.
+func (c *completer) readClaims(ctx context.Context, source *groupclient.Ledger, lost []*lostCycle) error {
+	unknown := slices.DeleteFunc(slices.Clone(lost), func(cycle *lostCycle) bool {
+		return source == c.target || cycle.claim != nil || !hasLedger(cycle.Cycle, source.Number)
+	})
+	for page := range slices.Chunk(unknown, pageSize) {
+		cycles, held := make([]*pb.Cycle, len(page)), &pb.HeldSwapsQuery{}
+		for index, cycle := range page {
+			hashlock, err := swap.ParseCycleID(cycle.CycleId)
+			if err != nil {
+				return err
+			}
+			cycles[index] = cycle.Cycle
+			held.Swaps = append(held.Swaps,
+				&pb.HeldSwap{Hashlock: hashlock, SubmissionId: cycle.SubmissionId, FirstTimeoutMs: cycle.FirstTimeoutMs})
+		}
+		evidence, err := queryLedger(ctx, source, &pb.LedgerQuery{Kind: &pb.LedgerQuery_HeldSwaps{HeldSwaps: held}})
+		if err != nil {
+			return err
+		}
+		records, err := readSubmissions(ctx, source, cycles)
+		if err != nil {
+			return err
+		}
+		for index, cycle := range page {
+			record, secret := records.Submissions[index], evidence.HeldSwaps.Evidence[index].Secret
+			for _, attempt := range record.Swaps {
+				if len(secret) > 0 && bytes.Equal(attempt.Terms.Hashlock, held.Swaps[index].Hashlock) {
+					cycle.claim = &pb.LostLegs{Terms: attempt.Terms, Digest: record.SubmissionDigest, Secret: secret, Legs: cycle.Legs}
+				}
+			}
+		}
+	}
+	return nil
+}

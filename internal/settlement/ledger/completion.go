@@ -1,0 +1,183 @@
+package ledger
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// After an accepted loss, the ledger may lack its legs of cycles that the other ledgers have claimed. It moves no money
+// until those legs are completed, because a new payment could take their funds or pay their debts a second time.
+// See journal/decisions/completion-of-lost-legs.md.
+
+const causeCompletion = pb.ReleaseCause_RELEASE_CAUSE_COMPLETION
+
+// checkCompleted returns a rejection while the ledger awaits its lost legs. That is retryable.
+func (l *Ledger) checkCompleted() *pb.LedgerResult {
+	if !l.awaitsCompletion {
+		return nil
+	}
+	return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
+		"ledger=%d has lost data, and moves no money until an operator has completed its lost legs", l.config.ID)
+}
+
+// getReportedLossTimeMS returns pb.LedgerQueryResult.loss_accepted_before_ms. While a missing leg may
+// yet be completed, the time is unknown, so that neither a shard nor a gateway gives its cycle an outcome.
+func (l *Ledger) getReportedLossTimeMS() int64 {
+	if l.awaitsCompletion {
+		return swap.UnknownLossTimeMS
+	}
+	return l.lossAcceptedBeforeMS
+}
+
+func (l *Ledger) applyCompletion(command *pb.CompletionCommand) *pb.LedgerResult {
+	if l.version >= machine.VersionLegCompletion {
+		switch kind := command.GetKind().(type) {
+		case *pb.CompletionCommand_RestoreDebt:
+			return l.restoreDebt(kind.RestoreDebt)
+		case *pb.CompletionCommand_CompleteLegs:
+			return l.completeLegs(kind.CompleteLegs)
+		case *pb.CompletionCommand_Finish:
+			l.awaitsCompletion = false
+			return accepted
+		}
+	}
+	return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "command has no known kind")
+}
+
+// restoreDebt stores no rejection, and ignores that of an earlier attempt, which a lost post has followed.
+func (l *Ledger) restoreDebt(post *pb.PostCommand) *pb.LedgerResult {
+	write := &preparedWrite{Write: wire.Write{Post: wire.ConvertPost(post)}}
+	if write.preparePost(); write.err != nil {
+		return &pb.LedgerResult{Error: write.err}
+	}
+	if _, state := l.findObligation(post.Debtor, post.Id); state != pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED {
+		return &pb.LedgerResult{Duplicate: true}
+	}
+	write.key = computePostKey(&write.Post)
+	l.invalidateProbes(hashPostKey(&write.key))
+	return cmp.Or(l.addObligation(write, l.accounts.findNumber(post.Debtor)), accepted)
+}
+
+func (l *Ledger) completeLegs(lost *pb.LostLegs) *pb.LedgerResult {
+	terms, err := l.validateLostLegs(lost)
+	if err != nil {
+		return &pb.LedgerResult{Error: err}
+	}
+	// Each call of finishStep moves the submission to history, unless it has an open leg.
+	l.finishStep()
+	l.endOpenLegs(&terms, (*wire.Hash)(lost.Secret))
+	l.finishStep()
+	record := l.loadSubmission(terms.SubmissionID, searchJournal)
+	if swap.HasLegInState(record, pb.LegClaimed) || record == nil && l.isClaimedInJournal(terms.SubmissionID) {
+		return &pb.LedgerResult{Duplicate: true}
+	}
+	state, err := l.reopenSwap(record, &wire.Command{Terms: terms, Digest: lost.Digest})
+	if err != nil {
+		return &pb.LedgerResult{Error: err}
+	}
+	if reason := l.addLostLegs(state, lost.Legs); reason != noRefusal {
+		// History keeps the record as it was, since a refused leg would count against the cycle.
+		l.swaps.getSubmission(state).isChanged = false
+		l.finishStep()
+		return &pb.LedgerResult{Refusal: reason}
+	}
+	for target := range l.swaps.listLegs(state) {
+		l.reserveDebts(target, state.amount)
+		l.changeFunds(target.payer, fundsChange{reserved: target.getCash(state)})
+		l.lockLeg(state, target, legTransition{cause: causeCompletion})
+	}
+	l.claimLegs(state, (*wire.Hash)(lost.Secret), state.firstTimeoutMS-1, causeCompletion)
+	// The record replaces any that history has, which the journal alone would not.
+	state.isClaimedAtOnce = false
+	l.finishStep()
+	return accepted
+}
+
+func (l *Ledger) validateLostLegs(lost *pb.LostLegs) (wire.Terms, *pb.Error) {
+	terms, err := wire.ParseTerms(lost.GetTerms())
+	switch {
+	case err != nil:
+		return terms, err
+	case len(lost.Secret) != swap.SecretSize || sha256.Sum256(lost.Secret) != terms.Hashlock:
+		return terms, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the secret does not open cycle_id=%x", terms.Hashlock)
+	case len(lost.Legs) != int(terms.HopCount) || !slices.Contains(lost.Terms.Ledgers, l.config.ID):
+		return terms, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"leg_count=%d and ledgers=%v, expected a leg for each, and ledger=%d", len(lost.Legs), lost.Terms.Ledgers, l.config.ID)
+	case l.timeMS < terms.FirstTimeoutMS:
+		// A delayed reservation could lock a leg a second time.
+		return terms, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_LEG_STATE,
+			"time_ms=%d, expected at least first_timeout_ms=%d", l.timeMS, terms.FirstTimeoutMS)
+	}
+	for index, leg := range lost.Legs {
+		if uint32(terms.Ledgers[index]) == l.config.ID {
+			position := &wire.Command{Terms: terms, LegIndex: uint8(index), SetOff: leg.GetSetOff()}
+			if err := cmp.Or(swap.ValidateLeg(leg, terms.Amount), validatePosition(position, l.config.ID)); err != nil {
+				return terms, err
+			}
+		}
+	}
+	return terms, nil
+}
+
+// endOpenLegs claims the swap of terms if the ledger has lost only its claim, and releases every other open leg of its
+// submission. Those are of a superseded attempt, or lack a lock that is lost.
+func (l *Ledger) endOpenLegs(terms *wire.Terms, secret *wire.Hash) {
+	first := l.swaps.findSubmission(terms.SubmissionID, compact.HashString(terms.SubmissionID))
+	if first == nil {
+		return
+	}
+	for state := range l.swaps.listSwaps(first) {
+		if state.hashlock == terms.Hashlock && state.legsByState[pb.LegLocked] == state.selectLedgerLegs(l.config.ID) {
+			l.claimLegs(state, secret, state.firstTimeoutMS-1, causeCompletion)
+		}
+		for target := range l.swaps.listLegs(state) {
+			l.releaseLeg(state, target, pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED, pb.ReleaseCause_RELEASE_CAUSE_CANCEL)
+		}
+	}
+}
+
+// reopenSwap returns the swap of command without any leg or marker. record, from history, may be nil and is modified.
+func (l *Ledger) reopenSwap(record *pb.SubmissionRecord, command *wire.Command) (*swapState, *pb.Error) {
+	terms := &command.Terms
+	if record != nil {
+		record.Refusal = noRefusal
+		record.Swaps = slices.DeleteFunc(record.Swaps,
+			func(attempt *pb.SwapRecord) bool { return wire.Hash(attempt.Terms.Hashlock) == terms.Hashlock })
+		first, err := l.addSubmissionRecord(record)
+		requireReadable(err)
+		l.markForArchiving(&first.owner)
+	}
+	return l.openSwap(command, compact.HashString(terms.SubmissionID), true)
+}
+
+// addLostLegs adds those of legs that are on this ledger, without a state, and returns why one cannot be granted.
+// The legs have distinct payers, so none takes the funds or the debts of another.
+func (l *Ledger) addLostLegs(state *swapState, legs []*pb.Leg) pb.RefusalReason {
+	if !l.acceptsBusinessDate(state.businessDate) {
+		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
+	}
+	for index, source := range legs {
+		if uint32(state.ledgers[index]) != l.config.ID {
+			continue
+		}
+		added := l.swaps.addLeg(state, uint8(index))
+		added.isSetOff = source.SetOff
+		l.setParties(added, source.Payer, source.Payee, &unresolvedParties)
+		var allocations []namedAllocation
+		err := parseLeg(&allocations, source.Payer, source.Payee, wire.AppendAllocationMessages(nil, source.Allocations), state.amount)
+		if err != nil || !l.resolveAllocations(added, allocations) {
+			return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
+		}
+		if reason := l.checkFundsAndDebts(state, added, 0); reason != noRefusal {
+			return reason
+		}
+	}
+	return noRefusal
+}

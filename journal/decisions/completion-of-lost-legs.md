@@ -1,0 +1,31 @@
+# Completion of the legs that a ledger has lost
+
+**Problem.** If a ledger's disks and its log archive are all lost, it continues from its latest copy after `accept-loss`. It then lacks its legs of
+every cycle that settled since, while the other ledgers keep theirs. A member had paid on one ledger without being paid on this one, and the
+cycle read `SETTLED`. The lost debts that those legs had paid could also be posted and paid again. The only alternative rolled back all ledgers.
+
+**What the survivors know.** A shard's outcome has every leg with its allocations, but neither the secret nor the lease. Each other ledger of the cycle has the
+terms and, in its journal, the secret. Nobody knows the lost deposits, transfers, or the posted amount of a lost debt.
+
+**Options.**
+
+| Option | Why not |
+|---|---|
+| Repeat each leg as ordinary posts and direct payments | It needs no new rule. But a set-off leg needs cash, a leg with several debts is not atomic, a rejection uses up its request ID, and statements, `GetCycle` and the audit would all still show a split cycle. |
+| The shard's leader pushes the legs by itself | The driver does no I/O and reads no history, and the shard has dropped the secret. |
+| Lock and claim the leg again, by an operator's command (chosen) | Every reader sees an ordinary claimed leg, with the cause `COMPLETION`. |
+
+**Rules.**
+
+- From the first entry after an accepted loss, the ledger moves no money and closes no day. The finder would otherwise net the reopened debts within a second,
+  and a closer would fence the days of the lost legs. `accept-loss` runs the completion at once, and that ends the state. So does `ledger resume`.
+- Meanwhile the ledger reports its loss time as unknown. The shard therefore leaves a revealed cycle in flight, instead of logging `PARTIAL` a second after
+  the ledger's return, and it logs `SETTLED` once the leg is completed.
+- Exactly once rests on the ledger's own record of the submission, which the command reads in the same entry. It is applied only from the cycle's
+  first timeout on, when no delayed reservation can lock again. A cycle whose record may have expired is left out.
+- A debt that was posted after the copy is opened with the sum that the lost legs have paid of it, before any leg. Its ID is then used, so a member that posts its
+  day again does not owe it twice, and a leg without funds leaves its payee an open debt instead of nothing.
+- A cycle is completed on all its legs on the ledger or on none. Cycles are tried in the order of their outcomes, and again while any succeeds.
+
+**Limits.** A cycle that was wholly on the lost ledger has no surviving secret. Nobody has paid or been paid for it, so its debts are only reopened, and are netted
+again. A partly paid lost debt returns with only its paid part; the member posts the rest under a new ID. A run holds all lost cycles in memory.
