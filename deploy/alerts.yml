@@ -94,6 +94,52 @@ groups:
         annotations:
           summary: "{{ $labels.node }} knows a leader but has applied no entry for a minute."
           runbook: runbook.md#replicastalled
+      - alert: GroupDetached
+        # Only the leader reports it, and the leader may change.
+        expr: max by (group) (cervane_replica_archive_detached) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.group }} confirms writes that its log archive lacks."
+          runbook: runbook.md#groupdetached
+      - alert: GroupDetachingOften
+        expr: sum by (group) (increase(cervane_replica_archive_detachments_total[15m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.group }} keeps detaching from its log archive."
+          runbook: runbook.md#groupdetachingoften
+      - alert: ArchiveLagHigh
+        expr: max by (group) (cervane_replica_archive_lag_seconds) > 300
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The log archive is {{ $value | humanizeDuration }} behind {{ $labels.group }}.
+          runbook: runbook.md#archivelaghigh
+      - alert: BackupOld
+        expr: >-
+          time() - cervane_backup_cut_timestamp_seconds > 300 + cervane_backup_interval_seconds
+          and cervane_backup_enabled == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The continuous backup has had no consistent cut for ten minutes beyond its interval.
+          runbook: runbook.md#backupold
+      - alert: BackupDisabled
+        expr: cervane_backup_enabled == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster has no continuous backup.
+          runbook: runbook.md#backupdisabled
+      - alert: DiskSpaceLow
+        expr: >-
+          cervane_disk_free_bytes / cervane_disk_size_bytes < 0.15
+          or predict_linear(cervane_disk_free_bytes[1h], 4 * 3600) < 0 and cervane_disk_free_bytes / cervane_disk_size_bytes < 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of {{ $labels.node }} is 85% full, or will be full within four hours.
+          runbook: runbook.md#diskspacelow
       - alert: NodeRestarting
         expr: changes(process_start_time_seconds{job="cervane"}[15m]) > 3
         labels: {severity: warning}

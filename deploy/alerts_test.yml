@@ -122,3 +122,88 @@ tests:
             exp_annotations:
               summary: The latest closed business date began 8d 0h 0m 0s ago.
               runbook: runbook.md#daynotclosed
+
+  - name: a detachment lasts across a change of the leader, and its lag grows
+    interval: 1m
+    input_series:
+      - {series: 'cervane_replica_archive_detached{group="ledger-1", node="ledger-1-1"}', values: 0 0 1 0x10}
+      - {series: 'cervane_replica_archive_detached{group="ledger-1", node="ledger-1-2"}', values: 0 0 0 1x10}
+      - {series: 'cervane_replica_archive_lag_seconds{group="ledger-1", node="ledger-1-2"}', values: 0 0 0+60x10}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: GroupDetached}
+      - eval_time: 3m
+        alertname: GroupDetached
+        exp_alerts:
+          - exp_labels: {severity: critical, group: ledger-1}
+            exp_annotations:
+              summary: ledger-1 confirms writes that its log archive lacks.
+              runbook: runbook.md#groupdetached
+      - {eval_time: 7m, alertname: ArchiveLagHigh}
+      - eval_time: 9m
+        alertname: ArchiveLagHigh
+        exp_alerts:
+          - exp_labels: {severity: critical, group: ledger-1}
+            exp_annotations:
+              summary: The log archive is 7m 0s behind ledger-1.
+              runbook: runbook.md#archivelaghigh
+
+  - name: one restart of the archive is no reason for an alert, but repeated detachments are
+    interval: 1m
+    input_series:
+      - {series: 'cervane_replica_archive_detachments_total{group="ledger-1", node="ledger-1-1"}', values: 0x10 1x20 2+1x10}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: GroupDetachingOften}
+      - eval_time: 38m
+        alertname: GroupDetachingOften
+        exp_alerts:
+          - exp_labels: {severity: warning, group: ledger-1}
+            exp_annotations:
+              summary: ledger-1 keeps detaching from its log archive.
+              runbook: runbook.md#groupdetachingoften
+
+  - name: a backup is old only while it is enabled
+    interval: 1m
+    input_series:
+      - {series: 'cervane_backup_enabled', values: 0x69 1x60}
+      - {series: 'cervane_backup_interval_seconds', values: 0x69 10x60}
+      - {series: 'cervane_backup_cut_timestamp_seconds', values: 0x69 4200+60x20 5400x40}
+    alert_rule_test:
+      - {eval_time: 65m, alertname: BackupOld}
+      - eval_time: 65m
+        alertname: BackupDisabled
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: The cluster has no continuous backup.
+              runbook: runbook.md#backupdisabled
+      - {eval_time: 99m, alertname: BackupOld}
+      - {eval_time: 99m, alertname: BackupDisabled}
+      - eval_time: 101m
+        alertname: BackupOld
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: The continuous backup has had no consistent cut for ten minutes beyond its interval.
+              runbook: runbook.md#backupold
+
+  - name: a disk is reported when it is nearly full or fills quickly
+    interval: 1m
+    input_series:
+      - {series: 'cervane_disk_free_bytes{node="ledger-1-1"}', values: 300x60}
+      - {series: 'cervane_disk_size_bytes{node="ledger-1-1"}', values: 1000x60}
+      - {series: 'cervane_disk_free_bytes{node="ledger-2-1"}', values: 100x60}
+      - {series: 'cervane_disk_size_bytes{node="ledger-2-1"}', values: 1000x60}
+      - {series: 'cervane_disk_free_bytes{node="archive-1"}', values: 490-3x60}
+      - {series: 'cervane_disk_size_bytes{node="archive-1"}', values: 1000x60}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: DiskSpaceLow
+        exp_alerts:
+          - exp_labels: {severity: warning, node: archive-1}
+            exp_annotations:
+              summary: The disk of archive-1 is 85% full, or will be full within four hours.
+              runbook: runbook.md#diskspacelow
+          - exp_labels: {severity: warning, node: ledger-2-1}
+            exp_annotations:
+              summary: The disk of ledger-2-1 is 85% full, or will be full within four hours.
+              runbook: runbook.md#diskspacelow

@@ -5,11 +5,14 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/objectstore"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/operator/recovery"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -70,8 +73,12 @@ func TestReleaseBackupRestoresWhole(t *testing.T) {
 func checkBackup(t *testing.T, path string) {
 	archived, directory := extractArchive(t, path), filepath.Join(t.TempDir(), "restored")
 	recorded := loadRecording(t, archived)
-	backup := requireValue(cluster.OpenBackup(filepath.Join(archived, "backup")))(t)
-	requireValue(backup.Restore(t.Context(), directory, cluster.Deployment{}))(t)
+	source := recovery.Source{Location: objectstore.Location{Address: filepath.Join(archived, "backup")}}
+	backup := requireValue(recovery.Open(t.Context(), source))(t)
+	defer backup.Close()
+	state := requireValue(backup.FindState(time.Time{}))(t)
+	requireValue(backup.Verify(t.Context(), state))(t)
+	requireValue(backup.Restore(t.Context(), state, directory, cluster.Deployment{}))(t)
 	running := clustertest.StartInDirectory(t, directory, releaseSettings...)
 	operator := running.NewOperatorClient()
 	for ledger := range uint32(loadLedgerCount) {

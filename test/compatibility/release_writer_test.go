@@ -14,6 +14,7 @@ import (
 
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/operator/recovery"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -70,7 +71,7 @@ func writeBackupArchive(t *testing.T, local *cluster.Local, operator *client.Cli
 	recorded := &recording{Prefixes: []string{"snapshot-"}}
 	recorded.recordScripts(t, operator)
 	recorded.recordEvents(t, operator)
-	requireValue(local.CreateBackup(t.Context(), filepath.Join(directory, "backup"), time.Minute))(t)
+	requireValue(recovery.CreateBackup(t.Context(), local.Access, filepath.Join(directory, "backup"), time.Minute))(t)
 	recorded.saveFile(t, directory)
 	writeArchive(t, directory, *releasePrefix+"-backup.zip")
 }

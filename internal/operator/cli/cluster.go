@@ -14,7 +14,6 @@ func newClusterCommand(extension Extension) *cobra.Command {
 		newClusterRotateCommand(),
 		newClusterBackupCommand(),
 		newClusterRestoreCommand(),
-		newClusterReapplyCommand(),
 		newClusterAcceptLossCommand(),
 	)
 }

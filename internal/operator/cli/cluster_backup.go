@@ -8,35 +8,39 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/operator/recovery"
+	"github.com/cervane/cervane/internal/server/backup"
 )
 
+// backupReport is the output of "cluster backup" and "cluster restore".
+type backupReport struct {
+	ClusterID  string    `json:"cluster_id"`
+	CapturedAt time.Time `json:"captured_at"`
+	// Directory is empty if nothing was written.
+	Directory string `json:"directory,omitempty"`
+}
+
 func newClusterBackupCommand() *cobra.Command {
-	var maxPause time.Duration
+	var attachTimeout time.Duration
 	command := &cobra.Command{
 		Use:   "backup DIRECTORY",
 		Short: "Copy a running cluster's state into a new directory",
-		Long: `Write a snapshot of every ledger and coordinator shard.
+		Long: `Copy the log archives once, with every write that has been confirmed. Nothing is paused.
 
-Postings, transfers and reads continue. New cycles are paused until those in
-flight have ended and each group has captured its snapshot, so that the backup
-holds every cycle whole. The backup is as confidential as the nodes' disks.`,
+The backup is encrypted, but DIRECTORY also holds its key, ` + backup.KeyFileName + `. Keep that file
+elsewhere if the directory leaves your control. "cervane backup enable" starts a continuous backup.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flag := addClusterFlag(command)
-	command.Flags().DurationVar(&maxPause, "max-pause", 30*time.Second,
-		"give up, and resume the ledgers, after this `duration`")
+	command.Flags().DurationVar(&attachTimeout, "wait", 30*time.Second, "wait this `duration` for a group that is detached from its log archive")
 	command.RunE = flag.withAccess(func(command *cobra.Command, arguments []string, access *cluster.Access) error {
-		manifest, err := access.CreateBackup(command.Context(), arguments[0], maxPause)
+		capturedAt, err := recovery.CreateBackup(command.Context(), access, arguments[0], attachTimeout)
 		if err != nil {
 			return err
 		}
-		return printResult(command, manifest, func(writer io.Writer) {
-			var totalBytes int64
-			for _, group := range manifest.Groups {
-				totalBytes += group.Bytes
-			}
-			fmt.Fprintf(writer, "Wrote %d snapshots (%.1f MiB) to %s. New cycles were paused for %d ms.\n",
-				len(manifest.Groups), float64(totalBytes)/(1<<20), arguments[0], manifest.PauseMS)
+		report := backupReport{ClusterID: access.Config.ID, CapturedAt: capturedAt, Directory: arguments[0]}
+		return printResult(command, report, func(writer io.Writer) {
+			fmt.Fprintf(writer, "Wrote the state at %s to %s, with its key in %s.\n", formatStateTime(capturedAt), arguments[0], backup.KeyFileName)
 		})
 	})
 	return command

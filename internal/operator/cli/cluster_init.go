@@ -27,7 +27,7 @@ Each ledger simulates a chain's commit delay of 20 to 250 ms, unless you pass
 		Args:    cobra.ExactArgs(1),
 	}
 	addOverrideFlag(command, &overrides)
-	deployment := addDeploymentFlags(command)
+	deployment := addDeploymentFlags(command, cluster.Deployment{BasePort: cluster.DefaultBasePort, DataDirectory: cluster.DefaultDataDirectory})
 	command.MarkFlagsOneRequired("hosts")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		created, err := cluster.Initialize(arguments[0], *deployment, overrides)
@@ -42,15 +42,15 @@ Each ledger simulates a chain's commit delay of 20 to 250 ms, unless you pass
 	return command
 }
 
-func addDeploymentFlags(command *cobra.Command) *cluster.Deployment {
+func addDeploymentFlags(command *cobra.Command, defaults cluster.Deployment) *cluster.Deployment {
 	deployment := &cluster.Deployment{}
 	flags := command.Flags()
 	flags.StringSliceVar(&deployment.Hosts, "hosts", nil, "the machines' `names` or IP addresses, comma-separated")
 	flags.StringSliceVar(&deployment.ArchiveHosts, "archive-hosts", nil,
 		"the `names` of the log archives' own machines (default: those of --hosts)")
-	flags.Uint16Var(&deployment.BasePort, "base-port", 7400,
+	flags.Uint16Var(&deployment.BasePort, "base-port", defaults.BasePort,
 		"first `port` on each machine; a node takes two and a gateway three")
-	flags.StringVar(&deployment.DataDirectory, "data-directory", "/var/lib/cervane",
+	flags.StringVar(&deployment.DataDirectory, "data-directory", defaults.DataDirectory,
 		"`directory` for the nodes' data on each machine")
 	flags.StringVar(&deployment.BindHost, "bind-host", "",
 		"listen on this `address`, such as 0.0.0.0, instead of each host's own")

@@ -51,6 +51,7 @@ func newRootCommand(extension Extension) *cobra.Command {
 		newAccountCommand(),
 		newActionsCommand(),
 		newAuditCommand(),
+		newBackupCommand(),
 		newClusterCommand(extension),
 		newCycleCommand(),
 		newDayCommand(),

@@ -80,13 +80,6 @@ func Open(path string) (*Access, error) {
 	}, nil
 }
 
-// openConnections returns a copy of a that shares no connection with it. The caller closes it.
-func (a *Access) openConnections() *Access {
-	separate := *a
-	separate.network = transport.NewNetwork(a.Config, a.credentials, nil)
-	return &separate
-}
-
 // Close closes the connections to the nodes.
 func (a *Access) Close() { a.network.Close() }
 

@@ -205,17 +205,3 @@ func TestStatementsOutliveHistory(t *testing.T) {
 	restored, _ := restoreBackup(t, backup, shortRetentionProfile)
 	requireTwoDays(t, restored.NewOperatorClient())
 }
-
-func TestLostCloseIsReappliedWithItsPayments(t *testing.T) {
-	original := clustertest.Start(t, minimalProfile...)
-	backup, _ := createBackup(t, original)
-	closeTwoDays(t, original.NewOperatorClient(), func(uint64) {})
-	depositFunds(t, original.NewOperatorClient(), "alice", "after")
-	restored, lossDirectory := restoreWithLossReport(t, original, backup, minimalProfile)
-	if result := reapplyWrites(t, restored, lossDirectory, false); len(result.Rejected) > 0 {
-		t.Errorf("result = %+v, expected no rejection", result)
-	}
-	api := restored.NewOperatorClient()
-	closeDay(t, api, addDays(closedDate, 1), true)
-	requireTwoDays(t, api)
-}

@@ -215,9 +215,6 @@ func (a *Access) completeGrowth(ctx context.Context, stored config.Settings, add
 	if err := a.waitForAddedShard(ctx, stored.ShardCount, addition.NodeTimeout); err != nil {
 		return err
 	}
-	if err := a.pauseAddedLedger(ctx, stored.LedgerCount, addition.NodeTimeout); err != nil {
-		return err
-	}
 	restartRole := func(role config.Role) error {
 		ids := slices.DeleteFunc(a.orderRestarts(ctx), func(id config.NodeID) bool { return id.Role != role })
 		return a.restartInOrder(ctx, ids, addition.NodeTimeout, addition.OnRestarted)

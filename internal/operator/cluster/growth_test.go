@@ -107,7 +107,6 @@ func waitForCyclesOnEachShard(t *testing.T, api *client.Client, shardCount int) 
 func TestGrowthUnderLoadThenRestore(t *testing.T) {
 	started := clustertest.Start(t, "finder_count=0")
 	api := started.NewOperatorClient()
-	earlierBackup, _ := createBackup(t, started)
 	running := startLoad(t, api)
 	ledgersBefore := started.Config.Settings.GetLedgers()
 	for _, addition := range []cluster.Addition{
@@ -134,13 +133,6 @@ func TestGrowthUnderLoadThenRestore(t *testing.T) {
 	release()
 	if crashes := started.GetCrashes(); len(crashes) > 0 {
 		t.Errorf("crashes = %v, expected none", crashes)
-	}
-
-	lostLedgers := map[uint32]bool{}
-	loss, err := started.MeasureLoss(t.Context(), earlierBackup,
-		func(event cluster.LostEvent) { lostLedgers[event.Ledger] = true })
-	if err != nil || len(loss.UnreadLedgers) > 0 || !lostLedgers[4] {
-		t.Errorf("MeasureLoss = %+v, %v on ledgers %v; expected a loss on the added ledger 4", loss, err, lostLedgers)
 	}
 
 	backup, _ := createBackup(t, started)

@@ -21,6 +21,12 @@ import (
 // hostNamePattern also keeps a host from naming a path outside hosts/.
 var hostNamePattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]*[a-z0-9])?(\.[a-z0-9]([a-z0-9-]*[a-z0-9])?)*$`)
 
+// The defaults of a Deployment.
+const (
+	DefaultBasePort      = 7400
+	DefaultDataDirectory = "/var/lib/cervane"
+)
+
 // Deployment describes separate machines.
 type Deployment struct {
 	// Hosts are names or IP addresses. Nodes are assigned to them in turn.

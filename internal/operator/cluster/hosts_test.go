@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/operator/cluster"
@@ -134,9 +135,7 @@ func TestRestoreOntoSeparateHosts(t *testing.T) {
 
 	directory, deployment := t.TempDir(), createDeployment(network+"1", network+"2", network+"3")
 	deployment.DataDirectory = t.TempDir()
-	if _, err := backup.Restore(t.Context(), directory, deployment); err != nil {
-		t.Fatal(err)
-	}
+	restoreState(t, backup, time.Time{}, directory, deployment)
 	for _, host := range deployment.Hosts {
 		if err := os.CopyFS(deployment.DataDirectory, os.DirFS(filepath.Join(directory, "data", host))); err != nil {
 			t.Fatal(err)

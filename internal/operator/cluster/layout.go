@@ -48,6 +48,19 @@ func locateLayout(path string) layout {
 	return layout{clusterFile: path}
 }
 
+// LocateCredentials returns the operator's credentials directory of the cluster at path, which need not exist.
+func LocateCredentials(path string) string {
+	if !isRegularFile(path) {
+		return newLayout(path).getOperatorCredentials()
+	}
+	return locateLayout(path).getOperatorCredentials()
+}
+
+func isRegularFile(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular()
+}
+
 func (l layout) getDirectory() string { return filepath.Dir(l.clusterFile) }
 
 func (l layout) getOperatorCredentials() string {

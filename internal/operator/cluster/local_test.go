@@ -26,8 +26,9 @@ import (
 const supervisorDirectoryVariable = "CERVANE_TEST_SUPERVISOR_DIRECTORY"
 
 var (
-	firstLedgerID  = config.NodeID{Role: config.RoleLedger, Group: 1, Member: 1}
-	minimalProfile = []string{"ledger_count=1", "replica_count=1", "finder_count=0", "archive_count=0"}
+	firstLedgerID   = config.NodeID{Role: config.RoleLedger, Group: 1, Member: 1}
+	minimalProfile  = []string{"ledger_count=1", "replica_count=1", "finder_count=0", "archive_count=0"}
+	archivedProfile = []string{"ledger_count=1", "replica_count=1", "finder_count=0"}
 )
 
 // TestMain also serves as the supervisor process that one test kills.

@@ -1,14 +1,12 @@
 package cluster
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,17 +27,12 @@ func (l layout) writePermits(name string, nodes ...config.Node) error {
 // writeAddedPermits starts the logs of a restored cluster's new group above every cursor of the previous cluster,
 // which may have had that group.
 func (l layout) writeAddedPermits(nodes []config.Node) error {
-	var origin Backup
-	err := loadJSON(filepath.Join(l.getDirectory(), originFileName), &origin.Manifest)
-	if errors.Is(err, fs.ErrNotExist) {
-		return l.writePermits(config.GenesisPermitName, nodes...)
-	}
-	var firstIndex uint64
-	if err = cmp.Or(err, origin.ReadUsedIndex(l.getDirectory())); err == nil {
-		firstIndex, err = origin.chooseFirstIndex(time.Now())
-	}
+	firstIndex, err := l.chooseAddedFirstIndex()
 	if err != nil {
 		return err
+	}
+	if firstIndex == 0 {
+		return l.writePermits(config.GenesisPermitName, nodes...)
 	}
 	return l.writePermitFiles(config.GenesisPermitName, strconv.AppendUint(nil, firstIndex, 10), nodes)
 }

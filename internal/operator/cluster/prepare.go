@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/backup"
 	"github.com/cervane/cervane/internal/server/config"
 )
 
@@ -80,6 +81,9 @@ func writeLocalFiles(layout layout, cluster *config.Cluster, isNew bool) (err er
 }
 
 func loadOrDescribeCluster(layout layout, options Options) (cluster *config.Cluster, isNew bool, err error) {
+	if isRegularFile(filepath.Join(layout.getDirectory(), backup.DescriptorName)) {
+		return nil, false, errors.New(`the directory is a backup; create a cluster from it with "cervane cluster restore"`)
+	}
 	overrides := options.Overrides
 	cluster, err = config.LoadCluster(layout.clusterFile)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -97,10 +101,6 @@ func loadOrDescribeCluster(layout layout, options Options) (cluster *config.Clus
 	}
 	if layout.hasHosts() {
 		return nil, false, errors.New("the directory describes a cluster on separate machines")
-	}
-	if _, err := OpenBackup(layout.getDirectory()); err == nil {
-		return nil, false, errors.New("the directory is a backup; " +
-			`create a cluster from it with "cervane cluster restore"`)
 	}
 	cluster, err = changeSettings(*cluster, overrides, options.EnableFaults)
 	return cluster, false, err

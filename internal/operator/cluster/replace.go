@@ -95,7 +95,7 @@ func (a *Access) writeSuccessors(ctx context.Context, cluster *config.Cluster) e
 			obsoleteDirectories = append(obsoleteDirectories, filepath.Dir(path))
 		}
 	}
-	if err := a.layout.savePlacement(cluster, dataDirectory); err != nil {
+	if err := errors.Join(a.layout.publishBackupFiles(cluster), a.layout.savePlacement(cluster, dataDirectory)); err != nil {
 		return err
 	}
 	for _, directory := range obsoleteDirectories {

@@ -1,14 +1,21 @@
 package cluster_test
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/cervane/cervane/internal/base/objectstore"
 	"github.com/cervane/cervane/internal/operator/audit/days"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/operator/recovery"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -46,17 +53,13 @@ func TestRestoreDatesNoCycleAfterACutOffThatALedgerLacks(t *testing.T) {
 			for _, date := range testCase.closedDates[:lastIndex] {
 				closeDay(t, api, date, false)
 			}
-			backup, directory := createBackup(t, original)
+			directory := t.TempDir()
+			writeSnapshotBackup(t, original, directory, 0, 1, 2)
 			closeDay(t, api, testCase.closedDates[lastIndex], false)
-			lateBackup, lateDirectory := createBackup(t, original)
+			writeSnapshotBackup(t, original, directory, testCase.lateGroups...)
 			original.Kill()
-			for _, index := range testCase.lateGroups {
-				backup.Groups[index] = lateBackup.Groups[index]
-				fileName := backup.Groups[index].Group + ".snapshot"
-				requireNoError(t, os.Rename(filepath.Join(lateDirectory, fileName), filepath.Join(directory, fileName)))
-			}
 
-			restored, _ := restoreBackup(t, backup, profile)
+			restored, _ := restoreBackup(t, openBackup(t, recovery.Source{Location: objectstore.Location{Address: directory}}), profile)
 			if actual := readBusinessDate(t, restored); actual != testCase.expectedDate {
 				t.Errorf("business_date=%q, expected %q", actual, testCase.expectedDate)
 			}
@@ -90,5 +93,53 @@ func TestRestoreDatesNoCycleAfterACutOffThatALedgerLacks(t *testing.T) {
 				t.Errorf("VerifyDays = %+v, %v; expected cycle_count=1", report, err)
 			}
 		})
+	}
+}
+
+func startCycleSubject(t *testing.T, started *clustertest.Cluster, name string) *writeSubject {
+	s := startSubject(t, started, name)
+	requireNoError(t, dropResult(s.api.Deposit(s.ctx,
+		&pb.FundsRequest{Ledger: 2, Participant: s.creditor, Amount: 300, RequestId: s.creditor})))
+	requireNoError(t, dropResult(s.api.PostObligation(s.ctx,
+		&pb.PostObligationRequest{Ledger: 2, Debtor: s.creditor, Creditor: s.debtor, Id: "debt", Amount: 300})))
+	return s
+}
+
+// writeSnapshotBackup makes directory a backup of format 2, and replaces the snapshots of the groups with groupIndexes.
+func writeSnapshotBackup(t *testing.T, started *clustertest.Cluster, directory string, groupIndexes ...int) {
+	var files []map[string]string
+	for index, id := range started.Config.Settings.ListGroups() {
+		path := filepath.Join(directory, id.GetGroupName()+".snapshot")
+		if slices.Contains(groupIndexes, index) {
+			var snapshot bytes.Buffer
+			group := started.NewGroupClient(id.Role, id.Group)
+			requireNoError(t, errors.Join(group.ExportSnapshot(t.Context(), &snapshot), os.WriteFile(path, snapshot.Bytes(), 0o600)))
+			group.Close()
+		}
+		content, err := os.ReadFile(path)
+		requireNoError(t, err)
+		files = append(files, map[string]string{"group": id.GetGroupName(), "sha256": fmt.Sprintf("%x", sha256.Sum256(content))})
+	}
+	manifest, err := json.Marshal(map[string]any{"version": 2, "cluster_id": started.Config.ID, "captured_at": time.Now(), "groups": files})
+	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(directory, "backup.json"), manifest, 0o600),
+		started.Config.Save(filepath.Join(directory, config.ClusterFileName))))
+}
+
+func startSubject(t *testing.T, started *clustertest.Cluster, name string) *writeSubject {
+	subject := newWriteSubject(writeRow{name: name})
+	subject.t, subject.ctx, subject.api = t, t.Context(), started.NewOperatorClient()
+	subject.prepareState()
+	return subject
+}
+func (s *writeSubject) settleCycle(submissionID string) {
+	s.t.Helper()
+	cycle, err := s.api.SubmitCycle(s.ctx, &pb.CycleSubmission{SubmissionId: submissionID, Amount: 300, Legs: []*pb.Leg{
+		{Ledger: 1, Payer: s.debtor, Payee: s.creditor, Allocations: []*pb.Allocation{{ObligationId: "debt",
+			Amount: 300}}},
+		{Ledger: 2, Payer: s.creditor, Payee: s.debtor, Allocations: []*pb.Allocation{{ObligationId: "debt",
+			Amount: 300}}},
+	}})
+	if cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+		s.t.Fatalf("SubmitCycle = %v, %v; expected SETTLED", cycle, err)
 	}
 }

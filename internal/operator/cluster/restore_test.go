@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +13,8 @@ import (
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/operator/recovery"
+	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -22,15 +22,14 @@ var (
 	errEndOfRead          = errors.New("read enough events")
 	shortRetentionProfile = append([]string{
 		"first_timeout=1s", "stagger=100ms", "max_stagger=100ms", "max_clock_skew=0s", "history_retention=6s",
-	}, minimalProfile...)
+	}, archivedProfile...)
 )
 
 // restoreBackup starts a restored cluster, and returns it with an operator's client that does not retry.
-func restoreBackup(t *testing.T, backup *cluster.Backup, profile []string) (*clustertest.Cluster, *client.Client) {
+func restoreBackup(t *testing.T, backup *recovery.Backup, profile []string) (*clustertest.Cluster, *client.Client) {
 	t.Helper()
 	directory := filepath.Join(t.TempDir(), "restored")
-	_, err := backup.Restore(t.Context(), directory, cluster.Deployment{})
-	requireNoError(t, err)
+	restoreState(t, backup, time.Time{}, directory, cluster.Deployment{})
 	restored := clustertest.StartInDirectory(t, directory, profile...)
 	clientConfig, err := restored.NewClientConfig()
 	requireNoError(t, err)
@@ -124,7 +123,7 @@ func requireCursorUndone(t *testing.T, api *client.Client, cursor uint64) (backu
 }
 
 func TestRestoreRefusesUndoneCursors(t *testing.T) {
-	original := clustertest.Start(t, minimalProfile...)
+	original := clustertest.Start(t, archivedProfile...)
 	api := original.NewOperatorClient()
 	keptCursor := depositFunds(t, api, "alice", "kept")
 	firstBackup, _ := createBackup(t, original)
@@ -134,7 +133,7 @@ func TestRestoreRefusesUndoneCursors(t *testing.T) {
 	lostShardCursor := readShardTip(t, api) + 1
 	original.Kill()
 
-	restored, api := restoreBackup(t, firstBackup, minimalProfile)
+	restored, api := restoreBackup(t, firstBackup, archivedProfile)
 	resumeLedger(t, api, "resume")
 	// The restored log gets more entries than the original had.
 	for index := range lostCursor {
@@ -152,14 +151,14 @@ func TestRestoreRefusesUndoneCursors(t *testing.T) {
 	secondLostCursor := depositFunds(t, api, "alice", "lost-2")
 	restored.Kill()
 
-	_, api = restoreBackup(t, secondBackup, minimalProfile)
+	_, api = restoreBackup(t, secondBackup, archivedProfile)
 	resumeLedger(t, api, "resume-2")
 	requireCursorUndone(t, api, lostCursor)
 	requireCursorUndone(t, api, secondLostCursor)
 	requireTransferIDs(t, api, keptCursor, depositFunds(t, api, "alice", "last"), "kept-2", "last")
 
 	// The first backup knows nothing of the clusters that were restored before.
-	_, api = restoreBackup(t, firstBackup, minimalProfile)
+	_, api = restoreBackup(t, firstBackup, archivedProfile)
 	requireCursorUndone(t, api, lostCursor)
 	requireCursorUndone(t, api, secondKeptCursor)
 }
@@ -192,7 +191,7 @@ func TestRestoredLedgerMovesNoMoneyUntilResumed(t *testing.T) {
 	original.Kill()
 
 	restored, api := restoreBackup(t, backup, profile)
-	// Neither a backup's lease, nor a pause, nor a restart from a new snapshot ends the suspension.
+	// Neither a backup, nor a pause, nor a restart ends the suspension.
 	createBackup(t, restored)
 	_, err = api.PauseLedger(t.Context(), &pb.PauseLedgerRequest{RequestId: "pause", Ledger: 1, Paused: true})
 	requireNoError(t, err)
@@ -239,16 +238,6 @@ func TestBackupOlderThanRetentionKeepsItsHistory(t *testing.T) {
 	keptCursor := depositFunds(t, api, "alice", "kept")
 	backup, _ := createBackup(t, original)
 	waitUntilExpired(t, api, depositFunds(t, api, "alice", "expired")-1)
-	depositFunds(t, api, "alice", "lost")
-	var lostIDs []string
-	loss, err := original.MeasureLoss(t.Context(), backup, func(event cluster.LostEvent) {
-		lostIDs = append(lostIDs, event.Write.Command.GetTransfer().GetRequestId())
-	})
-	requireNoError(t, err)
-	if !slices.Equal(lostIDs, []string{"lost"}) || !strings.Contains(loss.UnreadLedgers[1], "history_retention") {
-		t.Errorf("loss = %+v with IDs %q, expected the retained deposit and a report of the expired events",
-			loss, lostIDs)
-	}
 	original.Kill()
 
 	startTime := time.Now()
@@ -264,13 +253,10 @@ func TestBackupOlderThanRetentionKeepsItsHistory(t *testing.T) {
 // The backup was written by version 0.1.0, after a deposit of 100.00 for alice
 // and before her withdrawal at cursor 16.
 func TestRestoreReadsFormat1Backup(t *testing.T) {
-	directory := t.TempDir()
-	requireNoError(t, os.CopyFS(directory, os.DirFS(filepath.Join("testdata", "backup-format-1"))))
-	backup, err := cluster.OpenBackup(directory)
-	requireNoError(t, err)
+	backup := openBackup(t, recovery.Source{Location: copyFormat1Backup(t)})
 	_, api := restoreBackup(t, backup, []string{"ledger_count=2", "finder_count=2"})
 	withdrawal := newFundsRequest("alice", "w", 3000)
-	_, err = api.Withdraw(t.Context(), withdrawal)
+	_, err := api.Withdraw(t.Context(), withdrawal)
 	requireErrorCode(t, err, pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED)
 	resumeLedger(t, api, "resume")
 	result, err := api.Withdraw(t.Context(), withdrawal)
@@ -279,4 +265,59 @@ func TestRestoreReadsFormat1Backup(t *testing.T) {
 	}
 	requireCursorUndone(t, api, 16)
 	requireTransferIDs(t, api, 0, result.Cursor, "d")
+}
+
+func TestLedgerAddedAfterRestoreRefusesEarlierCursor(t *testing.T) {
+	depositOnAddedLedger := func(api *client.Client, requestID string) uint64 {
+		result, err := api.Deposit(t.Context(),
+			&pb.FundsRequest{Ledger: 2, Participant: "member-debtor", Amount: 1, RequestId: requestID})
+		requireNoError(t, err)
+		return result.Cursor
+	}
+	original := clustertest.Start(t, archivedProfile...)
+	backup, _ := createBackup(t, original)
+	addNodes(t, original.Access, newAddition(config.RoleLedger))
+	earlierCursor := depositOnAddedLedger(original.NewOperatorClient(), "lost")
+	original.Kill()
+	restored, _ := restoreBackup(t, backup, archivedProfile)
+	addNodes(t, restored.Access, newAddition(config.RoleLedger))
+	api := restored.NewOperatorClient()
+	for index := 0; depositOnAddedLedger(api, fmt.Sprint(index)) <= earlierCursor; {
+		index++
+	}
+	errAccepted := errors.New("the cursor is accepted")
+	followLedger := func(afterCursor uint64) error {
+		return api.FollowLedger(t.Context(), &pb.StreamLedgerEventsRequest{Ledger: 2, AfterCursor: afterCursor},
+			func(*pb.LedgerEventBatch) error { return errAccepted })
+	}
+	if err := followLedger(earlierCursor); client.GetError(err).GetBackupCursor() == 0 {
+		t.Errorf("after_cursor=%d of the previous cluster: %v, expected an error with backup_cursor", earlierCursor, err)
+	}
+	if err := followLedger(0); !errors.Is(err, errAccepted) {
+		t.Errorf("after_cursor=0: %v, expected the stream from genesis", err)
+	}
+}
+
+// requirePausedUntilResumed checks that a restored cluster settles a cycle only after an operator resumes its ledgers.
+func requirePausedUntilResumed(t *testing.T, api *client.Client) {
+	t.Helper()
+	submission := &pb.CycleSubmission{SubmissionId: "while-paused", Amount: 1, Legs: buildRing(0)}
+	const paused = pb.RefusalReason_REFUSAL_REASON_LEDGER_PAUSED
+	if cycle, err := api.SubmitCycle(t.Context(), submission); cycle.GetReason() != paused {
+		t.Errorf("cycle on the restored cluster = %v, %v; expected LEDGER_PAUSED", cycle, err)
+	}
+	for ledger := range uint32(3) {
+		if _, err := api.PauseLedger(t.Context(),
+			&pb.PauseLedgerRequest{RequestId: "resume", Ledger: ledger + 1}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	clustertest.WaitUntil(t, func() error {
+		submission.SubmissionId = fmt.Sprint("resumed-", time.Now().UnixNano())
+		cycle, err := api.SubmitCycle(t.Context(), submission)
+		if cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+			return errors.Join(fmt.Errorf("cycle after the resumption = %v, expected SETTLED", cycle), err)
+		}
+		return nil
+	})
 }

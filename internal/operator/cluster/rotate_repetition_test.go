@@ -28,7 +28,7 @@ func TestInterruptedAuthorityStepIsRepeatable(t *testing.T) {
 	for _, testCase := range testCases {
 		t.Run(string(testCase.step), func(t *testing.T) {
 			directory := t.TempDir()
-			started := clustertest.StartInDirectory(t, directory, singleLedgerProfile...)
+			started := clustertest.StartInDirectory(t, directory, minimalProfile...)
 			checkLoaded := func() error { return started.CheckCredentialsLoaded(t.Context()) }
 			for _, step := range testCase.completedSteps {
 				requireNoError(t, started.RotateCredentials(t.Context(), step, false))
@@ -53,7 +53,7 @@ func TestInterruptedAuthorityStepIsRepeatable(t *testing.T) {
 
 func TestAdditionGeneratesAuthorityAfterInterruptedExpiryReplacement(t *testing.T) {
 	directory := t.TempDir()
-	started := clustertest.StartInDirectory(t, directory, singleLedgerProfile...)
+	started := clustertest.StartInDirectory(t, directory, minimalProfile...)
 	setAuthorityExpiry(t, directory, time.Now().Add(-time.Minute))
 	credentialsDirectory := filepath.Dir(started.GetCAFile())
 	authority, err := auth.LoadAuthority(credentialsDirectory)
@@ -76,7 +76,7 @@ func TestAdditionGeneratesAuthorityAfterInterruptedExpiryReplacement(t *testing.
 }
 
 func TestRotationRefusesMismatchedTokenKeys(t *testing.T) {
-	started := clustertest.Start(t, singleLedgerProfile...)
+	started := clustertest.Start(t, minimalProfile...)
 	// The replacement ends after it has written token.key, before it writes token.pub.
 	keyDirectory := t.TempDir()
 	requireNoError(t, auth.CreateTokenKeys(keyDirectory))

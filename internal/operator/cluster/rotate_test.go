@@ -22,6 +22,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/operator/recovery"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -60,12 +61,12 @@ func setAuthorityExpiry(t *testing.T, directory string, expiry time.Time) {
 
 func TestExpiredAdminCertificateIsRenewed(t *testing.T) {
 	directory := t.TempDir()
-	clustertest.StartInDirectory(t, directory, minimalProfile...)
+	clustertest.StartInDirectory(t, directory, archivedProfile...)
 	setCertificateExpiry(t, directory, "credentials/identity.pem", time.Now().Add(-time.Minute))
 	access, err := cluster.Open(directory)
 	requireNoError(t, err)
 	defer access.Close()
-	_, err = access.CreateBackup(t.Context(), filepath.Join(t.TempDir(), "backup"), clustertest.WaitTimeout)
+	_, err = recovery.CreateBackup(t.Context(), access, filepath.Join(t.TempDir(), "backup"), clustertest.WaitTimeout)
 	requireNoError(t, err)
 }
 

@@ -158,12 +158,13 @@ func TestStartStoresOverridesOfExistingCluster(t *testing.T) {
 }
 
 func TestOperatorToolsUseStoredSettings(t *testing.T) {
-	started := clustertest.Start(t, minimalProfile...)
+	started := clustertest.Start(t, archivedProfile...)
 	if err := started.ChangeSettings([]string{"lock_timeout=5s"}); err != nil {
 		t.Fatal(err)
 	}
-	if backup, _ := createBackup(t, started); backup.Settings.LockTimeout != 3*time.Second {
-		t.Errorf("the backup has lock_timeout=%s, expected the stored 3s", backup.Settings.LockTimeout)
+	backup, _ := createBackup(t, started)
+	if actual := restoreState(t, backup, time.Time{}, t.TempDir(), cluster.Deployment{}).Settings.LockTimeout; actual != 3*time.Second {
+		t.Errorf("the restored cluster has lock_timeout=%s, expected the stored 3s", actual)
 	}
 
 	edited := *started.Config

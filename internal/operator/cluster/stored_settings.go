@@ -31,7 +31,7 @@ func (a *Access) StoreSettings(ctx context.Context) error {
 
 // storeSettings takes the settings of the operator's cluster file, with or without the nodes that it adds.
 func (a *Access) storeSettings(ctx context.Context, settings config.Settings) error {
-	groups := listGroups(settings)
+	groups := settings.ListGroups()
 	storedByGroup, err := a.getGroupSettings(ctx, groups)
 	if err != nil {
 		return err

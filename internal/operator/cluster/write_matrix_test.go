@@ -132,67 +132,13 @@ func (r *matrixRun) requireControlsOnLedger(started *clustertest.Cluster, ledger
 	})
 }
 
-func TestEveryWriteIsReappliedAfterRestore(t *testing.T) {
-	original := clustertest.Start(t, minimalProfile...)
-	run := prepareRows(t, original)
-	backup, _ := createBackup(t, original)
-	run.executeWrites(original)
-	restored, lossDirectory := restoreWithLossReport(t, original, backup, minimalProfile)
-
-	dryRun := reapplyWrites(t, restored, lossDirectory, true)
-	run.forEachRow("dry run", restored.NewOperatorClient(), func(s *writeSubject) { s.requireState(s.initialState) })
-	first := reapplyWrites(t, restored, lossDirectory, false)
-	if fmt.Sprint(first) != fmt.Sprint(dryRun) || len(first.Rejected) > 0 {
-		t.Errorf("result = %+v, expected no rejection and the dry run's %+v", first, dryRun)
-	}
-	for kind, counts := range reapplyWrites(t, restored, lossDirectory, false).CountsByKind {
-		if counts.Applied+counts.Rejected > 0 || counts.Duplicate != first.CountsByKind[kind].Applied {
-			t.Errorf("the second run has %+v for %s, expected only duplicates of %+v", counts, kind,
-				first.CountsByKind[kind])
-		}
-	}
-	run.requireAppliedOnce(restored)
-}
-
-func TestEveryWriteIsReappliedAcrossGrowth(t *testing.T) {
-	original := clustertest.Start(t, minimalProfile...)
-	run := prepareRows(t, original)
-	backup, _ := createBackup(t, original)
-	run.executeWrites(original)
-	addNodes(t, original.Access, newAddition(config.RoleLedger))
-	deposit := &pb.FundsRequest{Ledger: 2, Participant: "alice", Amount: 7, RequestId: "added"}
-	requireNoError(t, dropResult(original.NewOperatorClient().Deposit(t.Context(), deposit)))
-	restored, lossDirectory := restoreWithLossReport(t, original, backup, minimalProfile)
-
-	first := reapplyWrites(t, restored, lossDirectory, false)
-	if len(first.Rejected) != 1 || !slices.Contains(first.DifferingSettings, "ledger_count=2") {
-		t.Fatalf("result = %+v, expected only the file of ledger 2 to be rejected", first)
-	}
-	addNodes(t, restored.Access, newAddition(config.RoleLedger))
-	second := reapplyWrites(t, restored, lossDirectory, false)
-	if len(second.Rejected)+len(second.DifferingSettings) > 0 || second.CountsByKind["deposit"].Applied != 1 {
-		t.Errorf("result = %+v, expected the deposit on ledger 2 and no difference", second)
-	}
-	run.requireControlsOnLedger(restored, 2)
-	run.requireAppliedOnce(restored)
-
-	// A ledger that is added too early has not inherited the lost controls, which must not go unnoticed.
-	restored.Kill()
-	restored, _ = restoreBackup(t, backup, minimalProfile)
-	addNodes(t, restored.Access, newAddition(config.RoleLedger))
-	counts := reapplyWrites(t, restored, lossDirectory, true).CountsByKind["configure_account"]
-	if counts.Applied > 0 || counts.Rejected == 0 {
-		t.Errorf("controls have %+v after an early addition, expected only rejections", counts)
-	}
-}
-
 func TestEveryWriteSurvivesInBackup(t *testing.T) {
-	original := clustertest.Start(t, minimalProfile...)
+	original := clustertest.Start(t, archivedProfile...)
 	run := prepareRows(t, original)
 	run.executeWrites(original)
 	backup, _ := createBackup(t, original)
 	original.Kill()
-	restored, _ := restoreBackup(t, backup, minimalProfile)
+	restored, _ := restoreBackup(t, backup, archivedProfile)
 	run.requireAppliedOnce(restored)
 }
 

@@ -204,7 +204,7 @@ var writeRows = []writeRow{
 var exemptKinds = map[string][]string{
 	"a gateway derives it from the schedule":                        {"DayCommand.store_time_zone"},
 	"it concerns one gap in the time of the cluster that logged it": {"ConfirmTime", "DayCommand.confirm_time"},
-	"it is a request ID, which TestReapplyKeepsTheRequestIDsOfMemberCalls repeats": {
+	"it is a request ID, which the gateway's tests of members repeat": {
 		"RegistryCommand.finish_call", "RegistryCommand.call_key",
 	},
 	"carries the kinds of Write": {"PostObligations", "WriteBatch", "WriteStream"},
@@ -233,7 +233,7 @@ var exemptKinds = map[string][]string{
 	},
 	"it logs a pay_obligation for each payment; day_close_test.go restores them":    {"DayCommand.pay_due"},
 	"it keeps its command from applying; the gateway's verdicts_test.go repeats it": {"LedgerCommand.rejection"},
-	"it accompanies each write that a restore repeats":                              {"LedgerCommand.reapplication"},
+	"only the logs of earlier releases have it":                                     {"LedgerCommand.reapplication"},
 	"changes no stored state": {"CheckObligations", "InjectFault"},
 }
 

@@ -33,7 +33,8 @@ type Runner struct {
 	GetConnection func(archive config.NodeID) grpc.ClientConnInterface
 	Logger        *slog.Logger
 
-	status atomic.Pointer[pb.BackupStatus]
+	status   atomic.Pointer[pb.BackupStatus]
+	interval atomic.Int64
 	// The other fields belong to Run. copier is nil unless it was created from files and key.
 	files      config.Backup
 	key        Key
@@ -54,10 +55,18 @@ func (r *Runner) RegisterMetrics(registerer prometheus.Registerer) {
 	registerer.MustRegister(
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "cervane_backup_enabled", Help: "1 if a continuous backup is configured.",
-		}, func() float64 { return float64(min(len(r.GetStatus().Location), 1)) }),
+		}, func() float64 {
+			if status := r.GetStatus(); status.Location == "" && status.Problem == "" {
+				return 0
+			}
+			return 1
+		}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "cervane_backup_cut_timestamp_seconds", Help: "The time of the backup's last consistent cut, or 0.",
 		}, func() float64 { return float64(r.GetStatus().CutTimeMs) / 1000 }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "cervane_backup_interval_seconds", Help: "The configured time between two copies.",
+		}, func() float64 { return time.Duration(r.interval.Load()).Seconds() }),
 	)
 }
 
@@ -126,6 +135,7 @@ func (r *Runner) loadFiles() error {
 		Repository: NewRepository(objects, key, r.ClusterID), GetSettings: r.GetSettings, GetConnection: r.GetConnection,
 		Retention: files.Retention,
 	})
+	r.interval.Store(int64(files.Interval))
 	r.status.Store(&pb.BackupStatus{Location: files.Location.Address})
 	return nil
 }

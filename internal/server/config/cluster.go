@@ -20,6 +20,8 @@ type Cluster struct {
 	// SupervisorAddress is set while a local cluster runs with faults enabled.
 	// The supervisor injects them, and has the admin's identity.
 	SupervisorAddress string
+	// Ancestors is empty unless the cluster was restored from a backup. The oldest is first.
+	Ancestors []Ancestor
 }
 
 // Node describes where one process listens.

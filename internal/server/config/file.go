@@ -26,6 +26,7 @@ type clusterFile struct {
 	Supervisor string         `toml:"supervisor_address,omitempty"`
 	Settings   map[string]any `toml:"settings"`
 	Nodes      []Node         `toml:"nodes"`
+	Ancestors  []Ancestor     `toml:"ancestors,omitempty"`
 }
 
 // LoadCluster reads and validates a cluster file. A key that the file omits has
@@ -53,6 +54,7 @@ func ParseCluster(path string, content []byte) (*Cluster, error) {
 		Settings:          settings,
 		Nodes:             file.Nodes,
 		SupervisorAddress: file.Supervisor,
+		Ancestors:         file.Ancestors,
 	}
 	if err := cluster.Validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -71,6 +73,7 @@ func (c *Cluster) Save(path string) error {
 		Supervisor: c.SupervisorAddress,
 		Settings:   c.Settings.buildTable(),
 		Nodes:      c.Nodes,
+		Ancestors:  c.Ancestors,
 	})
 }
 

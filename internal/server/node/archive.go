@@ -40,6 +40,7 @@ func startArchive(e *Environment) error {
 		OnFailure: func(err error) { e.cancel(fmt.Errorf("log archive: %w", err)) },
 	})
 	pb.RegisterLogArchiveServiceServer(e.Server, service)
+	e.startBackup(store)
 	e.OnShutdown(func() error {
 		service.RevokeLeases()
 		e.Server.Stop()

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
-	"github.com/cervane/cervane/internal/migration"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
@@ -35,17 +34,16 @@ type coordinatorRole struct {
 }
 
 func startCoordinator(environment *Environment) error {
-	shard, shardCount := int(environment.ID.Group), environment.Cluster.Settings.GetInitialShardCount()
+	state, migration := newShardState(environment.Cluster, environment.ID.Group)
 	role := &coordinatorRole{
 		environment: environment,
-		state:       coordinator.NewMachine(shard),
+		state:       state,
 		startTime:   time.Now(),
 		wake:        make(chan struct{}, 1),
 	}
 	hooks := replica.Hooks{OnApplied: role.observeEntry, OnLeadership: role.setLeadership}
 	var err error
-	role.member, err = environment.StartReplica(registry.NewHost(role.state),
-		migration.NewForShard(shard, shardCount, role.state), hooks)
+	role.member, err = environment.StartReplica(registry.NewHost(role.state), migration, hooks)
 	if err != nil {
 		return err
 	}

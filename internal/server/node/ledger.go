@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
-	"github.com/cervane/cervane/internal/migration"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
@@ -33,33 +32,25 @@ type ledgerRole struct {
 }
 
 func startLedger(environment *Environment) error {
-	// The state has room for every ledger that can be added. Gateways and shards refuse one that does not exist.
 	var load applyLoad
-	ledgerConfig := ledger.Config{
-		ID: environment.ID.Group, LedgerCount: config.MaxLedgerCount, ClusterID: environment.Cluster.ID,
-		IsAdded: int(environment.ID.Group) > environment.Cluster.Settings.GetInitialLedgerCount(),
-		GetWorkerCount: func(payloadBytes int) int {
-			if !load.beginEntry(time.Now(), payloadBytes) {
-				return 0
-			}
-			return countSpareThreads()
-		},
-	}
+	state, migration := newLedgerState(environment.Cluster, environment.ID.Group, func(payloadBytes int) int {
+		if !load.beginEntry(time.Now(), payloadBytes) {
+			return 0
+		}
+		return countSpareThreads()
+	})
 	role := &ledgerRole{
 		environment: environment,
-		state:       ledger.New(ledgerConfig),
-		watcher:     watcher.New(ledgerConfig.ID, config.MaxLedgerCount),
-		router:      watcher.NewRouter(ledgerConfig.ID),
+		state:       state,
+		watcher:     watcher.New(environment.ID.Group, config.MaxLedgerCount),
+		router:      watcher.NewRouter(environment.ID.Group),
 	}
-	// Format 1 predates every added ledger.
-	ledgerConfig.LedgerCount = environment.Cluster.Settings.GetInitialLedgerCount()
 	var err error
 	hooks := replica.Hooks{
 		OnLeadership: role.isLeader.Store, OnApplied: func(*machine.Entry) { load.endEntry(time.Now()) },
 		ReduceRecord: journal.ReduceBatch,
 	}
-	role.member, err = environment.StartReplica(forwardingLedger{role.state, role},
-		migration.NewForLedger(ledgerConfig, role.state), hooks)
+	role.member, err = environment.StartReplica(forwardingLedger{role.state, role}, migration, hooks)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ const monitoringHeaderTimeout = 5 * time.Second
 // serveMonitoring serves metrics, health and readiness until the very end of the shutdown.
 func (e *Environment) serveMonitoring(listener net.Listener) {
 	e.registerProcessMetrics()
+	e.registerDiskMetrics()
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(e.Metrics, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })

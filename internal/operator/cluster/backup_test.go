@@ -1,0 +1,195 @@
+package cluster_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/objectstore"
+	"github.com/cervane/cervane/internal/base/objectstore/s3test"
+	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/operator/recovery"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func openBackup(t *testing.T, source recovery.Source) *recovery.Backup {
+	t.Helper()
+	source.WorkDirectory = t.TempDir()
+	backup, err := recovery.Open(t.Context(), source)
+	requireNoError(t, err)
+	return backup
+}
+
+func createBackup(t *testing.T, started *clustertest.Cluster) (backup *recovery.Backup, directory string) {
+	t.Helper()
+	directory = filepath.Join(t.TempDir(), "backup")
+	requireNoError(t, dropResult(recovery.CreateBackup(t.Context(), started.Access, directory, clustertest.WaitTimeout)))
+	return openBackup(t, recovery.Source{Location: objectstore.Location{Address: directory}}), directory
+}
+
+func restoreState(t *testing.T, backup *recovery.Backup, limit time.Time, directory string, deployment cluster.Deployment) *config.Cluster {
+	t.Helper()
+	state, err := backup.FindState(limit)
+	requireNoError(t, err)
+	restored, err := backup.Restore(t.Context(), state, directory, deployment)
+	requireNoError(t, err)
+	return restored
+}
+
+func enableBackup(t *testing.T, access *cluster.Access, location objectstore.Location) recovery.Source {
+	t.Helper()
+	requireNoError(t, recovery.EnableBackup(t.Context(), access, config.Backup{Location: location, Interval: time.Second, Retention: time.Hour}))
+	return recovery.Source{Location: location, KeyFile: recovery.GetKeyFile(access)}
+}
+
+// waitForCut returns the time of a cut in the continuous backup that follows the call.
+func waitForCut(t *testing.T, access *cluster.Access) (cutTime time.Time) {
+	t.Helper()
+	startTime := time.Now()
+	clustertest.WaitUntil(t, func() error {
+		status, err := recovery.WaitForBackup(t.Context(), access, 0)
+		if cutTime = time.UnixMilli(status.GetCutTimeMs()); err == nil && !cutTime.After(startTime) {
+			return fmt.Errorf("the last cut has time=%s, expected one after %s", cutTime, startTime)
+		}
+		return err
+	})
+	return cutTime
+}
+
+// requireRestoredLoad restores the state up to limit. Each ring must then have settled on all of its ledgers alike,
+// at least its count in lowerBounds, and at most one cycle in flight more than its count in upperBounds.
+func requireRestoredLoad(t *testing.T, backup *recovery.Backup, limit time.Time, profile []string, lowerBounds, upperBounds [loadWorkerCount]int64) *clustertest.Cluster {
+	t.Helper()
+	directory := t.TempDir()
+	restoreState(t, backup, limit, directory, cluster.Deployment{})
+	restored := clustertest.StartInDirectory(t, directory, profile...)
+	api := restored.NewOperatorClient()
+	clustertest.WaitUntil(t, func() error {
+		status, err := api.GetClusterStatus(t.Context(), &pb.GetClusterStatusRequest{})
+		for _, ledger := range status.GetLedgers() {
+			if ledger.Status == nil || ledger.Status.QueuedLegCount+ledger.Status.ReservedLegCount+ledger.Status.LockedLegCount > 0 {
+				return fmt.Errorf("ledger has status={%v}, expected no open leg", ledger.Status)
+			}
+		}
+		return err
+	})
+	for worker, count := range readSettledCounts(t, api) {
+		if count < lowerBounds[worker] || count > upperBounds[worker]+1 {
+			t.Errorf("ring %d has settled=%d, expected %d to %d", worker, count, lowerBounds[worker], upperBounds[worker]+1)
+		}
+	}
+	return restored
+}
+
+func checkContinuousBackup(t *testing.T, location objectstore.Location, archiveCount int) {
+	profile := []string{"finder_count=0", "replica_count=1", "snapshot_bytes=65536", fmt.Sprint("archive_count=", archiveCount)}
+	original := clustertest.Start(t, profile...)
+	source := enableBackup(t, original.Access, location)
+	running := startLoad(t, original.NewOperatorClient())
+	earlyLowerBounds := running.getSettledCounts()
+	earlyTime := waitForCut(t, original.Access)
+	earlyUpperBounds := running.getSettledCounts()
+	running.waitForProgress()
+	_, restartArchive := original.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "archive-1"})
+	running.waitForProgress()
+	restartArchive()
+	lastLowerBounds := running.getSettledCounts()
+	waitForCut(t, original.Access)
+	running.requireNoFailure()
+	oldToken := original.IssueParticipantToken("participant-0-0")
+	original.Kill()
+
+	backup := openBackup(t, source)
+	requireRestoredLoad(t, backup, earlyTime, profile, earlyLowerBounds, earlyUpperBounds).Kill()
+	api := requireRestoredLoad(t, backup, time.Time{}, profile, lastLowerBounds, running.getSettledCounts()).NewOperatorClient()
+	if _, err := api.WithToken(oldToken).GetIdentity(t.Context(), &pb.GetIdentityRequest{}); err == nil {
+		t.Error("the restored cluster accepts a token of the original one")
+	}
+	requirePausedUntilResumed(t, api)
+}
+
+func TestContinuousBackupInABucketRestoresCutsUnderLoad(t *testing.T) {
+	t.Parallel()
+	checkContinuousBackup(t, s3test.StartServer(t), 1)
+}
+
+func TestContinuousBackupOfSeveralArchivesRestoresCutsUnderLoad(t *testing.T) {
+	t.Parallel()
+	checkContinuousBackup(t, objectstore.Location{Address: t.TempDir()}, 3)
+}
+
+func TestSingleBackupUnderLoadPausesNothing(t *testing.T) {
+	t.Parallel()
+	profile := []string{"finder_count=0"}
+	original := clustertest.Start(t, profile...)
+	running := startLoad(t, original.NewOperatorClient())
+	lowerBounds := running.getSettledCounts()
+	backup, _ := createBackup(t, original)
+	upperBounds := running.getSettledCounts()
+	running.waitForProgress()
+	running.requireNoFailure()
+	original.Kill()
+	requireRestoredLoad(t, backup, time.Time{}, profile, lowerBounds, upperBounds)
+}
+
+func TestSingleBackupNamesADetachedGroup(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, archivedProfile...)
+	started.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "coordinator"})
+	_, restartArchive := started.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "archive-1"})
+	restartArchive()
+	clustertest.WaitUntil(t, func() error { return started.WaitUntilReady(t.Context(), config.BackupArchiveID) })
+	parent := t.TempDir()
+	_, err := recovery.CreateBackup(t.Context(), started.Access, filepath.Join(parent, "backup"), time.Second)
+	requireErrorContaining(t, err, "coordinator-1")
+	if entries, _ := os.ReadDir(parent); len(entries) > 0 {
+		t.Errorf("the failed backup has left %v behind", entries)
+	}
+}
+
+func TestRestoreKeepsTheDeploymentsOptions(t *testing.T) {
+	t.Parallel()
+	network, directory := drawLoopbackNetwork(t), t.TempDir()
+	deployment := createDeployment(network + "1")
+	deployment.DataDirectory, deployment.APINames, deployment.ArchiveHosts = t.TempDir(), []string{"api.example.com"}, []string{network + "2"}
+	original, err := cluster.Initialize(directory, deployment, append(slices.Clone(archivedProfile), "gateway_count=1"))
+	requireNoError(t, err)
+	startHost(t, directory, network+"1")
+	startHost(t, directory, network+"2")
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
+	defer cancel()
+	access, _ := connectWhenReady(ctx, t, directory)
+	source := enableBackup(t, access, objectstore.Location{Address: t.TempDir()})
+	waitForCut(t, access)
+
+	restoredDirectory := t.TempDir()
+	restored := restoreState(t, openBackup(t, source), time.Time{}, restoredDirectory, cluster.Deployment{Hosts: deployment.Hosts})
+	if actual, expected := fmt.Sprint(restored.Nodes), fmt.Sprint(original.Nodes); actual != expected {
+		t.Errorf("nodes=%s, expected %s", actual, expected)
+	}
+	file, err := config.LoadNodeFile(filepath.Join(restoredDirectory, "hosts", network+"1", "nodes", "ledger-1-1", "node.toml"))
+	if expected := filepath.Join(deployment.DataDirectory, "ledger-1-1"); err != nil || file.DataDirectory != expected {
+		t.Errorf("node file = %+v, %v; expected data_directory=%s", file, err, expected)
+	}
+}
+
+func copyFormat1Backup(t *testing.T) objectstore.Location {
+	directory := t.TempDir()
+	requireNoError(t, os.CopyFS(directory, os.DirFS(filepath.Join("testdata", "backup-format-1"))))
+	return objectstore.Location{Address: directory}
+}
+
+func TestBackupWithASnapshotOfAnotherIsRefused(t *testing.T) {
+	t.Parallel()
+	location := copyFormat1Backup(t)
+	requireNoError(t, os.Rename(filepath.Join(location.Address, "ledger-2.snapshot"), filepath.Join(location.Address, "ledger-1.snapshot")))
+	_, err := recovery.Open(t.Context(), recovery.Source{Location: location, WorkDirectory: t.TempDir()})
+	requireErrorContaining(t, err, "ledger-1.snapshot has sha256=")
+}

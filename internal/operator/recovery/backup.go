@@ -1,0 +1,81 @@
+// Package recovery takes, verifies and restores the backups of a cluster, in every format.
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/objectstore"
+	"github.com/cervane/cervane/internal/server/backup"
+)
+
+// Source says where a backup and its key are.
+type Source struct {
+	Location objectstore.Location
+	// KeyFile, unless it is empty, has priority over a key in the backup's directory, and that over DefaultKeyFile.
+	KeyFile, DefaultKeyFile string
+	// WorkDirectory receives a private directory for decrypted files until Backup.Close. The default is the system's.
+	WorkDirectory string
+}
+
+// stateReader is implemented for each format.
+type stateReader interface {
+	FindState(limit time.Time) (*backup.State, error)
+	FindLatestCopy(group string) (latest backup.GroupCopy, isFound bool)
+	// VerifyChunks authenticates the stored objects, including those that no replay of the last state reads.
+	VerifyChunks() (chunkCount int, err error)
+}
+
+// Backup is an open backup.
+type Backup struct {
+	backup.Descriptor
+	stateReader
+	objects       objectstore.Store
+	workDirectory string
+}
+
+// Open checks the backup's format and key. The result reads from the backup while ctx is live. The caller closes it.
+func Open(ctx context.Context, source Source) (_ *Backup, err error) {
+	opened := new(Backup)
+	if opened.objects, err = objectstore.Open(source.Location); err != nil {
+		return nil, err
+	}
+	if opened.Descriptor, err = backup.ReadDescriptor(ctx, opened.objects); err != nil {
+		return nil, err
+	}
+	if opened.Version < 1 || opened.Version > backup.FormatVersion {
+		return nil, fmt.Errorf("%s has version=%d, expected 1 to %d", backup.DescriptorName, opened.Version, backup.FormatVersion)
+	}
+	if opened.workDirectory, err = os.MkdirTemp(source.WorkDirectory, ".cervane-backup-"); err != nil {
+		return nil, err
+	}
+	if opened.Version < backup.FormatVersion {
+		opened.stateReader, err = openSnapshotDirectory(source.Location)
+	} else {
+		opened.stateReader, err = opened.openRepository(ctx, source)
+	}
+	if err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	return opened, nil
+}
+
+func (b *Backup) openRepository(ctx context.Context, source Source) (*backup.Reader, error) {
+	includedKeyFile := filepath.Join(source.Location.Address, backup.KeyFileName)
+	if _, err := os.Stat(includedKeyFile); err != nil || source.Location.IsBucket() {
+		includedKeyFile = ""
+	}
+	key, err := backup.LoadKey(cmp.Or(source.KeyFile, includedKeyFile, source.DefaultKeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("%w; name the backup's key with --key", err)
+	}
+	return backup.NewRepository(b.objects, key, b.ClusterID).NewReader(ctx, b.workDirectory)
+}
+
+// Close removes the decrypted files.
+func (b *Backup) Close() error { return os.RemoveAll(b.workDirectory) }
