@@ -14,14 +14,14 @@ import (
 // FollowLedger calls handle with each whole event batch of one ledger, once and in
 // order, across failures of gateways and replicas. A batch without events
 // reports progress. It returns when ctx ends, when handle fails, or on an error
-// that is not retryable, such as CURSOR_EXPIRED.
+// that is not retryable, such as CURSOR_EXPIRED. To resume later, store a batch's Cursor and ClusterId.
 func (c *Client) FollowLedger(
 	ctx context.Context, request *pb.StreamLedgerEventsRequest, handle func(*pb.LedgerEventBatch) error,
 ) error {
 	request = proto.CloneOf(request)
 	parts := partJoiner[*pb.LedgerEvent]{}
 	return followStream(ctx, c, c.StreamLedgerEvents, request, func(batch *pb.LedgerEventBatch) error {
-		request.AfterCursor, request.FromTip = batch.Cursor, false
+		request.AfterCursor, request.ClusterId, request.FromTip = batch.Cursor, batch.ClusterId, false
 		if !parts.addPart(batch.Ledger, batch.Cursor, &batch.Events) {
 			return nil
 		}
@@ -36,7 +36,7 @@ func (c *Client) FollowCycles(
 	request = proto.CloneOf(request)
 	parts := partJoiner[*pb.Cycle]{}
 	return followStream(ctx, c, c.StreamCycles, request, func(batch *pb.StreamCyclesResponse) error {
-		request.AfterCursor, request.FromTip = batch.Cursor, false
+		request.AfterCursor, request.ClusterId, request.FromTip = batch.Cursor, batch.ClusterId, false
 		if !parts.addPart(batch.Shard, batch.Cursor, &batch.Cycles) {
 			return nil
 		}
@@ -79,7 +79,7 @@ func (c *Client) FollowParticipant(
 			return errLedgerSilent
 		}
 		defer silences.resumeWaiting()
-		request.AfterCursors[batch.Ledger] = batch.Cursor
+		request.AfterCursors[batch.Ledger], request.ClusterId = batch.Cursor, batch.ClusterId
 		if !parts.addPart(batch.Ledger, batch.Cursor, &batch.Events) {
 			return nil
 		}

@@ -26,7 +26,7 @@ func (c *Client) FollowEncodedLedger(
 ) error {
 	request = proto.CloneOf(request)
 	procedure := cervanev1connect.ClearingServiceStreamLedgerEventsProcedure
-	return followEncoded(ctx, c, procedure, request, &request.AfterCursor, &request.FromTip, eventsField, handle)
+	return followEncoded(ctx, c, procedure, request, &request.AfterCursor, &request.ClusterId, &request.FromTip, eventsField, handle)
 }
 
 // FollowEncodedCycles is like FollowEncodedLedger for FollowCycles.
@@ -36,16 +36,17 @@ func (c *Client) FollowEncodedCycles(
 ) error {
 	request = proto.CloneOf(request)
 	procedure := cervanev1connect.ClearingServiceStreamCyclesProcedure
-	return followEncoded(ctx, c, procedure, request, &request.AfterCursor, &request.FromTip, cyclesField, handle)
+	return followEncoded(ctx, c, procedure, request, &request.AfterCursor, &request.ClusterId, &request.FromTip, cyclesField, handle)
 }
 
-// followEncoded advances afterCursor and fromTip, which point into request.
+// followEncoded advances afterCursor, clusterID and fromTip, which point into request.
 func followEncoded[Request, Batch any, BatchPointer interface {
 	*Batch
 	pb.GeneratedMessage
 	GetCursor() uint64
+	GetClusterId() string
 }](
-	ctx context.Context, c *Client, procedure string, request *Request, afterCursor *uint64, fromTip *bool,
+	ctx context.Context, c *Client, procedure string, request *Request, afterCursor *uint64, clusterID *string, fromTip *bool,
 	itemField protowire.Number, handle func(BatchPointer, [][]byte) error,
 ) error {
 	method := connect.NewClient[Request, encodedMessage](c.httpClient, c.baseURL+procedure, c.options)
@@ -59,7 +60,7 @@ func followEncoded[Request, Batch any, BatchPointer interface {
 		if err != nil {
 			return err
 		}
-		*afterCursor, *fromTip = batch.GetCursor(), false
+		*afterCursor, *clusterID, *fromTip = batch.GetCursor(), batch.GetClusterId(), false
 		if !parts.addPart(0, batch.GetCursor(), &items) {
 			return nil
 		}

@@ -321,3 +321,49 @@ func requirePausedUntilResumed(t *testing.T, api *client.Client) {
 		return nil
 	})
 }
+
+// Two restores on slow clocks can issue the same cursors. That equals a cursor that is valid here, with the other's ID.
+func TestCursorOfAnotherHistoryIsRefused(t *testing.T) {
+	t.Parallel()
+	original := clustertest.Start(t, archivedProfile...)
+	keptCursor := depositFunds(t, original.NewOperatorClient(), "alice", "kept")
+	backup, _ := createBackup(t, original)
+	original.Kill()
+	sibling, _ := restoreBackup(t, backup, archivedProfile)
+	sibling.Kill()
+	restored, api := restoreBackup(t, backup, archivedProfile)
+	resumeLedger(t, api, "resume")
+	ownCursor, ownShardCursor := depositFunds(t, api, "alice", "own"), readShardTip(t, api)
+
+	endRead := func(clusterID string) error {
+		if clusterID != restored.Config.ID {
+			t.Errorf("batch has cluster_id=%q, expected %q", clusterID, restored.Config.ID)
+		}
+		return errEndOfRead
+	}
+	followStreams := func(clusterID string, cursor, shardCursor uint64) []error {
+		handle := func(batch *pb.LedgerEventBatch) error { return endRead(batch.ClusterId) }
+		return []error{
+			api.FollowLedger(t.Context(), &pb.StreamLedgerEventsRequest{Ledger: 1, AfterCursor: cursor, ClusterId: clusterID}, handle),
+			api.FollowParticipant(t.Context(), &pb.StreamParticipantEventsRequest{
+				Participant: "alice", AfterCursors: map[uint32]uint64{1: cursor}, ClusterId: clusterID,
+			}, handle),
+			api.FollowCycles(t.Context(), &pb.StreamCyclesRequest{Shard: 1, AfterCursor: shardCursor, ClusterId: clusterID},
+				func(batch *pb.StreamCyclesResponse) error { return endRead(batch.ClusterId) }),
+		}
+	}
+	for _, err := range slices.Concat(followStreams(restored.Config.ID, ownCursor, ownShardCursor),
+		followStreams(original.Config.ID, keptCursor, 1), followStreams(sibling.Config.ID, 0, 0)) {
+		if !errors.Is(err, errEndOfRead) {
+			t.Errorf("error=%v, expected a batch", err)
+		}
+	}
+	for clusterID, isAncestor := range map[string]bool{original.Config.ID: true, sibling.Config.ID: false} {
+		for _, err := range followStreams(clusterID, ownCursor, ownShardCursor) {
+			requireErrorCode(t, err, pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED)
+			if cursor := client.GetError(err).BackupCursor; (cursor != 0) != isAncestor {
+				t.Errorf("backup_cursor=%d with is_ancestor=%t", cursor, isAncestor)
+			}
+		}
+	}
+}

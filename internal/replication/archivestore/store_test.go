@@ -315,8 +315,8 @@ func TestBarrierDelaysSyncAndDetectsDetachment(t *testing.T) {
 		synced := make(chan error, 1)
 		go func() { synced <- store.Sync() }()
 		select {
-		case <-synced:
-			t.Fatal("Sync has returned during the barrier")
+		case err := <-synced:
+			t.Fatalf("Sync has returned error=%v during the barrier", err)
 		case <-time.After(50 * time.Millisecond):
 		}
 		barrier.Release()

@@ -3573,8 +3573,10 @@ type StreamParticipantEventsRequest struct {
 	Ledgers []uint32 `protobuf:"varint,4,rep,packed,name=ledgers,proto3" json:"ledgers,omitempty"`
 	// If not 0, from_tip applies only up to this ledger, so that one that was added later starts at genesis.
 	LastFromTipLedger uint32 `protobuf:"varint,5,opt,name=last_from_tip_ledger,json=lastFromTipLedger,proto3" json:"last_from_tip_ledger,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The cluster_id of the last batch that the client has processed. With it, a cursor of another history is refused.
+	ClusterId     string `protobuf:"bytes,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamParticipantEventsRequest) Reset() {
@@ -3642,13 +3644,22 @@ func (x *StreamParticipantEventsRequest) GetLastFromTipLedger() uint32 {
 	return 0
 }
 
+func (x *StreamParticipantEventsRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 type StreamLedgerEventsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	// 0 starts at genesis.
 	AfterCursor uint64 `protobuf:"varint,2,opt,name=after_cursor,json=afterCursor,proto3" json:"after_cursor,omitempty"`
 	// Start at the present state instead of after_cursor.
-	FromTip       bool `protobuf:"varint,3,opt,name=from_tip,json=fromTip,proto3" json:"from_tip,omitempty"`
+	FromTip bool `protobuf:"varint,3,opt,name=from_tip,json=fromTip,proto3" json:"from_tip,omitempty"`
+	// The cluster_id of the last batch that the client has processed. With it, a cursor of another history is refused.
+	ClusterId     string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3704,12 +3715,21 @@ func (x *StreamLedgerEventsRequest) GetFromTip() bool {
 	return false
 }
 
+func (x *StreamLedgerEventsRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 type StreamCyclesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Numbered from 1.
-	Shard         uint32 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	AfterCursor   uint64 `protobuf:"varint,2,opt,name=after_cursor,json=afterCursor,proto3" json:"after_cursor,omitempty"`
-	FromTip       bool   `protobuf:"varint,3,opt,name=from_tip,json=fromTip,proto3" json:"from_tip,omitempty"`
+	Shard       uint32 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	AfterCursor uint64 `protobuf:"varint,2,opt,name=after_cursor,json=afterCursor,proto3" json:"after_cursor,omitempty"`
+	FromTip     bool   `protobuf:"varint,3,opt,name=from_tip,json=fromTip,proto3" json:"from_tip,omitempty"`
+	// The cluster_id of the last batch that the client has processed. With it, a cursor of another history is refused.
+	ClusterId     string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3765,13 +3785,22 @@ func (x *StreamCyclesRequest) GetFromTip() bool {
 	return false
 }
 
+func (x *StreamCyclesRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 // StreamCyclesResponse extends a shard's stored record, whose fields are numbered below 10.
 type StreamCyclesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cycles        []*Cycle               `protobuf:"bytes,1,rep,name=cycles,proto3" json:"cycles,omitempty"`
-	Shard         uint32                 `protobuf:"varint,10,opt,name=shard,proto3" json:"shard,omitempty"`
-	Cursor        uint64                 `protobuf:"varint,11,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	TimeMs        int64                  `protobuf:"varint,12,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cycles []*Cycle               `protobuf:"bytes,1,rep,name=cycles,proto3" json:"cycles,omitempty"`
+	Shard  uint32                 `protobuf:"varint,10,opt,name=shard,proto3" json:"shard,omitempty"`
+	Cursor uint64                 `protobuf:"varint,11,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	TimeMs int64                  `protobuf:"varint,12,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// Store it with the cursor, and send it when you resume. A restore changes it.
+	ClusterId     string `protobuf:"bytes,13,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3832,6 +3861,13 @@ func (x *StreamCyclesResponse) GetTimeMs() int64 {
 		return x.TimeMs
 	}
 	return 0
+}
+
+func (x *StreamCyclesResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type GetIdentityRequest struct {
@@ -6372,30 +6408,38 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"notAfterMs\x12#\n" +
 	"\rsubmission_id\x18\x04 \x01(\tR\fsubmissionId\"8\n" +
 	"\vLegResponse\x12)\n" +
-	"\x04legs\x18\x01 \x03(\v2\x15.cervane.v1.LegStatusR\x04legs\"\xcc\x02\n" +
+	"\x04legs\x18\x01 \x03(\v2\x15.cervane.v1.LegStatusR\x04legs\"\xeb\x02\n" +
 	"\x1eStreamParticipantEventsRequest\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12a\n" +
 	"\rafter_cursors\x18\x02 \x03(\v2<.cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntryR\fafterCursors\x12\x19\n" +
 	"\bfrom_tip\x18\x03 \x01(\bR\afromTip\x12\x18\n" +
 	"\aledgers\x18\x04 \x03(\rR\aledgers\x12/\n" +
-	"\x14last_from_tip_ledger\x18\x05 \x01(\rR\x11lastFromTipLedger\x1a?\n" +
+	"\x14last_from_tip_ledger\x18\x05 \x01(\rR\x11lastFromTipLedger\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x06 \x01(\tR\tclusterId\x1a?\n" +
 	"\x11AfterCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"q\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x90\x01\n" +
 	"\x19StreamLedgerEventsRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12!\n" +
 	"\fafter_cursor\x18\x02 \x01(\x04R\vafterCursor\x12\x19\n" +
-	"\bfrom_tip\x18\x03 \x01(\bR\afromTip\"i\n" +
+	"\bfrom_tip\x18\x03 \x01(\bR\afromTip\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\"\x88\x01\n" +
 	"\x13StreamCyclesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
 	"\fafter_cursor\x18\x02 \x01(\x04R\vafterCursor\x12\x19\n" +
-	"\bfrom_tip\x18\x03 \x01(\bR\afromTip\"\x88\x01\n" +
+	"\bfrom_tip\x18\x03 \x01(\bR\afromTip\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\"\xa7\x01\n" +
 	"\x14StreamCyclesResponse\x12)\n" +
 	"\x06cycles\x18\x01 \x03(\v2\x11.cervane.v1.CycleR\x06cycles\x12\x14\n" +
 	"\x05shard\x18\n" +
 	" \x01(\rR\x05shard\x12\x16\n" +
 	"\x06cursor\x18\v \x01(\x04R\x06cursor\x12\x17\n" +
-	"\atime_ms\x18\f \x01(\x03R\x06timeMs\"\x14\n" +
+	"\atime_ms\x18\f \x01(\x03R\x06timeMs\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\r \x01(\tR\tclusterId\"\x14\n" +
 	"\x12GetIdentityRequest\"\xd2\x01\n" +
 	"\bIdentity\x12)\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x15.cervane.v1.TokenRoleR\x04role\x12\x18\n" +

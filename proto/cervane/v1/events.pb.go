@@ -286,7 +286,9 @@ type LedgerEventBatch struct {
 	TimeMs         int64          `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Events         []*LedgerEvent `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
 	// The sum of all escrows after this batch.
-	EscrowTotal   int64 `protobuf:"varint,6,opt,name=escrow_total,json=escrowTotal,proto3" json:"escrow_total,omitempty"`
+	EscrowTotal int64 `protobuf:"varint,6,opt,name=escrow_total,json=escrowTotal,proto3" json:"escrow_total,omitempty"`
+	// Store it with the cursor, and send it when you resume. A restore changes it.
+	ClusterId     string `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +363,13 @@ func (x *LedgerEventBatch) GetEscrowTotal() int64 {
 		return x.EscrowTotal
 	}
 	return 0
+}
+
+func (x *LedgerEventBatch) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type LedgerEvent struct {
@@ -1232,14 +1241,16 @@ var File_cervane_v1_events_proto protoreflect.FileDescriptor
 const file_cervane_v1_events_proto_rawDesc = "" +
 	"\n" +
 	"\x17cervane/v1/events.proto\x12\n" +
-	"cervane.v1\x1a\x16cervane/v1/types.proto\"\xd8\x01\n" +
+	"cervane.v1\x1a\x16cervane/v1/types.proto\"\xf7\x01\n" +
 	"\x10LedgerEventBatch\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12'\n" +
 	"\x0fprevious_cursor\x18\x03 \x01(\x04R\x0epreviousCursor\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12/\n" +
 	"\x06events\x18\x05 \x03(\v2\x17.cervane.v1.LedgerEventR\x06events\x12!\n" +
-	"\fescrow_total\x18\x06 \x01(\x03R\vescrowTotal\"\xc4\x02\n" +
+	"\fescrow_total\x18\x06 \x01(\x03R\vescrowTotal\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\a \x01(\tR\tclusterId\"\xc4\x02\n" +
 	"\vLedgerEvent\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12=\n" +
 	"\n" +

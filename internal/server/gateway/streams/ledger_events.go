@@ -7,6 +7,7 @@ import (
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/journal"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -23,6 +24,9 @@ func (s *Service) StreamLedgerEvents(
 	if err != nil {
 		return err
 	}
+	if err := s.checkHistory(request.ClusterId, config.RoleLedger, request.Ledger, request.AfterCursor); err != nil && !request.FromTip {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	batches := make(chan renderedBatch, 1)
@@ -36,7 +40,7 @@ func (s *Service) StreamLedgerEvents(
 		if err := access.GetTokenEnd(ctx); err != nil {
 			return err
 		}
-		message := &pb.LedgerEventBatch{Ledger: ledger.Number, Cursor: batch.cursor, TimeMs: batch.timeMS}
+		message := &pb.LedgerEventBatch{Ledger: ledger.Number, Cursor: batch.cursor, TimeMs: batch.timeMS, ClusterId: s.cluster.ID}
 		if err := sendRecord(stream, message, &message.Cursor, eventsField, batch.position, batch.fields); err != nil {
 			return err
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/server/access"
+	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/gateway/presence"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -42,6 +43,11 @@ func (s *Service) StreamParticipantEvents(
 		cursorError); err != nil {
 		return err
 	}
+	for _, ledger := range slices.Sorted(maps.Keys(request.AfterCursors)) {
+		if err := s.checkHistory(request.ClusterId, config.RoleLedger, ledger, request.AfterCursors[ledger]); err != nil {
+			return err
+		}
+	}
 	var sendMutex sync.Mutex
 	maxPartBytes := getMaxPartBytes(stream.Conn())
 	followers, ctx := errgroup.WithContext(ctx)
@@ -61,7 +67,7 @@ func (s *Service) StreamParticipantEvents(
 				position = pb.DecodeCursor(batch.Cursor)
 				for events, partCursor := range pb.SplitPart(start, batch.Cursor, batch.Events, maxPartBytes) {
 					// Other streams share batch.
-					redacted := &pb.LedgerEventBatch{Ledger: ledger.Number, Cursor: partCursor, TimeMs: batch.TimeMs}
+					redacted := &pb.LedgerEventBatch{Ledger: ledger.Number, Cursor: partCursor, TimeMs: batch.TimeMs, ClusterId: s.cluster.ID}
 					for _, event := range events {
 						redacted.Events = append(redacted.Events, redactEvent(event, request.Participant))
 					}

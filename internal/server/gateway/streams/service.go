@@ -12,12 +12,14 @@ import (
 type Service struct {
 	groups  *groupclient.Cluster
 	queries *queries.Service
+	// cluster supplies the ID and the ancestors, which never change.
+	cluster *config.Cluster
 	// getFileSettings returns the settings of the latest cluster file, which lists a shard before it is in service.
 	getFileSettings func() config.Settings
 	feeds           eventFeeds
 }
 
 // NewService returns a service that subscribes to a group only while a call needs it.
-func NewService(groups *groupclient.Cluster, queries *queries.Service, getFileSettings func() config.Settings) *Service {
-	return &Service{groups: groups, queries: queries, getFileSettings: getFileSettings}
+func NewService(groups *groupclient.Cluster, queries *queries.Service, cluster *config.Cluster, getFileSettings func() config.Settings) *Service {
+	return &Service{groups: groups, queries: queries, cluster: cluster, getFileSettings: getFileSettings}
 }

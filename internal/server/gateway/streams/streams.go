@@ -8,6 +8,7 @@ import (
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -26,10 +27,13 @@ func (s *Service) StreamCycles(
 		return pb.NewError(apierror.Unavailable,
 			"shard=%d is being added, and this gateway serves it after its restart", request.Shard)
 	}
+	if err := s.checkHistory(request.ClusterId, config.RoleCoordinator, request.Shard, request.AfterCursor); err != nil && !request.FromTip {
+		return err
+	}
 	shard, renderer := s.groups.Shards[request.Shard-1], &cycleRenderer{}
 	return forwardRecords(ctx, &shard.Group, request,
 		func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) error {
-			batch := &pb.StreamCyclesResponse{Shard: request.Shard, Cursor: cursor, TimeMs: timeMS}
+			batch := &pb.StreamCyclesResponse{Shard: request.Shard, Cursor: cursor, TimeMs: timeMS, ClusterId: s.cluster.ID}
 			fields, err := renderer.renderRecord(record)
 			if err != nil {
 				return pb.NewError(apierror.Internal, "decode the record at cursor=%d: %v", cursor, err)
