@@ -210,12 +210,12 @@ var exemptKinds = map[string][]string{
 	"carries the kinds of Write": {"PostObligations", "WriteBatch", "WriteStream"},
 	"a restore undoes cycles; growth_test.go and operations_test.go run them under load": {
 		"SubmitCycle", "SubmitCycles", "SubmitCycleStream", "LockLeg", "ClaimLeg", "LedgerCommand.abandon",
-		"LedgerCommand.lock", "LedgerCommand.claim",
+		"LedgerCommand.lock", "LedgerCommand.claim", "LedgerCommand.completion",
 		"LedgerCommand.relay", "LedgerCommand.retain", "LedgerCommand.confirm_refusals",
 		"LedgerCommand.record_answers", "LedgerCommand.release_held", "LedgerCommand.record_digests",
 	},
-	"it is a precondition of remove_member, not a write": {
-		"RegistryCommand.known_removal_sequence",
+	"it is a precondition of a change of members, not a write": {
+		"RegistryCommand.known_removal_sequence", "RegistryCommand.lookalike_rules_version",
 	},
 	"a restored cluster refuses every earlier token": {
 		"IssueToken", "RenewToken", "RevokeToken", "LedgerCommand.revoke_token", "RegistryCommand.record_tokens",
