@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/accounts"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -12,34 +13,26 @@ const maxAccounts = 5_000_000
 
 // openAccount returns the number of the account of name, which it opens at zero if needed.
 func (l *Ledger) openAccount(name string) (int32, *pb.LedgerResult) {
-	if number := l.accounts.findNumber(name); number != compact.None {
+	if number := l.accounts.FindNumber(name); number != compact.None {
 		return number, nil
 	}
 	if rejection := l.checkControlsInherited(); rejection != nil {
 		return compact.None, rejection
 	}
-	if l.accounts.getCount() >= maxAccounts {
+	if l.accounts.GetCount() >= maxAccounts {
 		return compact.None, newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"ledger=%d has its maximum of %d accounts and cannot open %q", l.config.ID, maxAccounts, name)
 	}
-	number := l.accounts.addAccount(name)
+	number := l.accounts.AddAccount(name)
 	l.emitAccountOpened(number)
 	return number, nil
 }
 
-// fundsChange is added to the fields of an account.
-type fundsChange struct{ balance, reserved, escrowed int64 }
-
 // changeFunds is the only function that changes an account's funds. It returns the account for writing.
-func (l *Ledger) changeFunds(number int32, change fundsChange) *account {
-	target := l.getAccount(number)
-	target.balance += change.balance
-	target.reserved += change.reserved
-	target.escrowed += change.escrowed
-	l.totals.balance += change.balance
-	l.totals.reserved += change.reserved
-	l.totals.escrow += change.escrowed
-	if target.hasQueue {
+func (l *Ledger) changeFunds(number int32, change accounts.Funds) *accounts.Account {
+	target := l.accounts.ModifyAccount(number)
+	l.accounts.AddFunds(target, change)
+	if target.HasQueue {
 		l.scheduleRecheck(number)
 	}
 	if l.payments != nil {
@@ -59,8 +52,8 @@ type transfer struct {
 }
 
 func (l *Ledger) moveFunds(source transfer) {
-	l.changeFunds(source.payer, fundsChange{balance: -source.amount})
-	l.changeFunds(source.payee, fundsChange{balance: source.amount})
+	l.changeFunds(source.payer, accounts.Funds{Balance: -source.amount})
+	l.changeFunds(source.payee, accounts.Funds{Balance: source.amount})
 	l.recordLaterTransfer(source)
 	l.emitTransfer(source)
 }
@@ -72,15 +65,15 @@ func (l *Ledger) transferFunds(command *pb.TransferCommand) *pb.LedgerResult {
 	if err := swap.ValidateTransfer(command.Payer, command.Payee, command.Amount); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
-	isDeposit, payer := command.Payer == swap.Issuer, l.accounts.findNumber(command.Payer)
-	if payer != compact.None && l.getAccount(payer).suspended {
+	isDeposit, payer := command.Payer == swap.Issuer, l.accounts.FindNumber(command.Payer)
+	if payer != compact.None && l.accounts.GetAccount(payer).IsSuspended() {
 		return newRejection(pb.ErrorCode_ERROR_CODE_SUSPENDED,
 			"payer=%q is suspended on ledger=%d", command.Payer, l.config.ID)
 	}
 	if rejection := l.checkFreeFunds(payer, command.Payer, command.Amount); rejection != nil {
 		return rejection
 	}
-	if !isDeposit && l.accounts.findNumber(command.Payee) == compact.None {
+	if !isDeposit && l.accounts.FindNumber(command.Payee) == compact.None {
 		// Opening the account would send the funds to a misspelled name for good.
 		return newRejection(pb.ErrorCode_ERROR_CODE_NOT_FOUND,
 			"payee=%q has no account on ledger=%d", command.Payee, l.config.ID)
@@ -100,7 +93,7 @@ func (l *Ledger) transferFunds(command *pb.TransferCommand) *pb.LedgerResult {
 func (l *Ledger) checkFreeFunds(payer int32, payerName string, amount int64) *pb.LedgerResult {
 	var freeFunds int64
 	if payer != compact.None {
-		freeFunds = l.getAccount(payer).balance - l.getAccount(payer).reserved
+		freeFunds = l.accounts.GetAccount(payer).GetFreeFunds()
 	}
 	if amount <= freeFunds {
 		return nil
@@ -127,11 +120,11 @@ func (l *Ledger) configureAccount(command *pb.ConfigureAccountCommand, isInherit
 	if rejection != nil {
 		return rejection
 	}
-	target := l.getAccount(number)
-	wasSuspended := target.suspended
-	target.changeControls(command)
-	l.noteChangedControls(number, target.suspended != wasSuspended)
-	target.isUnresponsive = false
+	target := l.accounts.ModifyAccount(number)
+	wasSuspended := target.IsSuspended()
+	target.ChangeControls(command)
+	l.noteChangedControls(number, target.IsSuspended() != wasSuspended)
+	target.IsUnresponsive = false
 	isResumed := command.Suspended != nil && !*command.Suspended
 	if isResumed {
 		l.clearMissedLocks(target)
@@ -139,4 +132,8 @@ func (l *Ledger) configureAccount(command *pb.ConfigureAccountCommand, isInherit
 	l.scheduleRecheck(number)
 	l.emitAccount(number, isResumed && l.version >= machine.VersionSuspensionEvents)
 	return &pb.LedgerResult{Account: l.describeAccount(number)}
+}
+
+func (l *Ledger) describeAccount(number int32) *pb.Account {
+	return l.accounts.GetAccount(number).FillMessage(&pb.Account{}, l.config.ID, l.accounts.GetName(number))
 }

@@ -4,17 +4,18 @@ import (
 	"cmp"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // findChangeable returns an open obligation that has not been cancelled, or nil.
-func (l *Ledger) findChangeable(debtor, id string) (obligationRef, *obligation) {
-	found, isFound := l.findOpenObligation(l.accounts.findNumber(debtor), id)
-	if !isFound || found.getRecord().hasFlag(flagCancelRequested) {
+func (l *Ledger) findChangeable(debtor, id string) (debts.Ref, *debts.Obligation) {
+	found, isFound := l.findOpenObligation(l.accounts.FindNumber(debtor), id)
+	if !isFound || found.GetRecord().HasFlag(debts.FlagCancelRequested) {
 		return found, nil
 	}
-	return found, found.modifyRecord()
+	return found, found.GetRecord()
 }
 
 // amendObligation records a reduction as a write-off. Only an operator may
@@ -27,27 +28,22 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 	if target == nil {
 		return l.rejectChange(command.Debtor, command.Id)
 	}
-	amount := cmp.Or(command.Amount, target.amount)
+	amount := cmp.Or(command.Amount, target.GetAmount())
 	switch {
-	case l.getAccount(target.debtor).suspended && (command.Operator == "" || amount > target.amount):
+	case l.accounts.GetAccount(target.GetDebtor()).IsSuspended() && (command.Operator == "" || amount > target.GetAmount()):
 		return l.rejectSuspended(command.Debtor)
-	case (amount < target.amount || l.isPostponement(found, command.ValueDate)) &&
+	case (amount < target.GetAmount() || l.isPostponement(found, command.ValueDate)) &&
 		l.isDisputed(target, command.Operator):
 		return rejectDisputed(command.Debtor, command.Id)
-	case amount < target.pending+target.settled:
+	case amount < target.GetPending()+target.GetSettled():
 		return newRejection(pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED,
 			"amount=%d is below pending=%d plus settled=%d of id=%q",
-			amount, target.pending, target.settled, command.Id)
+			amount, target.GetPending(), target.GetSettled(), command.Id)
 	}
-	nettableChange := l.changeObligation(found, func() {
-		target.amount, target.cancelled = amount, max(target.cancelled+target.amount-amount, 0)
-		if command.ValueDate != 0 {
-			l.changeValueDate(found, command.ValueDate)
-		}
-	})
-	l.emitObligation(found, obligationChange{
-		action: pb.ObligationAction_OBLIGATION_ACTION_AMENDED, nettableChange: nettableChange,
-		operator: command.Operator,
+	// As with a hold, a leg that has already reserved a part continues after a postponement.
+	l.changeObligation(found, debts.Change{
+		Action: pb.ObligationAction_OBLIGATION_ACTION_AMENDED, Operator: command.Operator,
+		Amount: amount, ValueDate: command.ValueDate, DueAtMS: l.getDueTimeMS(command.ValueDate),
 	})
 	return l.reportObligation(found)
 }
@@ -61,16 +57,14 @@ func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.Ledge
 		}
 		return l.rejectChange(command.Debtor, command.Id)
 	}
-	if l.getAccount(target.debtor).suspended && command.Operator == "" {
+	if l.accounts.GetAccount(target.GetDebtor()).IsSuspended() && command.Operator == "" {
 		return l.rejectSuspended(command.Debtor)
 	}
 	if l.isDisputed(target, command.Operator) {
 		return rejectDisputed(command.Debtor, command.Id)
 	}
-	nettableChange := l.changeObligation(found, func() { target.flags |= flagCancelRequested })
-	l.emitObligation(found, obligationChange{
-		action: pb.ObligationAction_OBLIGATION_ACTION_CANCELLED, nettableChange: nettableChange,
-		operator: command.Operator,
+	l.changeObligation(found, debts.Change{
+		Action: pb.ObligationAction_OBLIGATION_ACTION_CANCELLED, Operator: command.Operator, SetFlags: debts.FlagCancelRequested,
 	})
 	result := l.reportObligation(found)
 	l.storeCancelled(result.Obligation)
@@ -79,8 +73,8 @@ func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.Ledge
 
 // isDisputed reports whether the creditor's hold forbids a change in the debtor's favor.
 // operator is empty if the debtor asks for it.
-func (l *Ledger) isDisputed(target *obligation, operator string) bool {
-	return l.version >= machine.VersionDisputes && target.hasFlag(flagHeldByCreditor) && operator == ""
+func (l *Ledger) isDisputed(target *debts.Obligation, operator string) bool {
+	return l.version >= machine.VersionDisputes && target.HasFlag(debts.FlagHeldByCreditor) && operator == ""
 }
 
 func rejectDisputed(debtor, id string) *pb.LedgerResult {
@@ -113,20 +107,13 @@ func (l *Ledger) rejectChange(debtor, id string) *pb.LedgerResult {
 		"id=%q of debtor=%q is already %s", id, debtor, description)
 }
 
-// changeObligation runs change, which modifies changed, and returns the change of its pair's nettable amount.
-func (l *Ledger) changeObligation(changed obligationRef, change func()) (nettableChange int64) {
-	debts, target := changed.debts, changed.modifyRecord()
-	l.invalidateProbes(hashPair([sideCount]int32{target.debtor, target.creditor}))
-	pairIndex := debts.pairs.findIndex(target.debtor, target.creditor)
-	nettableBefore, pairBefore := target.getNettableAmount(), debts.getPair(pairIndex).getNettableAmount()
-	change()
-	l.scheduleRecheck(target.debtor)
-	debts.updateObligation(changed.index, pairIndex, nettableBefore)
-	l.archiveClosedIDs(&debts.output.closedIDs)
-	return debts.getPair(pairIndex).getNettableAmount() - pairBefore
-}
-
-func (l *Ledger) reportObligation(reported obligationRef) *pb.LedgerResult {
+func (l *Ledger) reportObligation(reported debts.Ref) *pb.LedgerResult {
 	changed := l.describeObligation(reported)
 	return &pb.LedgerResult{Obligation: changed, ObligationState: changed.State}
+}
+
+// isPostponement reports whether ValueDate, which may be 0, would make target nettable later than it is now.
+func (l *Ledger) isPostponement(target debts.Ref, valueDate uint32) bool {
+	dueAtMS := target.GetAttributes().DueAtMS
+	return l.getDueTimeMS(valueDate) > max(dueAtMS, l.timeMS)
 }

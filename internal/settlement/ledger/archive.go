@@ -5,6 +5,8 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
+	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -17,8 +19,8 @@ func (l *Ledger) archiveSubmission(record *pb.SubmissionRecord) {
 }
 
 // indexHashlock lets a swap that times out, or that a client claims, be found by its cycle ID.
-func (l *Ledger) indexHashlock(state *swapState) {
-	l.history.Put(l.buildKey(keyHashlock, string(state.hashlock[:])), []byte(l.swaps.getSubmissionID(state)))
+func (l *Ledger) indexHashlock(state *swaps.Swap) {
+	l.history.Put(l.buildKey(keyHashlock, string(state.Hashlock[:])), []byte(l.swaps.GetSubmissionID(state)))
 }
 
 // startHashlockLookup returns a search for the submission ID of a swap that a timeout or a relay has ended.
@@ -37,7 +39,7 @@ func (l *Ledger) findClosedObligation(debtor, id string) *pb.Obligation {
 	if l.version >= machine.VersionKeyedLookups {
 		return nil
 	}
-	closed, _, err := readClosedObligation(l.drainJournal().GetLookup(), l.accounts.findNumber(debtor), debtor, id)
+	closed, _, err := readClosedObligation(l.drainJournal().GetLookup(), l.accounts.FindNumber(debtor), debtor, id)
 	requireReadable(err)
 	return closed
 }
@@ -77,7 +79,7 @@ func requireReadable(err error) {
 func readClosedObligation(
 	lookup *journal.Lookup, number int32, debtor, id string,
 ) (closed *pb.Obligation, cursor uint64, err error) {
-	record, _, err := lookup.Source.GetID(machine.NewIDKey(idObligation, debtor, id))
+	record, _, err := lookup.Source.GetID(debts.ComputeKey(debtor, id))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -113,7 +115,7 @@ func locateSubmission(
 // findClaimCursor returns the cursor of the batch that claimed a submission without a history key, or 0.
 // The journal indexes a finder's submissions, and a client's has a used ID.
 func findClaimCursor(lookup *journal.Lookup, id string) (uint64, error) {
-	if isFinderID(id) {
+	if swaps.IsFinderID(id) {
 		return lookup.FindClaimCursor(id)
 	}
 	used, _, err := lookup.Source.GetID(getSubmissionIDKey(id))

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -11,16 +12,16 @@ const detailCancelRequested = 1
 
 func buildCreditorDetail(creditor int32) uint32 { return uint32(creditor+1) << 1 }
 
-func (o *obligation) buildClosedDetail() uint32 {
-	if o.hasFlag(flagCancelRequested) {
-		return buildCreditorDetail(o.creditor) | detailCancelRequested
+func buildClosedDetail(creditor int32, isCancelRequested bool) uint32 {
+	if isCancelRequested {
+		return buildCreditorDetail(creditor) | detailCancelRequested
 	}
-	return buildCreditorDetail(o.creditor)
+	return buildCreditorDetail(creditor)
 }
 
 // getClosedDetail follows findObligation. It returns 0 unless the obligation has closed.
 func (l *Ledger) getClosedDetail(debtor, id string) uint32 {
-	record, _ := l.history.GetID(machine.NewIDKey(idObligation, debtor, id))
+	record, _ := l.history.GetID(debts.ComputeKey(debtor, id))
 	if getClosedState(record) == pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED {
 		return 0
 	}
@@ -33,7 +34,7 @@ func (l *Ledger) isCreditor(party, debtor, id string) bool {
 		return named.Creditor == party
 	}
 	detail := l.getClosedDetail(debtor, id) &^ detailCancelRequested
-	return detail != 0 && detail == buildCreditorDetail(l.accounts.findNumber(party))
+	return detail != 0 && detail == buildCreditorDetail(l.accounts.FindNumber(party))
 }
 
 // repeatCancellation returns the answer to a further cancellation of an obligation, or nil if it has had none.

@@ -7,6 +7,9 @@ import (
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/accounts"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
+	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -53,16 +56,16 @@ func (l *Ledger) applyCompletion(command *pb.CompletionCommand) *pb.LedgerResult
 
 // restoreDebt stores no rejection, and ignores that of an earlier attempt, which a lost post has followed.
 func (l *Ledger) restoreDebt(post *pb.PostCommand) *pb.LedgerResult {
-	write := &preparedWrite{Write: wire.Write{Post: wire.ConvertPost(post)}}
-	if write.preparePost(); write.err != nil {
+	write := preparePostCommand(post)
+	if write.err != nil {
 		return &pb.LedgerResult{Error: write.err}
 	}
 	if _, state := l.findObligation(post.Debtor, post.Id); state != pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED {
 		return &pb.LedgerResult{Duplicate: true}
 	}
-	write.key = computePostKey(&write.Post)
-	l.invalidateProbes(hashPostKey(&write.key))
-	return cmp.Or(l.addObligation(write, l.accounts.findNumber(post.Debtor)), accepted)
+
+	l.invalidateProbes(hashPostKey(&write.Key))
+	return cmp.Or(l.addObligation(write, l.accounts.FindNumber(post.Debtor)), accepted)
 }
 
 func (l *Ledger) completeLegs(lost *pb.LostLegs) *pb.LedgerResult {
@@ -84,18 +87,18 @@ func (l *Ledger) completeLegs(lost *pb.LostLegs) *pb.LedgerResult {
 	}
 	if reason := l.addLostLegs(state, lost.Legs); reason != noRefusal {
 		// History keeps the record as it was, since a refused leg would count against the cycle.
-		l.swaps.getSubmission(state).isChanged = false
+		l.swaps.GetSubmission(state).IsChanged = false
 		l.finishStep()
 		return &pb.LedgerResult{Refusal: reason}
 	}
-	for target := range l.swaps.listLegs(state) {
-		l.reserveDebts(target, state.amount)
-		l.changeFunds(target.payer, fundsChange{reserved: target.getCash(state)})
+	for target := range l.swaps.ListLegs(state) {
+		l.reserveDebts(target, state.Amount)
+		l.changeFunds(target.Payer, accounts.Funds{Reserved: target.GetCash(state)})
 		l.lockLeg(state, target, legTransition{cause: causeCompletion})
 	}
-	l.claimLegs(state, (*wire.Hash)(lost.Secret), state.firstTimeoutMS-1, causeCompletion)
+	l.claimLegs(state, (*wire.Hash)(lost.Secret), state.FirstTimeoutMS-1, causeCompletion)
 	// The record replaces any that history has, which the journal alone would not.
-	state.isClaimedAtOnce = false
+	state.IsClaimedAtOnce = false
 	l.finishStep()
 	return accepted
 }
@@ -129,22 +132,22 @@ func (l *Ledger) validateLostLegs(lost *pb.LostLegs) (wire.Terms, *pb.Error) {
 // endOpenLegs claims the swap of terms if the ledger has lost only its claim, and releases every other open leg of its
 // submission. Those are of a superseded attempt, or lack a lock that is lost.
 func (l *Ledger) endOpenLegs(terms *wire.Terms, secret *wire.Hash) {
-	first := l.swaps.findSubmission(terms.SubmissionID, compact.HashString(terms.SubmissionID))
+	first := l.swaps.FindSubmission(terms.SubmissionID, compact.HashString(terms.SubmissionID))
 	if first == nil {
 		return
 	}
-	for state := range l.swaps.listSwaps(first) {
-		if state.hashlock == terms.Hashlock && state.legsByState[pb.LegLocked] == state.selectLedgerLegs(l.config.ID) {
-			l.claimLegs(state, secret, state.firstTimeoutMS-1, causeCompletion)
+	for state := range l.swaps.ListSwaps(first) {
+		if state.Hashlock == terms.Hashlock && state.LegsByState[pb.LegLocked] == state.SelectLedgerLegs(l.config.ID) {
+			l.claimLegs(state, secret, state.FirstTimeoutMS-1, causeCompletion)
 		}
-		for target := range l.swaps.listLegs(state) {
+		for target := range l.swaps.ListLegs(state) {
 			l.releaseLeg(state, target, pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED, pb.ReleaseCause_RELEASE_CAUSE_CANCEL)
 		}
 	}
 }
 
 // reopenSwap returns the swap of command without any leg or marker. record, from history, may be nil and is modified.
-func (l *Ledger) reopenSwap(record *pb.SubmissionRecord, command *wire.Command) (*swapState, *pb.Error) {
+func (l *Ledger) reopenSwap(record *pb.SubmissionRecord, command *wire.Command) (*swaps.Swap, *pb.Error) {
 	terms := &command.Terms
 	if record != nil {
 		record.Refusal = noRefusal
@@ -152,26 +155,26 @@ func (l *Ledger) reopenSwap(record *pb.SubmissionRecord, command *wire.Command) 
 			func(attempt *pb.SwapRecord) bool { return wire.Hash(attempt.Terms.Hashlock) == terms.Hashlock })
 		first, err := l.addSubmissionRecord(record)
 		requireReadable(err)
-		l.markForArchiving(&first.owner)
+		l.markForArchiving(&first.Owner)
 	}
 	return l.openSwap(command, compact.HashString(terms.SubmissionID), true)
 }
 
 // addLostLegs adds those of legs that are on this ledger, without a state, and returns why one cannot be granted.
 // The legs have distinct payers, so none takes the funds or the debts of another.
-func (l *Ledger) addLostLegs(state *swapState, legs []*pb.Leg) pb.RefusalReason {
-	if !l.acceptsBusinessDate(state.businessDate) {
+func (l *Ledger) addLostLegs(state *swaps.Swap, legs []*pb.Leg) pb.RefusalReason {
+	if !l.acceptsBusinessDate(state.BusinessDate) {
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
 	}
 	for index, source := range legs {
-		if uint32(state.ledgers[index]) != l.config.ID {
+		if uint32(state.Ledgers[index]) != l.config.ID {
 			continue
 		}
-		added := l.swaps.addLeg(state, uint8(index))
-		added.isSetOff = source.SetOff
+		added := l.swaps.AddLeg(state, uint8(index))
+		added.IsSetOff = source.SetOff
 		l.setParties(added, source.Payer, source.Payee, &unresolvedParties)
-		var allocations []namedAllocation
-		err := parseLeg(&allocations, source.Payer, source.Payee, wire.AppendAllocationMessages(nil, source.Allocations), state.amount)
+		var allocations []debts.NamedAllocation
+		err := parseLeg(&allocations, source.Payer, source.Payee, wire.AppendAllocationMessages(nil, source.Allocations), state.Amount)
 		if err != nil || !l.resolveAllocations(added, allocations) {
 			return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
 		}

@@ -3,28 +3,13 @@ package ledger
 import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/accounts"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// idChangedControls is a kind of used ID on an added ledger: a participant. Its digest is the controlSet that commands
+// idChangedControls is a kind of used ID on an added ledger: a participant. Its digest is the accounts.ControlSet that commands
 // have set since the inheritance.
 const idChangedControls = 'C'
-
-// controlSet is a bit set of an account's controls.
-type controlSet uint8
-
-const (
-	controlSelfLocking controlSet = 1 << iota
-	controlSuspended
-	controlEscrowCap
-)
-
-func (s *controlSet) setControl(control controlSet, isIncluded bool) {
-	*s &^= control
-	if isIncluded {
-		*s |= control
-	}
-}
 
 // inheritance is the state by which an added ledger gets the controls that were set for all ledgers.
 // See journal/decisions/inherited-controls.md.
@@ -36,7 +21,7 @@ type inheritance struct {
 
 // isAwaitingControls is false for a ledger that opened accounts under the rules of version 2.
 func (l *Ledger) isAwaitingControls() bool {
-	return l.config.IsAdded && !l.inheritance.hasFinished && (l.inheritance.hasBegun || l.accounts.getCount() == 1)
+	return l.config.IsAdded && !l.inheritance.hasFinished && (l.inheritance.hasBegun || l.accounts.GetCount() == 1)
 }
 
 // checkControlsInherited returns a rejection while the ledger may not open an account. Every write needs one.
@@ -70,47 +55,16 @@ func (l *Ledger) inheritControls(command *pb.InheritControlsCommand) *pb.LedgerR
 	}
 	l.inheritance.hasBegun = true
 	for _, source := range command.Accounts {
-		if l.accounts.findNumber(source.Participant) != compact.None {
+		if l.accounts.FindNumber(source.Participant) != compact.None {
 			continue
 		}
-		number := l.accounts.addAccount(source.Participant)
+		number := l.accounts.AddAccount(source.Participant)
 		l.emitAccountOpened(number)
-		l.getAccount(number).loadControls(source)
+		l.accounts.ModifyAccount(number).LoadControls(source)
 		l.emitAccount(number, false)
 	}
 	l.inheritance.hasFinished = command.IsLast
 	return accepted
-}
-
-// changeControls sets the controls that are present in command.
-func (a *account) changeControls(command *pb.ConfigureAccountCommand) {
-	isForAllLedgers := command.LedgerCount != 0
-	if command.SelfLocking != nil {
-		a.selfLocking = *command.SelfLocking
-		a.allLedgerControls.setControl(controlSelfLocking, isForAllLedgers && a.selfLocking)
-	}
-	if command.Suspended != nil {
-		a.suspended = *command.Suspended
-		a.allLedgerControls.setControl(controlSuspended, isForAllLedgers && a.suspended)
-	}
-	if command.EscrowCap != nil {
-		a.escrowCap = *command.EscrowCap
-		a.allLedgerControls.setControl(controlEscrowCap, isForAllLedgers && a.escrowCap != 0)
-	}
-}
-
-func (a *account) loadControls(source *pb.Account) {
-	a.selfLocking, a.suspended, a.escrowCap = source.SelfLocking, source.Suspended, source.EscrowCap
-	a.allLedgerControls.setControl(controlSelfLocking, source.SelfLockingOnAllLedgers)
-	a.allLedgerControls.setControl(controlSuspended, source.SuspendedOnAllLedgers)
-	a.allLedgerControls.setControl(controlEscrowCap, source.EscrowCapOnAllLedgers)
-}
-
-func getPresentControls(command *pb.ConfigureAccountCommand) (controls controlSet) {
-	controls.setControl(controlSelfLocking, command.SelfLocking != nil)
-	controls.setControl(controlSuspended, command.Suspended != nil)
-	controls.setControl(controlEscrowCap, command.EscrowCap != nil)
-	return controls
 }
 
 // configureUnlessChanged is configureAccountOnce that implements pb.Reapplication.keeps_changed_controls.
@@ -119,7 +73,7 @@ func (l *Ledger) configureUnlessChanged(command *pb.LedgerCommand) *pb.LedgerRes
 		return l.configureAccountOnce(command)
 	}
 	change := command.GetConfigureAccount()
-	key, controls := machine.NewIDKey(idChangedControls, "", change.Participant), uint64(getPresentControls(change))
+	key, controls := machine.NewIDKey(idChangedControls, "", change.Participant), uint64(accounts.GetPresentControls(change))
 	changed, _ := l.history.GetID(key)
 	if command.GetReapplication().GetKeepsChangedControls() && changed.Digest&controls != 0 {
 		return &pb.LedgerResult{Duplicate: true}

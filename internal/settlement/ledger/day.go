@@ -129,7 +129,7 @@ func (l *Ledger) moveDayToPhase(day, command *pb.LedgerDay) {
 	}
 	day.Phase = max(day.Phase, min(command.Phase, pb.DayFenced), pb.DayBegun)
 	if previousPhase < pb.DayCutOff && day.Phase >= pb.DayCutOff {
-		day.CutOffCursor, day.CutOffAtMs, day.PostedCount = l.cursor, l.timeMS, l.debts.lastSequence
+		day.CutOffCursor, day.CutOffAtMs, day.PostedCount = l.cursor, l.timeMS, l.debts.GetLastSequence()
 		day.AllRefuseLaterLegs = command.AllRefuseLaterLegs && l.version >= machine.VersionLaterLegRefusal
 		if l.version >= machine.VersionCutOffLedgerCount {
 			day.CutOffLedgerCount = day.LedgerCount

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -39,16 +40,16 @@ func (l *Ledger) recordLaterTransfer(source transfer) {
 	}
 }
 
-func (l *Ledger) recordLaterClaim(state *swapState, claimed *leg, credited int64) {
+func (l *Ledger) recordLaterClaim(state *swaps.Swap, claimed *swaps.Leg, credited int64) {
 	for _, day := range l.listUnfencedDays() {
-		if state.businessDate > day.Date {
-			l.laterChanges[dayAccount{day.Date, claimed.payer}] -= claimed.getCash(state)
-			l.laterChanges[dayAccount{day.Date, claimed.payee}] += credited
+		if state.BusinessDate > day.Date {
+			l.laterChanges[dayAccount{day.Date, claimed.Payer}] -= claimed.GetCash(state)
+			l.laterChanges[dayAccount{day.Date, claimed.Payee}] += credited
 		}
 	}
 }
 
-// getLaterFunds returns the part of an account's funds that a leg with businessDate may not spend.
+// getLaterFunds returns the part of an account's funds that a leg with BusinessDate may not spend.
 func (l *Ledger) getLaterFunds(number int32, businessDate uint32) (amount int64) {
 	if len(l.laterChanges) == 0 {
 		return 0

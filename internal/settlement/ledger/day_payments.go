@@ -6,6 +6,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/settlement/clearing"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -79,30 +80,30 @@ func (l *Ledger) finishPaymentRequests() {
 func (l *Ledger) dropEndedPayments() {
 	if l.payments != nil && l.days.FindDay(l.payments.date).GetPhase() != pb.DayBegun {
 		l.payments = nil
-		l.debts.setDueIndex(false)
+		l.debts.SetDueIndex(false)
 	}
 }
 
 // runPaymentRound reports whether it has left nothing that the close of date can pay.
 func (l *Ledger) runPaymentRound(date uint32) (isFinished bool) {
 	if l.payments == nil {
-		l.payments = &closePayments{date: date, lastSequence: l.debts.lastSequence}
-		l.debts.setDueIndex(true)
+		l.payments = &closePayments{date: date, lastSequence: l.debts.GetLastSequence()}
+		l.debts.SetDueIndex(true)
 	}
 	state, book := l.payments, newCloseBook(l, date)
 	maxDebtCount := initialRoundDebtCount*(1+int(state.roundCount/roundsPerIncrease)) +
-		min(int(l.debts.lastSequence-state.lastSequence), maxRoundPostCount)
-	state.roundCount, state.lastSequence = state.roundCount+1, l.debts.lastSequence
+		min(int(l.debts.GetLastSequence()-state.lastSequence), maxRoundPostCount)
+	state.roundCount, state.lastSequence = state.roundCount+1, l.debts.GetLastSequence()
 	// A debt that lacks its mark, or its entry in the index, may be its debtor's oldest.
-	if l.hasUnmarkedDueObligations() || !l.indexDueDebts(book, maxDebtCount*readsPerRoundDebt) {
+	if l.getAllDebts().HasUnmarkedDue(l.timeMS) || !l.indexDueDebts(book, maxDebtCount*readsPerRoundDebt) {
 		return false
 	}
-	l.debts.takeChangedDebtors(&state.pending)
+	l.debts.TakeChangedDebtors(&state.pending)
 	payments := clearing.ComputeRound(book, &state.pending, maxDebtCount)
 	// The round has accounted for the changes that its payments make.
 	pending := state.pending.CloneTrimmed()
 	l.applyClosePayments(payments)
-	l.debts.takeChangedDebtors(&state.pending)
+	l.debts.TakeChangedDebtors(&state.pending)
 	state.pending, isFinished = pending, pending.IsEmpty()
 	state.hasPaidAllDue = state.hasPaidAllDue || isFinished
 	l.finishStep()
@@ -115,12 +116,12 @@ func (l *Ledger) indexDueDebts(book *closeBook, maxReadCount int) bool {
 	state := l.payments
 	for readCount := 0; !state.hasIndex && readCount < maxReadCount; readCount++ {
 		debtor := state.indexedAccountCount
-		if debtCount := l.getDebts(debtor).buildDueQueue(debtor, book.filter); debtCount > 0 {
+		if debtCount := l.getDebts(debtor).BuildDueQueue(debtor, book.filter); debtCount > 0 {
 			state.pending.AddAccount(debtor)
 			readCount += debtCount
 		}
 		state.indexedAccountCount++
-		state.hasIndex = int(state.indexedAccountCount) == l.accounts.getCount()
+		state.hasIndex = int(state.indexedAccountCount) == l.accounts.GetCount()
 	}
 	return state.hasIndex
 }
@@ -131,8 +132,8 @@ func (l *Ledger) noteChangedControls(number int32, isSuspensionChanged bool) {
 		return
 	}
 	l.payments.pending.AddAccount(number)
-	for partition := int32(0); isSuspensionChanged && partition < partitionCount; partition++ {
-		l.getDebts(partition).invalidateCreditor(number)
+	for partition := int32(0); isSuspensionChanged && partition < debts.PartitionCount; partition++ {
+		l.getDebts(partition).InvalidateCreditor(number)
 	}
 }
 
@@ -146,7 +147,7 @@ func (l *Ledger) applyClosePayments(payments []clearing.Payment) {
 	defer l.setActor(wire.Actor{})
 	requestIDPrefix := fmt.Sprintf("close-%d-%d-", l.config.ID, l.cursor)
 	for index, payment := range payments {
-		l.applyPayment(obligationRef{l.getDebts(payment.Debt.Debtor), payment.Debt.Index}, directPayment{
+		l.applyPayment(l.getDebts(payment.Debt.Debtor).GetObligation(payment.Debt.Index), directPayment{
 			requestID: requestIDPrefix + strconv.Itoa(index), operator: swap.CloseOperator,
 			amount: payment.Amount, isSetOff: payment.IsSetOff,
 		})
@@ -157,34 +158,31 @@ func (l *Ledger) applyClosePayments(payments []clearing.Payment) {
 // reserved or not yet due, and nothing for a suspended party or a debtor without a mandate.
 type closeBook struct {
 	ledger *Ledger
-	filter debtFilter
+	filter debts.DueFilter
 }
 
 func newCloseBook(l *Ledger, date uint32) *closeBook {
-	return &closeBook{ledger: l, filter: func(candidate obligationRef) bool {
-		source := candidate.getRecord()
-		return !l.accounts.records.Get(source.creditor).suspended &&
-			source.getAttributes(candidate.getText()).ValueDate <= date
+	return &closeBook{ledger: l, filter: func(candidate debts.Ref) bool {
+		return !l.accounts.GetAccount(candidate.GetRecord().GetCreditor()).IsSuspended() && candidate.GetAttributes().ValueDate <= date
 	}}
 }
 
 func (b *closeBook) GetFreeFunds(number int32) int64 {
-	source := b.ledger.accounts.records.Get(number)
-	return source.balance - source.reserved
+	return b.ledger.accounts.GetAccount(number).GetFreeFunds()
 }
 
 func (b *closeBook) FindNextDebt(debtor int32, afterSequence uint64) (clearing.Debt, bool) {
-	if payer := b.ledger.accounts.records.Get(debtor); payer.suspended || payer.selfLocking {
+	if payer := b.ledger.accounts.GetAccount(debtor); payer.IsSuspended() || payer.IsSelfLocking() {
 		return clearing.Debt{}, false
 	}
-	debts := b.ledger.getDebts(debtor)
-	index := debts.findNextDue(debtor, afterSequence, b.filter)
+	partition := b.ledger.getDebts(debtor)
+	index := partition.FindNextDue(debtor, afterSequence, b.filter)
 	if index == compact.None {
 		return clearing.Debt{}, false
 	}
-	source := debts.obligations.records.Get(index)
+	source := partition.GetObligation(index).GetRecord()
 	return clearing.Debt{
-		Debtor: debtor, Creditor: source.creditor, Sequence: source.sequence, Amount: source.getFreeAmount(), Index: index,
+		Debtor: debtor, Creditor: source.GetCreditor(), Sequence: source.GetSequence(), Amount: source.GetFreeAmount(), Index: index,
 	}, true
 }
 
@@ -195,7 +193,7 @@ func (l *Ledger) encodeClosePayments() *pb.ClosePayments {
 		return nil
 	}
 	pending := state.pending.CloneTrimmed()
-	l.debts.addChangedDebtors(&pending)
+	l.debts.AddChangedDebtors(&pending)
 	return &pb.ClosePayments{
 		Date: state.date, RoundCount: state.roundCount, IndexedAccountCount: state.indexedAccountCount,
 		LastSequence: state.lastSequence, HasIndex: state.hasIndex, HasPaidAllDue: state.hasPaidAllDue,
@@ -213,9 +211,9 @@ func (l *Ledger) loadClosePayments(message *pb.ClosePayments) {
 		lastSequence: message.LastSequence, hasIndex: message.HasIndex, hasPaidAllDue: message.HasPaidAllDue,
 		pending: message.PendingAccounts,
 	}
-	l.debts.setDueIndex(true)
+	l.debts.SetDueIndex(true)
 	book := newCloseBook(l, message.Date)
 	for debtor := range message.IndexedAccountCount {
-		l.getDebts(debtor).buildDueQueue(debtor, book.filter)
+		l.getDebts(debtor).BuildDueQueue(debtor, book.filter)
 	}
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
+	"github.com/cervane/cervane/internal/settlement/ledger/timers"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -37,7 +39,7 @@ func (l *Ledger) payListedDebts(command *pb.PayDueCommand) *pb.LedgerResult {
 	if day := l.days.FindDay(command.Date); day.GetPhase() != pb.DayBegun || !day.PayDue || l.paused {
 		return &pb.LedgerResult{Day: result}
 	}
-	if l.version >= machine.VersionCloseDebtQueue && l.hasUnmarkedDueObligations() {
+	if l.version >= machine.VersionCloseDebtQueue && l.getAllDebts().HasUnmarkedDue(l.timeMS) {
 		return l.newUnmarkedDueRejection()
 	}
 	if l.version >= machine.VersionOrderedClosePayments {
@@ -58,7 +60,7 @@ func (l *Ledger) payListedDebts(command *pb.PayDueCommand) *pb.LedgerResult {
 		if target == nil {
 			continue
 		}
-		if l.version >= machine.VersionCloseDebtQueue && !payer.payOlderDebts(target.debtor, target.sequence) {
+		if l.version >= machine.VersionCloseDebtQueue && !payer.payOlderDebts(target.GetDebtor(), target.GetSequence()) {
 			isSkipped[debt.Debtor], result.SkippedDebtors = true, append(result.SkippedDebtors, debt.Debtor)
 			continue
 		}
@@ -74,7 +76,7 @@ func (l *Ledger) payBeforeCutOff(date uint32) *pb.LedgerResult {
 	if l.isPausedByOperator() {
 		return nil
 	}
-	if l.hasUnmarkedDueObligations() {
+	if l.getAllDebts().HasUnmarkedDue(l.timeMS) {
 		return l.newUnmarkedDueRejection()
 	}
 	defer l.setActor(l.actor)
@@ -87,7 +89,7 @@ func (l *Ledger) payBeforeCutOff(date uint32) *pb.LedgerResult {
 			}
 		}
 	}
-	for debtor := range int32(l.accounts.getCount()) {
+	for debtor := range int32(l.accounts.GetCount()) {
 		spendFunds(debtor)
 	}
 	for index := 0; index < len(payer.payees); index++ {
@@ -106,7 +108,7 @@ type duePayer struct {
 	ledger *Ledger
 	date   uint32
 	// queues has, for each debtor, the oldest remaining nettable obligation of each pair, ordered by sequence.
-	queues map[int32]*timerHeap
+	queues map[int32]*timers.Heap
 	// payees has the creditor of each payment.
 	payees        []int32
 	unlistedCount int
@@ -115,22 +117,18 @@ type duePayer struct {
 }
 
 func newDuePayer(l *Ledger, date uint32, maxReadCount int) *duePayer {
-	return &duePayer{ledger: l, date: date, queues: map[int32]*timerHeap{}, maxReadCount: maxReadCount}
-}
-
-func (p *duePayer) getFreeFunds(number int32) int64 {
-	source := p.ledger.accounts.records.Get(number)
-	return source.balance - source.reserved
+	return &duePayer{ledger: l, date: date, queues: map[int32]*timers.Heap{}, maxReadCount: maxReadCount}
 }
 
 // payDebt reports whether it has paid any part of target, a result of findDueObligation for id.
-func (p *duePayer) payDebt(id string, target *obligation) bool {
-	l, amount := p.ledger, min(target.getFreeAmount(), p.getFreeFunds(target.debtor))
+func (p *duePayer) payDebt(id string, target *debts.Obligation) bool {
+	l := p.ledger
+	amount := min(target.GetFreeAmount(), l.accounts.GetAccount(target.GetDebtor()).GetFreeFunds())
 	if amount <= 0 {
 		return false
 	}
 	// An ordinary payment has an ID and a stored request, so a restore can repeat it.
-	debtor := l.accounts.getName(target.debtor)
+	debtor := l.accounts.GetName(target.GetDebtor())
 	payment := &pb.PayObligationCommand{
 		RequestId: l.choosePaymentID(debtor, target), Debtor: debtor, Id: id, Amount: amount, Operator: swap.CloseOperator,
 	}
@@ -138,28 +136,28 @@ func (p *duePayer) payDebt(id string, target *obligation) bool {
 	if l.applyCommand(machine.RoleGateway, &pb.LedgerCommand{Kind: kind}).Error != nil {
 		return false
 	}
-	p.payees = append(p.payees, target.creditor)
+	p.payees = append(p.payees, target.GetCreditor())
 	return true
 }
 
 // payOlderDebts pays the due debts of debtor with a sequence below endSequence, oldest first. It returns false if it
 // leaves one of them unpaid although debtor has free funds. At maxReadCount it finds none, so the plan's order applies.
 func (p *duePayer) payOlderDebts(debtor int32, endSequence uint64) bool {
-	for l := p.ledger; p.getFreeFunds(debtor) > 0 && p.readCount < p.maxReadCount; {
+	for l := p.ledger; l.accounts.GetAccount(debtor).GetFreeFunds() > 0 && p.readCount < p.maxReadCount; {
 		queue := p.getQueue(debtor)
-		if p.readCount >= p.maxReadCount || queue.Len() == 0 || (*queue)[0].sequence >= endSequence {
+		if p.readCount >= p.maxReadCount || queue.Len() == 0 || (*queue)[0].Sequence >= endSequence {
 			break
 		}
-		oldest := obligationRef{l.getDebts(debtor), (*queue)[0].index}
+		oldest := l.getDebts(debtor).GetObligation((*queue)[0].Index)
 		if !l.isPayableInClose(oldest, p.date) {
-			queue.popTimer()
+			queue.PopTimer()
 			p.readCount++
-			pairIndex := oldest.debts.pairs.findIndex(debtor, oldest.getRecord().creditor)
-			oldest.debts.pushNextNettable(queue, oldest.debts.pairs.records.Get(pairIndex), oldest.index)
+			partition := l.getDebts(debtor)
+			pushNextNettable(queue, partition, partition.GetPair(partition.FindPair(debtor, oldest.GetRecord().GetCreditor())), oldest.GetIndex())
 			continue
 		}
-		id := strings.Clone(oldest.getRecord().getID(oldest.getText()))
-		if p.unlistedCount == maxUnlistedPayments || !p.payDebt(id, oldest.modifyRecord()) {
+		id := strings.Clone(oldest.GetID())
+		if p.unlistedCount == maxUnlistedPayments || !p.payDebt(id, oldest.GetRecord()) {
 			return false
 		}
 		p.unlistedCount++
@@ -169,35 +167,36 @@ func (p *duePayer) payOlderDebts(debtor int32, endSequence uint64) bool {
 
 // getQueue reads each pair of debtor at its first call. No obligation becomes nettable or is freed during a command.
 // The result is incomplete, and must not be used, once readCount has reached maxReadCount.
-func (p *duePayer) getQueue(debtor int32) *timerHeap {
+func (p *duePayer) getQueue(debtor int32) *timers.Heap {
 	if queue := p.queues[debtor]; queue != nil {
 		return queue
 	}
-	queue, debts := &timerHeap{}, p.ledger.getDebts(debtor)
-	for index := debts.getDebtor(debtor).pairs.getFirst(); index != compact.None && p.readCount < p.maxReadCount; {
-		owner := debts.pairs.records.Get(index)
-		if !owner.isEmpty() {
+	queue, partition := &timers.Heap{}, p.ledger.getDebts(debtor)
+	for owner := range partition.ListPairs(debtor) {
+		if p.readCount >= p.maxReadCount {
+			break
+		}
+		if !owner.IsEmpty() {
 			p.readCount++
 		}
-		if p.ledger.canPayInClose(debtor, owner.accounts[sideCreditor]) {
-			debts.pushNextNettable(queue, owner, compact.None)
+		if p.ledger.canPayInClose(debtor, owner.GetParty(debts.SideCreditor)) {
+			pushNextNettable(queue, partition, owner, compact.None)
 		}
-		index = owner.links[sideDebtor].next
 	}
 	p.queues[debtor] = queue
 	return queue
 }
 
-// pushNextNettable adds to queue the result of findNext for the nettable tree of owner and index, if there is one.
-func (d *debtPartition) pushNextNettable(queue *timerHeap, owner *pair, index int32) {
-	if next := d.obligations.findNext(owner.nettableRoot, index); next != compact.None {
-		queue.pushTimer(timer{sequence: d.obligations.records.Get(next).sequence, index: next})
+// pushNextNettable adds to queue the result of FindNextNettable, if there is one.
+func pushNextNettable(queue *timers.Heap, partition *debts.Partition, owner *debts.Pair, index int32) {
+	if next := partition.FindNextNettable(owner, index); next != compact.None {
+		queue.PushTimer(timers.Timer{Sequence: partition.GetObligation(next).GetRecord().GetSequence(), Index: next})
 	}
 }
 
 // findDueObligation returns nil unless the close of date may pay a part of the obligation. It pays what a cycle could
 // have taken: nothing that is held or not yet due, and nothing for a suspended party or a debtor without a mandate.
-func (l *Ledger) findDueObligation(debtorName, id string, date uint32) *obligation {
+func (l *Ledger) findDueObligation(debtorName, id string, date uint32) *debts.Obligation {
 	found, target := l.findChangeable(debtorName, id)
 	if target == nil || !l.isPayableInClose(found, date) {
 		return nil
@@ -205,21 +204,21 @@ func (l *Ledger) findDueObligation(debtorName, id string, date uint32) *obligati
 	return target
 }
 
-func (l *Ledger) isPayableInClose(debt obligationRef, date uint32) bool {
-	source := debt.getRecord()
-	dueAtMS := source.getAttributes(debt.getText()).DueAtMS
-	return source.getNettableAmount() != 0 && l.canPayInClose(source.debtor, source.creditor) &&
+func (l *Ledger) isPayableInClose(debt debts.Ref, date uint32) bool {
+	source := debt.GetRecord()
+	dueAtMS := debt.GetAttributes().DueAtMS
+	return source.GetNettableAmount() != 0 && l.canPayInClose(source.GetDebtor(), source.GetCreditor()) &&
 		(l.version < machine.VersionOrderedClosePayments || dueAtMS <= l.timeMS && dueAtMS < (int64(date)+1)*swap.DayMS)
 }
 
 func (l *Ledger) canPayInClose(debtor, creditor int32) bool {
-	payer := l.accounts.records.Get(debtor)
-	return !payer.suspended && !payer.selfLocking && !l.accounts.records.Get(creditor).suspended
+	payer := l.accounts.GetAccount(debtor)
+	return !payer.IsSuspended() && !payer.IsSelfLocking() && !l.accounts.GetAccount(creditor).IsSuspended()
 }
 
 // choosePaymentID returns a request ID in the scope of debtor. From version 4 on, it is one that debtor has not used.
-func (l *Ledger) choosePaymentID(debtor string, target *obligation) string {
-	firstID := fmt.Sprintf("close-%d-%d-%d-%d", l.config.ID, l.cursor, target.sequence, target.settled)
+func (l *Ledger) choosePaymentID(debtor string, target *debts.Obligation) string {
+	firstID := fmt.Sprintf("close-%d-%d-%d-%d", l.config.ID, l.cursor, target.GetSequence(), target.GetSettled())
 	id := firstID
 	for suffix := 1; l.version >= machine.VersionOrderedClosePayments; suffix++ {
 		if _, isUsed := l.history.GetID(machine.NewIDKey(idRequest, debtor, id)); !isUsed {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"math/big"
 
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -20,7 +21,7 @@ func (t *debtTotals) sumUnsettled() *big.Int {
 
 func (p *position) buildExactMessage() *pb.ExactPosition {
 	return &pb.ExactPosition{
-		Payable: p[sideDebtor].buildExactMessage(), Receivable: p[sideCreditor].buildExactMessage(),
-		Net: new(big.Int).Sub(p[sideCreditor].sumUnsettled(), p[sideDebtor].sumUnsettled()).String(),
+		Payable: p[debts.SideDebtor].buildExactMessage(), Receivable: p[debts.SideCreditor].buildExactMessage(),
+		Net: new(big.Int).Sub(p[debts.SideCreditor].sumUnsettled(), p[debts.SideDebtor].sumUnsettled()).String(),
 	}
 }

@@ -1,10 +1,17 @@
 package ledger
 
+import (
+	"reflect"
+)
+
 // MaxOpenObligations is the ledger's limit.
 const MaxOpenObligations = maxOpenObligations
 
 // RaiseOpenCount counts count more open obligations, without their memory.
-func (l *Ledger) RaiseOpenCount(count int) { l.debts.partitions[0].obligations.openCount += count }
+func (l *Ledger) RaiseOpenCount(count int) {
+	openCount := reflect.ValueOf(l.debts.GetPartition(0)).Elem().FieldByName("obligations").FieldByName("openCount")
+	*(*int)(openCount.Addr().UnsafePointer()) += count
+}
 
 // MaxDueReads is the limit of one command of a close.
 var MaxDueReads = &maxDueReads
@@ -12,8 +19,8 @@ var MaxDueReads = &maxDueReads
 // CountDueReads returns the reads of one search for the due debts of every account. None may be due on date.
 func (l *Ledger) CountDueReads(date uint32) int {
 	payer := newDuePayer(l, date, maxDueReads)
-	for debtor := range int32(l.accounts.getCount()) {
-		payer.payOlderDebts(debtor, l.debts.lastSequence+1)
+	for debtor := range int32(l.accounts.GetCount()) {
+		payer.payOlderDebts(debtor, l.debts.GetLastSequence()+1)
 	}
 	return payer.readCount
 }

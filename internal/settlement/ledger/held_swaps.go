@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -19,10 +20,10 @@ func (l *Ledger) ListHeldSwaps(minAgeMS int64) *pb.HeldSwapsQuery {
 		return query
 	}
 	for index := range l.heldSwaps {
-		if state := l.swaps.records.Get(index); state.refundGuard && l.timeMS >= state.firstTimeoutMS+minAgeMS {
+		if state := l.swaps.GetSwap(index); state.RefundGuard && l.timeMS >= state.FirstTimeoutMS+minAgeMS {
 			query.Swaps = append(query.Swaps, &pb.HeldSwap{
-				Hashlock: bytes.Clone(state.hashlock[:]), SubmissionId: strings.Clone(l.swaps.getSubmissionID(state)),
-				FirstTimeoutMs: state.firstTimeoutMS, Ledgers: uint64(wire.NewLedgerSet(state.getLedgers()...)),
+				Hashlock: bytes.Clone(state.Hashlock[:]), SubmissionId: strings.Clone(l.swaps.GetSubmissionID(state)),
+				FirstTimeoutMs: state.FirstTimeoutMS, Ledgers: uint64(wire.NewLedgerSet(state.GetLedgers()...)),
 			})
 		}
 	}
@@ -39,16 +40,16 @@ func (l *Ledger) releaseHeldSwaps(command *pb.ReleaseHeldCommand) *pb.LedgerResu
 		hashlock := sha256.Sum256(secret)
 		if state := l.findHeldSwap(hashlock[:]); state != nil && len(secret) == swap.SecretSize {
 			// Every claim follows one that preceded the first timeout (S3).
-			l.claimLegs(state, (*wire.Hash)(secret), state.firstTimeoutMS-1, pb.ReleaseCause_RELEASE_CAUSE_RELAY)
+			l.claimLegs(state, (*wire.Hash)(secret), state.FirstTimeoutMS-1, pb.ReleaseCause_RELEASE_CAUSE_RELAY)
 			l.finishBatch()
 		}
 	}
 	for index, hashlock := range command.UnclaimableHashlocks {
-		if state := l.findHeldSwap(hashlock); state != nil && state.legsByState[pb.LegClaimed] == 0 {
+		if state := l.findHeldSwap(hashlock); state != nil && state.LegsByState[pb.LegClaimed] == 0 {
 			if index < len(command.Locks) {
 				l.storeLockEvidence(state, command.Locks[index])
 			}
-			for target := range l.swaps.listLegs(state) {
+			for target := range l.swaps.ListLegs(state) {
 				l.releaseLeg(state, target, noRefusal, pb.ReleaseCause_RELEASE_CAUSE_TIMEOUT)
 			}
 			l.indexHashlock(state)
@@ -59,22 +60,22 @@ func (l *Ledger) releaseHeldSwaps(command *pb.ReleaseHeldCommand) *pb.LedgerResu
 }
 
 // storeLockEvidence lets this ledger alone prove the status and the reason that the asked ledgers prove.
-func (l *Ledger) storeLockEvidence(state *swapState, locks *pb.LockEvidence) {
-	state.lockedLegs |= uint8(locks.LockedLegs)
-	state.hasAllLockReports = state.hasAllLockReports || locks.HasMissingReport
+func (l *Ledger) storeLockEvidence(state *swaps.Swap, locks *pb.LockEvidence) {
+	state.LockedLegs |= uint8(locks.LockedLegs)
+	state.HasAllLockReports = state.HasAllLockReports || locks.HasMissingReport
 	if locks.Refusal != noRefusal {
 		l.abandonSubmission(&pb.AbandonCommand{
-			SubmissionId: l.swaps.getSubmissionID(state), Reason: locks.Refusal, FirstTimeoutMs: state.firstTimeoutMS,
+			SubmissionId: l.swaps.GetSubmissionID(state), Reason: locks.Refusal, FirstTimeoutMs: state.FirstTimeoutMS,
 		})
 	}
 }
 
 // findHeldSwap returns nil unless hashlock is that of a guarded swap with an escrow past its first timeout.
-func (l *Ledger) findHeldSwap(hashlock []byte) *swapState {
+func (l *Ledger) findHeldSwap(hashlock []byte) *swaps.Swap {
 	if len(hashlock) != swap.SecretSize {
 		return nil
 	}
-	if state := l.swaps.findSwap((*wire.Hash)(hashlock)); state != nil && state.refundGuard && state.isHeld {
+	if state := l.swaps.FindSwap((*wire.Hash)(hashlock)); state != nil && state.RefundGuard && state.IsHeld {
 		return state
 	}
 	return nil

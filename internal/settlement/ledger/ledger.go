@@ -14,7 +14,10 @@ import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/ledger/accounts"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	"github.com/cervane/cervane/internal/settlement/ledger/revocations"
+	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -50,11 +53,11 @@ type Ledger struct {
 	awaitsCompletion bool
 	totals           totals
 
-	accounts   accountTable
-	debts      *debtTable
-	swaps      swapTable
-	tombstones tombstoneSet
-	timers     swapTimers
+	accounts   accounts.Table
+	debts      *debts.Table
+	swaps      swaps.Table
+	tombstones swaps.TombstoneSet
+	timers     swaps.Deadlines
 	// heldSwaps has the index of each swap past its first timeout with an escrow that the refund guard holds.
 	heldSwaps map[int32]struct{}
 	// queues has an entry for the number of each account with a waiting leg.
@@ -101,7 +104,7 @@ const commandsPerCleanup = 32
 
 // totals are maintained incrementally, so that a status query takes constant time.
 type totals struct {
-	balance, escrow, reserved int64
+
 	// legCounts is indexed by state. Open states count current legs, the others all since genesis.
 	legCounts       [pb.LegState_LEG_STATE_REFUSED + 1]uint64
 	overdueLegCount uint64
@@ -110,18 +113,18 @@ type totals struct {
 // New returns a ledger at genesis, when the issuer holds the whole supply.
 func New(config Config) *Ledger {
 	l := newEmpty(config)
-	l.changeFunds(l.accounts.addAccount(swap.Issuer), fundsChange{balance: swap.Supply})
+	l.changeFunds(l.accounts.AddAccount(swap.Issuer), accounts.Funds{Balance: swap.Supply})
 	return l
 }
 
 func newEmpty(config Config) *Ledger {
-	names := &accountNames{}
+	accountTable := accounts.NewTable()
 	return &Ledger{
 		config:       config,
-		accounts:     accountTable{names: names},
-		chunks:       &chunkSource{preparer: preparer{ledgerID: config.ID, accounts: names}},
+		accounts:     accountTable,
+		chunks:       &chunkSource{preparer: preparer{ledgerID: config.ID, accounts: accountTable.GetNames()}},
 		records:      &recordQueue{},
-		debts:        &debtTable{},
+		debts:        &debts.Table{},
 		journal:      journal.NewWriter(config.ID),
 		laterChanges: map[dayAccount]int64{},
 		heldSwaps:    map[int32]struct{}{},
@@ -143,7 +146,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 	l.history, l.cursor, l.version = history, entry.Index, entry.Version
 	l.lossAcceptedBeforeMS, l.chunks.preparer.version = entry.LossAcceptedBeforeMS, entry.Version
 	l.records.writer, l.journal = l.journal, nil
-	l.debts.resetEntryCounts()
+	l.debts.ResetEntryCounts()
 	l.startWorkers(entry)
 	if followsBackup {
 		l.suspendPayments()
@@ -177,7 +180,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 		l.notices = nil
 	}
 	l.journal, l.history = l.records.writer, nil
-	l.journal.FinishEntry(l.totals.escrow, l.debts.getOpenCount())
+	l.journal.FinishEntry(l.accounts.GetTotals().Escrowed, l.debts.GetOpenCount())
 	for index := range drafts {
 		responses = append(responses, drafts[index].getBytes())
 	}
@@ -235,15 +238,12 @@ func (l *Ledger) applyCommandMessages(request machine.Request) (results []*pb.Le
 }
 
 func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *pb.LedgerResult {
-	if !isAllowed(caller, command) && !l.isOutcomeCommandAllowed(caller, command) {
+	if !l.isAllowed(caller, command.Kind) {
 		return newRejection(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "role=%d may not send %T", caller, command.Kind)
 	}
 	switch kind := command.Kind.(type) {
 	case *pb.LedgerCommand_Post:
-		write := preparedWrite{Write: wire.Write{Post: wire.ConvertPost(kind.Post)}}
-		write.preparePost()
-		write.key = computePostKey(&write.Post)
-		return l.postObligation(&write, kind.Post.Rejection)
+		return l.postObligation(preparePostCommand(kind.Post), kind.Post.Rejection)
 	case *pb.LedgerCommand_Amend:
 		return l.applyOnce(kind.Amend.Debtor, kind.Amend.RequestId, command,
 			func() *pb.LedgerResult { return l.amendObligation(kind.Amend) })
@@ -298,21 +298,6 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 		return l.releaseHeldSwaps(kind.ReleaseHeld)
 	default:
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "command has no known kind")
-	}
-}
-
-func isAllowed(caller machine.Role, command *pb.LedgerCommand) bool {
-	switch kind := command.Kind.(type) {
-	case *pb.LedgerCommand_Retain:
-		return caller == machine.RoleCoordinator
-	case *pb.LedgerCommand_Lock:
-		return caller == machine.RoleCoordinator || caller == machine.RoleGateway
-	case *pb.LedgerCommand_Claim:
-		return caller == machine.RoleCoordinator || caller == machine.RoleGateway && !kind.Claim.FollowUp
-	case *pb.LedgerCommand_Relay, *pb.LedgerCommand_ReleaseHeld:
-		return caller == machine.RoleSelf
-	default:
-		return caller == machine.RoleGateway
 	}
 }
 

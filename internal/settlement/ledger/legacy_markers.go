@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -19,7 +20,7 @@ var markerUpgradeKey = machine.NewIDKey(idSubmission, swap.Issuer, "upgrade_mark
 
 // isMarkerOnly is false for a record with an attempt, because the shard logs the outcome of a cycle that it has started.
 func isMarkerOnly(record *pb.SubmissionRecord) bool {
-	return record.GetRefusal() != noRefusal && len(record.Swaps) == 0 && !isFinderID(record.SubmissionId)
+	return record.GetRefusal() != noRefusal && len(record.Swaps) == 0 && !swaps.IsFinderID(record.SubmissionId)
 }
 
 // listLegacyMarkers answers LedgerQuery.legacy_markers, whose page token is the first submission ID to search.

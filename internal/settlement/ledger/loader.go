@@ -11,6 +11,7 @@ import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	"github.com/cervane/cervane/internal/settlement/ledger/revocations"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
@@ -22,10 +23,7 @@ import (
 type Loader struct {
 	target, loaded *Ledger
 	closePayments  *pb.ClosePayments
-	lastSequence   uint64
-	// unstored has unstoredCount obligations, by partition, that the ledger still lacks.
-	unstored      [partitionCount][]loadedObligation
-	unstoredCount int
+	debts          *debts.Loader
 }
 
 // NewLoader returns a loader whose FinishLoading replaces the state of target.
@@ -52,8 +50,7 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 	for _, change := range header.LaterChanges {
 		l.laterChanges[dayAccount{change.Date, change.Account}] = change.Amount
 	}
-	l.debts.lastSequence = status.PostedObligationCount
-	l.debts.partitions[0].dischargedCount = status.DischargedObligationCount
+
 	l.totals.legCounts[pb.LegClaimed] = status.ClaimedLegCount
 	l.totals.legCounts[pb.LegRefunded] = status.RefundedLegCount
 	for _, source := range header.Peers {
@@ -66,7 +63,10 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 		}
 		l.peers[source.Ledger] = peer{watermarkMS: source.WatermarkMs, lossMS: source.LossMs, reveals: reveals}
 	}
-	return &Loader{target: target, loaded: l, closePayments: header.ClosePayments}, nil
+	return &Loader{
+		target: target, loaded: l, closePayments: header.ClosePayments,
+		debts: l.debts.NewLoader(&l.accounts, status.PostedObligationCount, status.DischargedObligationCount),
+	}, nil
 }
 
 // LoadAccount adds the next account.
@@ -75,39 +75,39 @@ func (d *Loader) LoadAccount(source *pb.Account) error {
 	if err := swap.ValidateID("participant", source.GetParticipant()); err != nil {
 		return err
 	}
-	if l.accounts.findNumber(source.Participant) != compact.None {
+	if l.accounts.FindNumber(source.Participant) != compact.None {
 		return fmt.Errorf("participant=%q has two accounts", source.Participant)
 	}
-	number := l.accounts.addAccount(source.Participant)
-	l.changeFunds(number, fundsChange{balance: source.Balance, reserved: source.Reserved, escrowed: source.Escrowed})
-	target, record := l.getAccount(number), source.LockRecord
-	target.loadControls(source)
-	target.hasLockRecord, target.isUnresponsive = record != nil, record.GetUnresponsive()
-	target.missCount, target.missedAtMS = uint8(record.GetMissCount()), record.GetMissedAtMs()
-	copy(target.earlierMisses[:], record.GetEarlierMissAgesMs())
+	l.accounts.LoadAccount(source)
 	return nil
+}
+
+// LoadObligation adds the next open obligation, which has no attributes and no hold.
+// lastPaymentCursor is 0 if the journal has no payment of it.
+func (d *Loader) LoadObligation(message *pb.Obligation, lastPaymentCursor uint64) error {
+	return d.debts.LoadObligation(message, lastPaymentCursor)
 }
 
 // LoadOpenSubmission adds a submission that has an open leg.
 func (d *Loader) LoadOpenSubmission(record *pb.SubmissionRecord) error {
-	d.storeObligations()
+	d.debts.StoreObligations()
 	l := d.loaded
 	loaded, err := l.addSubmissionRecord(record)
 	if err != nil {
 		return fmt.Errorf("submission_id=%q: %w", record.SubmissionId, err)
 	}
-	loaded.owner.isChanged = true
-	for state := range l.swaps.listSwaps(loaded) {
-		for target := range l.swaps.listLegs(state) {
-			if !swap.IsOpen(target.getState()) {
+	loaded.Owner.IsChanged = true
+	for state := range l.swaps.ListSwaps(loaded) {
+		for target := range l.swaps.ListLegs(state) {
+			if !swap.IsOpen(target.GetState()) {
 				continue
 			}
-			loaded.owner.openLegCount++
-			l.totals.legCounts[target.state]++
-			if target.awaitedLedgers != 0 {
+			loaded.Owner.OpenLegCount++
+			l.totals.legCounts[target.State]++
+			if target.AwaitedLedgers != 0 {
 				l.totals.overdueLegCount++
 			}
-			if target.getState() == pb.LegQueued {
+			if target.GetState() == pb.LegQueued {
 				l.enqueueLeg(state, target)
 			}
 		}
@@ -120,21 +120,9 @@ func (d *Loader) LoadOpenSubmission(record *pb.SubmissionRecord) error {
 func (d *Loader) LoadEndedSubmission(record *pb.SubmissionRecord) {
 	for _, ended := range record.Swaps {
 		if terms := ended.Terms; terms.GetLeaseUntilMs() > d.loaded.timeMS {
-			d.loaded.tombstones.addEnded(record.SubmissionId, terms.FirstTimeoutMs, terms.LeaseUntilMs)
+			d.loaded.tombstones.AddEnded(record.SubmissionId, terms.FirstTimeoutMs, terms.LeaseUntilMs)
 		}
 	}
-}
-
-func (d *Loader) loadTombstones(message *pb.TombstoneBucket) error {
-	if len(message.Tombstones)%tombstoneBytes != 0 {
-		return fmt.Errorf("tombstones have %d bytes, expected a multiple of %d",
-			len(message.Tombstones), tombstoneBytes)
-	}
-	bucket := d.loaded.tombstones.openBucket(message.Number<<tombstoneBucketBits, message.ExpiresAtMs)
-	for tombstone := range slices.Chunk(message.Tombstones, tombstoneBytes) {
-		bucket.addTombstone((*tombstoneKey)(tombstone), tombstone[tombstoneKeyBytes])
-	}
-	return nil
 }
 
 // LoadJournal sets the journal, which has the names of the loaded accounts.
@@ -142,17 +130,17 @@ func (d *Loader) LoadJournal(writer *journal.Writer) { d.loaded.journal = writer
 
 // FinishLoading checks the loaded state, and replaces that of the target with it.
 func (d *Loader) FinishLoading() error {
-	d.storeObligations()
+	d.debts.StoreObligations()
 	l := d.loaded
-	if total := l.totals.balance + l.totals.escrow; total != swap.Supply {
+	if total := l.accounts.GetTotals().Balance + l.accounts.GetTotals().Escrowed; total != swap.Supply {
 		return fmt.Errorf("ledger state has balances plus escrows=%d, expected %d", total, swap.Supply)
 	}
-	if names := l.journal.GetNames(); int(names.GetCount()) != l.accounts.getCount() {
-		return fmt.Errorf("the journal has account_count=%d, expected %d", names.GetCount(), l.accounts.getCount())
+	if names := l.journal.GetNames(); int(names.GetCount()) != l.accounts.GetCount() {
+		return fmt.Errorf("the journal has account_count=%d, expected %d", names.GetCount(), l.accounts.GetCount())
 	}
 	getSequence := func(queued queuedLeg) uint64 {
 		_, source := l.getQueuedLeg(queued)
-		return source.queueSequence
+		return source.QueueSequence
 	}
 	for _, queue := range l.queues {
 		slices.SortFunc(
@@ -161,7 +149,7 @@ func (d *Loader) FinishLoading() error {
 		)
 	}
 	l.loadClosePayments(d.closePayments)
-	l.debts.resetEntryCounts()
+	l.debts.ResetEntryCounts()
 	*d.target = *l
 	return nil
 }
@@ -199,11 +187,11 @@ func (d *Loader) loadField(field protowire.Number, value []byte) error {
 	case field == fieldSnapshotAccounts:
 		return loadEncoded(value, d.LoadAccount)
 	case field == fieldSnapshotObligations:
-		return d.loadObligations(value)
+		return d.debts.LoadObligations(value)
 	case field == fieldSnapshotSubmissions:
 		return loadEncoded(value, d.LoadOpenSubmission)
 	case field == fieldSnapshotTombstones:
-		return loadEncoded(value, d.loadTombstones)
+		return loadEncoded(value, d.loaded.tombstones.LoadBucket)
 	case field == fieldSnapshotJournal:
 		writer, err := journal.RestoreWriter(d.loaded.config.ID, value)
 		d.LoadJournal(writer)

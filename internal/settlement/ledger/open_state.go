@@ -1,12 +1,10 @@
 package ledger
 
 import (
-	"cmp"
-	"slices"
-
-	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/ledger/accounts"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -23,8 +21,8 @@ const (
 // openState is every account and open obligation as they were between two entries.
 type openState struct {
 	ledger      uint32
-	accounts    accountView
-	obligations obligationView
+	accounts    accounts.View
+	obligations debts.View
 	openCount   int
 }
 
@@ -32,24 +30,20 @@ type openState struct {
 func (l *Ledger) captureOpenState() *openState {
 	return &openState{
 		ledger:      l.config.ID,
-		accounts:    l.accounts.captureView(),
-		obligations: l.debts.captureView(),
-		openCount:   l.debts.getOpenCount(),
+		accounts:    l.accounts.CaptureView(),
+		obligations: l.debts.CaptureView(),
+		openCount:   l.debts.GetOpenCount(),
 	}
 }
 
 func (s *openState) releaseViews() {
-	s.accounts.records.Release()
-	s.obligations.releaseViews()
-}
-
-func (s *openState) getText(source *obligation) []byte {
-	return s.obligations[getPartitionNumber(source.debtor)].texts.Get(source.text)
+	s.accounts.ReleaseView()
+	s.obligations.ReleaseViews()
 }
 
 // fillObligation overwrites message, whose strings then alias text.
-func (s *openState) fillObligation(source *obligation, text []byte, message *pb.Obligation) *pb.Obligation {
-	source.fillMessage(message, s.ledger, text, s.accounts.getName(source.debtor), s.accounts.getName(source.creditor))
+func (s *openState) fillObligation(source *debts.Obligation, text []byte, message *pb.Obligation) *pb.Obligation {
+	source.FillMessage(message, s.ledger, text, s.accounts.GetName(source.GetDebtor()), s.accounts.GetName(source.GetCreditor()))
 	return message
 }
 
@@ -73,91 +67,48 @@ func (s *openState) encodeQueryResult(history machine.HistoryReader) ([]byte, er
 	if err := machine.AdmitScan(history); err != nil {
 		return nil, err
 	}
-	accountCount, pacer := s.accounts.records.GetLength(), scanPacer{history: history}
-	encoded := make([]byte, 0, encodedElementBytes*(int(accountCount)+s.openCount))
+	accountCount, pacer := s.accounts.GetCount(), scanPacer{history: history}
+	encoded := make([]byte, 0, encodedElementBytes*(accountCount+s.openCount))
 	accountMessage, obligationMessage := &pb.Account{}, &pb.Obligation{}
-	for number, source := range s.accounts.records.ListElements() {
-		source.fillMessage(accountMessage, s.ledger, s.accounts.getName(number))
+	for number, source := range s.accounts.ListAccounts() {
+		source.FillMessage(accountMessage, s.ledger, s.accounts.GetName(number))
 		encoded, _ = pb.AppendField(encoded, fieldResultAccounts, accountMessage)
 	}
-	for source := range s.obligations.listFrom(0, hintFilter{}) {
+	for source := range s.obligations.ListFrom(0, debts.Filter{}) {
 		if err := pacer.admitStep(); err != nil {
 			return nil, err
 		}
 		encoded, _ = pb.AppendField(encoded, fieldResultObligations,
-			s.fillObligation(source, s.getText(source), obligationMessage))
+			s.fillObligation(source, s.obligations.GetText(source), obligationMessage))
 	}
 	return encoded, nil
 }
 
 // readDebtGraph answers an OpenStateQuery for pairs with one journal batch.
 func (l *Ledger) readDebtGraph(result *pb.LedgerQueryResult) historyStep {
-	state, pairs, isPaused := l.captureOpenState(), l.debts.capturePairs(), l.paused
-	accounts := state.accounts
-	header := journal.Header{TimeMS: l.timeMS, OpenObligationCount: uint32(l.debts.getOpenCount())}
+	state, pairs, isPaused := l.captureOpenState(), l.debts.CapturePairs(), l.paused
+	accountView := state.accounts
+	header := journal.Header{TimeMS: l.timeMS, OpenObligationCount: uint32(l.debts.GetOpenCount())}
 	return func(history machine.HistoryReader) error {
 		defer state.releaseViews()
-		defer pairs.releaseViews()
+		defer pairs.ReleaseViews()
 		if err := machine.AdmitScan(history); err != nil {
 			return err
 		}
 		var encoder journal.Encoder
 		encoder.BeginBatch(header)
-		for number, source := range accounts.records.ListElements() {
-			described := source.buildJournalAccount(number)
-			described.EarlierMisses = source.earlierMisses
-			encoder.AddAccountOpened(uint32(number), accounts.getName(number))
+		for number, source := range accountView.ListAccounts() {
+			described := source.BuildJournalAccount(number)
+			described.EarlierMisses = source.EarlierMisses
+			encoder.AddAccountOpened(uint32(number), accountView.GetName(number))
 			encoder.AddAccount(&described)
 		}
-		for _, partition := range pairs {
-			addNettablePairs(&encoder, partition)
+		for source := range pairs.ListNettable() {
+			encoder.AddPair(uint32(source.GetParty(debts.SideDebtor)), uint32(source.GetParty(debts.SideCreditor)), source.GetNettableAmount())
 		}
-		state.addIneligibleObligations(&encoder)
+		state.obligations.AddIneligibleObligations(&encoder)
 		encoder.AddPaused(isPaused)
 		result.DebtGraph = encoder.GetBatch()
 		return nil
-	}
-}
-
-func addNettablePairs(encoder *journal.Encoder, pairs *compact.View[pair]) {
-	for _, source := range pairs.ListElements() {
-		if source.nettableCount > 0 {
-			debtor, creditor := uint32(source.accounts[sideDebtor]), uint32(source.accounts[sideCreditor])
-			encoder.AddPair(debtor, creditor, source.getNettableAmount())
-		}
-	}
-}
-
-// addIneligibleObligations adds those that are held or not yet due, by which a finder explains other debts. They are
-// usually few, so it scans the records in memory order and sorts the matches by sequence.
-func (s *openState) addIneligibleObligations(encoder *journal.Encoder) {
-	type match struct {
-		sequence         uint64
-		partition, index int32
-	}
-	var matches []match
-	for number, partition := range s.obligations {
-		// A free slot is zero, and therefore eligible.
-		for index, source := range partition.records.ListElements() {
-			if !source.isEligible() {
-				matches = append(matches, match{sequence: source.sequence, partition: int32(number), index: index})
-			}
-		}
-	}
-	slices.SortFunc(matches, func(left, right match) int { return cmp.Compare(left.sequence, right.sequence) })
-	var buffer [1]obligation
-	for _, next := range matches {
-		source := &s.obligations[next.partition].records.LoadRun(next.index, buffer[:])[0]
-		change := journal.ObligationChange{Debtor: uint32(source.debtor), Creditor: uint32(source.creditor)}
-		source.fillRecord(&change.Obligation, s.getText(source), true)
-		encoder.AddObligation(&change)
-	}
-}
-
-func (a *account) buildJournalAccount(number int32) journal.Account {
-	return journal.Account{
-		Number: uint32(number), Balance: a.balance, Reserved: a.reserved, Escrowed: a.escrowed, EscrowCap: a.escrowCap,
-		SelfLocking: a.selfLocking, Suspended: a.suspended, HasLockRecord: a.hasLockRecord,
-		Unresponsive: a.isUnresponsive, MissCount: uint32(a.missCount), MissedAtMS: a.missedAtMS,
 	}
 }

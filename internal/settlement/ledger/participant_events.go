@@ -12,7 +12,7 @@ const maxEventPageBytes = 512 << 10
 // captureView returns the journal with the activity of participant, if that has an account.
 func (l *Ledger) captureView(participant string) *journal.View {
 	// compact.None converts to journal.NoAccount.
-	return l.journal.CaptureView(uint32(l.accounts.findNumber(participant)))
+	return l.journal.CaptureView(uint32(l.accounts.FindNumber(participant)))
 }
 
 func (l *Ledger) readParticipantEvents(query *pb.ParticipantEventsQuery, result *pb.LedgerQueryResult) historyStep {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strings"
 
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -22,22 +23,22 @@ func (l *Ledger) payObligation(command *pb.PayObligationCommand) *pb.LedgerResul
 	if target == nil {
 		return l.rejectChange(command.Debtor, command.Id)
 	}
-	freeAmount := target.getFreeAmount()
+	freeAmount := target.GetFreeAmount()
 	amount := cmp.Or(command.Amount, freeAmount)
 	switch {
-	case l.getAccount(target.debtor).suspended && command.Operator == "":
+	case l.accounts.GetAccount(target.GetDebtor()).IsSuspended() && command.Operator == "":
 		return l.rejectSuspended(command.Debtor)
 	case amount > freeAmount || amount == 0:
 		return newRejection(pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED,
 			"amount=%d, but id=%q has %d left to pay, beside pending=%d in cycles and settled=%d",
-			command.Amount, command.Id, freeAmount, target.pending, target.settled)
+			command.Amount, command.Id, freeAmount, target.GetPending(), target.GetSettled())
 	}
-	if rejection := l.checkFreeFunds(target.debtor, command.Debtor, amount); rejection != nil {
+	if rejection := l.checkFreeFunds(target.GetDebtor(), command.Debtor, amount); rejection != nil {
 		return rejection
 	}
 	l.applyPayment(found, directPayment{requestID: command.RequestId, operator: command.Operator, amount: amount})
 	result := l.reportObligation(found)
-	result.Account = l.describeAccount(target.debtor)
+	result.Account = l.describeAccount(target.GetDebtor())
 	return result
 }
 
@@ -49,20 +50,18 @@ type directPayment struct {
 }
 
 // applyPayment requires that the obligation, and unless isSetOff the debtor's free funds, cover the amount.
-func (l *Ledger) applyPayment(paid obligationRef, payment directPayment) {
-	target := paid.modifyRecord()
+func (l *Ledger) applyPayment(paid debts.Ref, payment directPayment) {
+	target := paid.GetRecord()
 	source := transfer{
-		requestID: payment.requestID, obligationID: strings.Clone(target.getID(paid.getText())),
-		payer: target.debtor, payee: target.creditor, amount: payment.amount, isSetOff: payment.isSetOff,
+		requestID: payment.requestID, obligationID: strings.Clone(paid.GetID()),
+		payer: target.GetDebtor(), payee: target.GetCreditor(), amount: payment.amount, isSetOff: payment.isSetOff,
 	}
 	if payment.isSetOff {
 		l.emitTransfer(source)
 	} else {
 		l.moveFunds(source)
 	}
-	nettableChange := l.changeObligation(paid, func() { target.settled += payment.amount })
-	l.emitObligation(paid, obligationChange{
-		action: pb.ObligationAction_OBLIGATION_ACTION_PAID, nettableChange: nettableChange,
-		operator: payment.operator, paid: payment.amount,
+	l.changeObligation(paid, debts.Change{
+		Action: pb.ObligationAction_OBLIGATION_ACTION_PAID, Operator: payment.operator, Paid: payment.amount,
 	})
 }

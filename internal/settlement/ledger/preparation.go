@@ -6,6 +6,8 @@ import (
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/accounts"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -18,31 +20,27 @@ import (
 // chunk. It is a multiple of commandsPerCleanup.
 const chunkSize = 256
 
-var unresolvedParties = [sideCount]int32{compact.None, compact.None}
+var unresolvedParties = [debts.SideCount]int32{compact.None, compact.None}
 
 // preparedCommand is a swap command. A Claim has the hashlock of its secret in its terms.
 type preparedCommand struct {
 	wire.Command
 	// The remaining fields belong to a Reserve. err is the result of its validation.
 	err     *pb.Error
-	parties [sideCount]int32
+	parties [debts.SideCount]int32
 	// allocations is empty for a pair leg.
-	allocations []namedAllocation
+	allocations []debts.NamedAllocation
 	// idHash is the hash of the submission ID.
 	idHash uint64
 	// repeatsTerms is true if the preceding command of the chunk is a valid Reserve with the same terms.
 	repeatsTerms bool
 }
 
-// preparedWrite is a gateway's write. The fields after Write are set only for a post.
+// preparedWrite is a gateway's write. Unless it is a post, only Write is set.
 type preparedWrite struct {
-	wire.Write
+	debts.PreparedPost
 	// err is the result of validatePost.
-	err     *pb.Error
-	parties [sideCount]int32
-	key     machine.IDKey
-	// idHash is the hash of the obligation's ID, and debtDigest the result of computeDebtDigest.
-	idHash, debtDigest uint64
+	err *pb.Error
 }
 
 // chunkPosition orders the chunks of an entry.
@@ -79,7 +77,7 @@ type preparedChunk struct {
 	next     chunkReader
 	commands []preparedCommand
 	// allocations holds those of commands.
-	allocations []namedAllocation
+	allocations []debts.NamedAllocation
 	writes      []preparedWrite
 	// probes is set only in an entry with workers.
 	probes chunkProbes
@@ -90,14 +88,14 @@ type preparer struct {
 	ledgerID uint32
 	// version is that of the current entry.
 	version    uint8
-	accounts   *accountNames
+	accounts   *accounts.Names
 	prefetcher compact.Prefetcher
 	// names lists the parties of the current chunk, and numbers their accounts.
 	names   []string
-	numbers [sideCount * chunkSize]int32
+	numbers [debts.SideCount * chunkSize]int32
 	// These are parallel lists for buildProbes.
 	postKeys   []machine.IDKey
-	postProbes []*debtProbe
+	postProbes []*debts.Probe
 	mayBeUsed  [chunkSize]bool
 }
 
@@ -115,29 +113,12 @@ func (p *preparer) prepareChunk(reader *chunkReader, chunk *preparedChunk) {
 	chunk.next = *reader
 }
 
-// extendList adds an element with arbitrary content to list.
-func extendList[T any](list *[]T) *T {
-	length := len(*list)
-	if length == cap(*list) {
-		*list = append(*list, make([]T, 1)...)
-	}
-	*list = (*list)[:length+1]
-	return &(*list)[length]
-}
-
-// extendListBy adds count elements with arbitrary content to list, and returns them.
-func extendListBy[T any](list *[]T, count int) []T {
-	length := len(*list)
-	*list = slices.Grow(*list, count)[:length+count]
-	return (*list)[length:]
-}
-
 func (p *preparer) prepareCommands(reader *wire.CommandReader, chunk *preparedChunk) {
 	var validTerms *wire.Terms
 	// The commands must not move while their hashlocks are pending.
 	chunk.commands, chunk.allocations = slices.Grow(chunk.commands, chunkSize), chunk.allocations[:0]
 	for len(chunk.commands) < chunkSize {
-		command := extendList(&chunk.commands)
+		command := compact.ExtendList(&chunk.commands)
 		// For an earlier version, a command with a digest is malformed.
 		if !reader.ReadCommand(&command.Command) || command.Digest != 0 && p.version < machine.VersionContentKeys {
 			chunk.commands = chunk.commands[:len(chunk.commands)-1]
@@ -159,13 +140,13 @@ func (p *preparer) prepareCommands(reader *wire.CommandReader, chunk *preparedCh
 	numbers := p.resolveNames()
 	for index := range chunk.commands {
 		if command := &chunk.commands[index]; command.Kind == wire.CommandReserve {
-			command.parties, numbers = [sideCount]int32(numbers), numbers[sideCount:]
+			command.parties, numbers = [debts.SideCount]int32(numbers), numbers[debts.SideCount:]
 		}
 	}
 }
 
 // prepareReserve takes the terms of the preceding command if that is a valid Reserve, or nil.
-func (p *preparer) prepareReserve(command *preparedCommand, previousTerms *wire.Terms, allocations *[]namedAllocation) {
+func (p *preparer) prepareReserve(command *preparedCommand, previousTerms *wire.Terms, allocations *[]debts.NamedAllocation) {
 	terms := &command.Terms
 	command.repeatsTerms = previousTerms != nil && previousTerms.Amount == terms.Amount && *previousTerms == *terms
 	command.err, command.allocations = nil, nil
@@ -188,34 +169,42 @@ func (p *preparer) prepareWrites(reader *wire.WriteReader, chunk *preparedChunk)
 	// The writes must not move while their keys are pending.
 	chunk.writes = slices.Grow(chunk.writes, chunkSize)
 	for len(chunk.writes) < chunkSize {
-		write := extendList(&chunk.writes)
+		write := compact.ExtendList(&chunk.writes)
 		if !reader.ReadWrite(&write.Write) {
 			chunk.writes = chunk.writes[:len(chunk.writes)-1]
 			break
 		}
 		if write.Command == nil {
 			write.preparePost()
-			write.key = machine.NewIDKey(idObligation, write.Post.Debtor, write.Post.ID)
+
 			p.names = append(p.names, write.Post.Debtor, write.Post.Creditor)
 		}
 	}
 	numbers := p.resolveNames()
 	for index := range chunk.writes {
 		if write := &chunk.writes[index]; write.Command == nil {
-			write.parties, numbers = [sideCount]int32(numbers), numbers[sideCount:]
+			write.Parties, numbers = [debts.SideCount]int32(numbers), numbers[debts.SideCount:]
 		}
 	}
 }
 
-// preparePost leaves the parties unresolved, and the key to its caller.
+// preparePostCommand prepares a post that is in no chunk.
+func preparePostCommand(command *pb.PostCommand) *preparedWrite {
+	write := &preparedWrite{}
+	write.Post = wire.ConvertPost(command)
+	write.preparePost()
+	return write
+}
+
+// preparePost leaves the parties unresolved.
 func (w *preparedWrite) preparePost() {
 	post := &w.Post
-	w.err, w.parties = validatePost(post), unresolvedParties
-	w.idHash = compact.HashString(post.ID)
-	w.debtDigest = computeDebtDigest(post.Creditor, post.Amount, post.Attributes)
+	w.err, w.Parties = validatePost(post), unresolvedParties
+	w.Key, w.IDHash = debts.ComputeKey(post.Debtor, post.ID), compact.HashString(post.ID)
+	w.DebtDigest = debts.ComputeDigest(post.Creditor, post.Amount, post.Attributes)
 }
 
 func (p *preparer) resolveNames() []int32 {
-	p.accounts.findNumbers(&p.prefetcher, p.names, p.numbers[:])
+	p.accounts.FindNumbers(&p.prefetcher, p.names, p.numbers[:])
 	return p.numbers[:len(p.names)]
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -123,7 +124,7 @@ func (l *Ledger) GetRenderer() *journal.Renderer {
 
 // GetStatus returns the ledger's clock, totals and watermarks.
 func (l *Ledger) GetStatus() *pb.LedgerStatus {
-	openCount, dischargedCount := l.debts.countObligations()
+	openCount, dischargedCount := l.debts.CountObligations()
 	status := &pb.LedgerStatus{
 		Ledger:                    l.config.ID,
 		TimeMs:                    l.timeMS,
@@ -132,16 +133,16 @@ func (l *Ledger) GetStatus() *pb.LedgerStatus {
 		PaymentsSuspended:         l.paymentsSuspended,
 		AwaitsCompletion:          l.awaitsCompletion,
 		AwaitsControls:            l.isAwaitingControls(),
-		BalanceTotal:              l.totals.balance,
-		EscrowTotal:               l.totals.escrow,
-		ReservedTotal:             l.totals.reserved,
-		AccountCount:              uint64(l.accounts.getCount()),
+		BalanceTotal:              l.accounts.GetTotals().Balance,
+		EscrowTotal:               l.accounts.GetTotals().Escrowed,
+		ReservedTotal:             l.accounts.GetTotals().Reserved,
+		AccountCount:              uint64(l.accounts.GetCount()),
 		OpenObligationCount:       uint64(openCount),
 		QueuedLegCount:            l.totals.legCounts[pb.LegQueued],
 		ReservedLegCount:          l.totals.legCounts[pb.LegReserved],
 		LockedLegCount:            l.totals.legCounts[pb.LegLocked],
 		OverdueLegCount:           l.totals.overdueLegCount,
-		PostedObligationCount:     l.debts.lastSequence,
+		PostedObligationCount:     l.debts.GetLastSequence(),
 		DischargedObligationCount: dischargedCount,
 		ClaimedLegCount:           l.totals.legCounts[pb.LegClaimed],
 		RefundedLegCount:          l.totals.legCounts[pb.LegRefunded],
@@ -161,7 +162,7 @@ func (l *Ledger) GetStatus() *pb.LedgerStatus {
 
 func (l *Ledger) listAccounts(query *pb.AccountsQuery, result *pb.LedgerQueryResult) *pb.Error {
 	if query.Participant != "" {
-		if number := l.accounts.findNumber(query.Participant); number != compact.None {
+		if number := l.accounts.FindNumber(query.Participant); number != compact.None {
 			result.Accounts = []*pb.Account{l.describeAccount(number)}
 		}
 		return nil
@@ -170,7 +171,7 @@ func (l *Ledger) listAccounts(query *pb.AccountsQuery, result *pb.LedgerQueryRes
 	if _, err := decodePageToken(query.PageToken, &start); err != nil {
 		return err
 	}
-	count := uint64(l.accounts.getCount())
+	count := uint64(l.accounts.GetCount())
 	end := min(min(start, count)+uint64(pb.GetPageSize(query.Limit)), count)
 	if end < count {
 		result.NextPageToken = encodePageToken(&end)
@@ -188,17 +189,17 @@ func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQue
 	}
 	var findEnded func(*journal.View) (string, error)
 	if len(query.Hashlock) == swap.SecretSize {
-		if state := l.swaps.findSwap((*wire.Hash)(query.Hashlock)); state != nil {
-			ids = append(ids, strings.Clone(l.swaps.getSubmissionID(state)))
+		if state := l.swaps.FindSwap((*wire.Hash)(query.Hashlock)); state != nil {
+			ids = append(ids, strings.Clone(l.swaps.GetSubmissionID(state)))
 		} else {
 			findEnded = l.startHashlockLookup(wire.Hash(query.Hashlock))
 		}
 	}
 	result.Submissions, result.LossAcceptedBeforeMs = make([]*pb.SubmissionRecord, len(ids)), l.getReportedLossTimeMS()
-	reader := l.newSwapReader()
+	reader := l.swaps.NewReader(l.config.ID, &l.accounts)
 	for index, id := range ids {
-		if open := l.swaps.findSubmission(id, compact.HashString(id)); open != nil {
-			result.Submissions[index] = reader.buildRecord(open)
+		if open := l.swaps.FindSubmission(id, compact.HashString(id)); open != nil {
+			result.Submissions[index] = reader.BuildRecord(open)
 		}
 	}
 	maxLeadMS, view := l.retention.maxLeadMS, l.captureView("")
@@ -231,34 +232,34 @@ func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQue
 
 // listOpenSwaps returns the matching submissions in ID order. The page token is the next ID.
 func (l *Ledger) listOpenSwaps(query *pb.OpenSwapsQuery, result *pb.LedgerQueryResult) historyStep {
-	party := l.accounts.findNumber(query.Participant)
+	party := l.accounts.FindNumber(query.Participant)
 	if query.OverdueOnly && l.totals.overdueLegCount == 0 || query.Participant != "" && party == compact.None {
 		return nil
 	}
-	accounts := l.accounts.captureView()
-	swaps := l.captureSwaps(accounts)
-	isMatch := func(source *swapState) bool {
-		for _, candidate := range swaps.listLegs(source) {
-			if swap.IsOpen(candidate.getState()) && (!query.OverdueOnly || candidate.awaitedLedgers != 0) &&
-				(party == compact.None || party == candidate.payer || party == candidate.payee) {
-				return swaps.getID(source) >= string(query.PageToken)
+	accountView := l.accounts.CaptureView()
+	view := l.swaps.CaptureView(l.config.ID, accountView)
+	isMatch := func(source *swaps.Swap) bool {
+		for _, candidate := range view.ListLegs(source) {
+			if swap.IsOpen(candidate.GetState()) && (!query.OverdueOnly || candidate.AwaitedLedgers != 0) &&
+				(party == compact.None || party == candidate.Payer || party == candidate.Payee) {
+				return view.GetID(source) >= string(query.PageToken)
 			}
 		}
 		return false
 	}
 	return func(history machine.HistoryReader) error {
-		defer accounts.records.Release()
-		defer swaps.releaseViews()
+		defer accountView.ReleaseView()
+		defer view.ReleaseViews()
 		if err := machine.AdmitScan(history); err != nil {
 			return err
 		}
 		budget := pb.NewPageBudget(query.Limit)
-		for _, source := range swaps.sortSubmissions(isMatch) {
+		for _, source := range view.SortSubmissions(isMatch) {
 			if budget.IsSpent() {
-				result.NextPageToken = []byte(swaps.getID(source))
+				result.NextPageToken = []byte(view.GetID(source))
 				break
 			}
-			record := swaps.buildRecord(source)
+			record := view.BuildRecord(source)
 			result.Submissions = append(result.Submissions, record)
 			budget.ChargeItem(record)
 		}

@@ -32,7 +32,7 @@ func (l *Ledger) listOperatorActions(
 		return nil, err
 	}
 	filter := query.Filter
-	party := l.accounts.findNumber(filter.GetParticipant())
+	party := l.accounts.FindNumber(filter.GetParticipant())
 	if filter == nil || filter.Participant != "" && party == compact.None {
 		return nil, nil
 	}

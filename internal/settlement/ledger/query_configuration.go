@@ -11,8 +11,8 @@ import (
 func (l *Ledger) checkConfiguration(change *pb.ConfigureAccountCommand, result *pb.LedgerQueryResult) historyStep {
 	ledgerID := l.config.ID
 	var account *pb.Account
-	if number := l.accounts.findNumber(change.Participant); number != compact.None {
-		account = l.accounts.records.Get(number).fillMessage(&pb.Account{}, ledgerID, change.Participant)
+	if number := l.accounts.FindNumber(change.Participant); number != compact.None {
+		account = l.accounts.GetAccount(number).FillMessage(&pb.Account{}, ledgerID, change.Participant)
 	}
 	return func(history machine.HistoryReader) error {
 		record, isUsed, err := history.GetID(machine.NewIDKey(idRequest, change.Participant, change.RequestId))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -40,23 +41,23 @@ func (l *Ledger) readDays(query *pb.DayQuery, result *pb.LedgerQueryResult) hist
 
 // findOpenLegs reports whether a cycle with a business date up to date has an open leg.
 func (l *Ledger) findOpenLegs(date uint32, result *pb.DayResult) historyStep {
-	accounts := l.accounts.captureView()
-	swaps := l.captureSwaps(accounts)
-	hasOpenLeg := func(source *swapState) bool {
-		for state, candidate := range swaps.listLegs(source) {
-			if swap.IsOpen(candidate.getState()) && state.businessDate <= date {
+	accountView := l.accounts.CaptureView()
+	view := l.swaps.CaptureView(l.config.ID, accountView)
+	hasOpenLeg := func(source *swaps.Swap) bool {
+		for state, candidate := range view.ListLegs(source) {
+			if swap.IsOpen(candidate.GetState()) && state.BusinessDate <= date {
 				return true
 			}
 		}
 		return false
 	}
 	return func(history machine.HistoryReader) error {
-		defer accounts.records.Release()
-		defer swaps.releaseViews()
+		defer accountView.ReleaseView()
+		defer view.ReleaseViews()
 		if err := machine.AdmitScan(history); err != nil {
 			return err
 		}
-		result.HasOpenLegs = len(swaps.sortSubmissions(hasOpenLeg)) > 0
+		result.HasOpenLegs = len(view.SortSubmissions(hasOpenLeg)) > 0
 		return nil
 	}
 }

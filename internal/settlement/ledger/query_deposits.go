@@ -9,8 +9,7 @@ import (
 // checkDeposits gives each deposit the error that it would have after the earlier ones, or Duplicate.
 func (l *Ledger) checkDeposits(query *pb.DepositsQuery, result *pb.LedgerQueryResult) historyStep {
 	ledgerID, pauseError := l.config.ID, l.checkPaymentsAllowed().GetError()
-	issuer := l.accounts.records.Get(l.accounts.findNumber(swap.Issuer))
-	supply := issuer.balance - issuer.reserved
+	supply := l.accounts.GetAccount(l.accounts.FindNumber(swap.Issuer)).GetFreeFunds()
 	return func(history machine.HistoryReader) error {
 		earlierDigests := map[string]uint64{}
 		for _, deposit := range query.Deposits {

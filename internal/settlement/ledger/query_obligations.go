@@ -8,6 +8,7 @@ import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -43,18 +44,18 @@ func (l *Ledger) listObligations(query *pb.ObligationsQuery, result *pb.LedgerQu
 	}
 	page := &obligationPage{query: query, result: result, budget: pb.NewPageBudget(query.Limit)}
 	position := &page.position
-	*position = listPosition{lastSequence: l.debts.lastSequence, cursor: l.cursor}
+	*position = listPosition{lastSequence: l.debts.GetLastSequence(), cursor: l.cursor}
 	if _, err := decodePageToken(query.PageToken, position.listNumbers()...); err != nil {
 		return nil, err
 	}
 	// The work of a page grows with lastSequence.
-	if position.lastSequence > l.debts.lastSequence {
+	if position.lastSequence > l.debts.GetLastSequence() {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"page_token has last_sequence=%d, expected at most %d", position.lastSequence, l.debts.lastSequence)
+			"page_token has last_sequence=%d, expected at most %d", position.lastSequence, l.debts.GetLastSequence())
 	}
 	partyName := cmp.Or(query.Participant, query.Debtor)
-	party := l.accounts.findNumber(partyName)
-	counterparty := l.accounts.findNumber(query.Counterparty)
+	party := l.accounts.FindNumber(partyName)
+	counterparty := l.accounts.FindNumber(query.Counterparty)
 	if partyName != "" && party == compact.None || query.Counterparty != "" && counterparty == compact.None {
 		return nil, nil
 	}
@@ -141,19 +142,19 @@ func (p *obligationPage) findOpen(
 		return nil, err
 	}
 	query := p.query
-	filter, pageSize := newHintFilter(party, query.Id), pb.GetPageSize(query.Limit)
+	filter, pageSize := debts.NewFilter(party, query.Id), pb.GetPageSize(query.Limit)
 	if counterparty != compact.None {
-		filter = newHintFilter(counterparty, query.Id)
+		filter = debts.NewFilter(counterparty, query.Id)
 	}
 	var candidate pb.Obligation
-	for source := range state.obligations.listFrom(p.position.nextSequence, filter) {
-		if source.sequence > p.position.lastSequence || len(found) > pageSize {
+	for source := range state.obligations.ListFrom(p.position.nextSequence, filter) {
+		if source.GetSequence() > p.position.lastSequence || len(found) > pageSize {
 			break
 		}
-		text := state.getText(source)
-		if !source.hasParty(party) || !source.hasParty(counterparty) ||
-			query.Id != "" && source.getID(text) != query.Id ||
-			query.CounterpartyId != "" && source.getAttributes(text).CounterpartyID != query.CounterpartyId {
+		text := state.obligations.GetText(source)
+		if !source.HasParty(party) || !source.HasParty(counterparty) ||
+			query.Id != "" && source.GetID(text) != query.Id ||
+			query.CounterpartyId != "" && source.GetAttributes(text).CounterpartyID != query.CounterpartyId {
 			continue
 		}
 		if matchesQuery(query, state.fillObligation(source, text, &candidate), p.result.TimeMs) {
@@ -161,11 +162,6 @@ func (p *obligationPage) findOpen(
 		}
 	}
 	return found, nil
-}
-
-// hasParty is true for compact.None.
-func (o *obligation) hasParty(number int32) bool {
-	return number == compact.None || number == o.debtor || number == o.creditor
 }
 
 // hasRoom reports whether the page goes on. If not, the next page starts at p.position, which has advanced.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -20,9 +21,9 @@ type obligationLookup struct {
 }
 
 func (l *Ledger) startObligationLookup(view *journal.View, debtor, id string) *obligationLookup {
-	lookup := &obligationLookup{view: view, debtor: debtor, id: id, number: l.accounts.findNumber(debtor)}
+	lookup := &obligationLookup{view: view, debtor: debtor, id: id, number: l.accounts.FindNumber(debtor)}
 	if open, isOpen := l.findOpenObligation(lookup.number, id); isOpen {
-		lookup.found, lookup.cursor = l.describeObligation(open), open.getRecord().lastPaymentCursor
+		lookup.found, lookup.cursor = l.describeObligation(open), open.GetRecord().GetLastPaymentCursor()
 	}
 	return lookup
 }
@@ -64,7 +65,7 @@ func (l *Ledger) lookUpObligations(keys []*pb.ObligationKey, result *pb.LedgerQu
 				result.Obligations = append(result.Obligations, lookup.found)
 				continue
 			}
-			record, _, err := history.GetID(machine.NewIDKey(idObligation, lookup.debtor, lookup.id))
+			record, _, err := history.GetID(debts.ComputeKey(lookup.debtor, lookup.id))
 			if err != nil {
 				return err
 			}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/base/money"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -19,20 +21,20 @@ type debtTotals struct {
 	count                               uint64
 }
 
-func (t *debtTotals) addObligation(source *obligation) {
-	unsettled := source.amount - source.settled
-	if source.hasFlag(flagNotDue) {
+func (t *debtTotals) addObligation(source *debts.Obligation) {
+	unsettled := source.GetAmount() - source.GetSettled()
+	if source.HasFlag(debts.FlagNotDue) {
 		t.notDue.Add(unsettled)
 	} else {
 		t.due.Add(unsettled)
 	}
-	if source.hasFlag(flagHeldByDebtor | flagHeldByCreditor) {
+	if source.HasFlag(debts.FlagHeldByDebtor | debts.FlagHeldByCreditor) {
 		t.held.Add(unsettled)
-		if !source.hasFlag(flagNotDue) {
+		if !source.HasFlag(debts.FlagNotDue) {
 			t.heldDue.Add(unsettled)
 		}
 	}
-	t.pending.Add(source.pending)
+	t.pending.Add(source.GetPending())
 	t.count++
 }
 
@@ -45,19 +47,19 @@ func (t *debtTotals) buildMessage() *pb.DebtTotals {
 }
 
 // position is indexed by the side that the participant has in the obligations.
-type position [sideCount]debtTotals
+type position [debts.SideCount]debtTotals
 
 func (p *position) buildMessage(ledger uint32, counterparty string) *pb.Position {
 	message := &pb.Position{
 		Ledger: ledger, Counterparty: counterparty,
-		Payable: p[sideDebtor].buildMessage(), Receivable: p[sideCreditor].buildMessage(),
+		Payable: p[debts.SideDebtor].buildMessage(), Receivable: p[debts.SideCreditor].buildMessage(),
 	}
-	var sums [sideCount]money.Total
-	for side, totals := range []*pb.DebtTotals{sideDebtor: message.Payable, sideCreditor: message.Receivable} {
+	var sums [debts.SideCount]money.Total
+	for side, totals := range []*pb.DebtTotals{debts.SideDebtor: message.Payable, debts.SideCreditor: message.Receivable} {
 		sums[side].Add(totals.Due)
 		sums[side].Add(totals.NotDue)
 	}
-	payable, receivable := sums[sideDebtor].GetCapped(math.MaxInt64), sums[sideCreditor].GetCapped(math.MaxInt64)
+	payable, receivable := sums[debts.SideDebtor].GetCapped(math.MaxInt64), sums[debts.SideCreditor].GetCapped(math.MaxInt64)
 	message.IsCapped = max(payable, receivable) == math.MaxInt64
 	if !message.IsCapped {
 		message.Net = receivable - payable
@@ -69,7 +71,7 @@ func (p *position) buildMessage(ledger uint32, counterparty string) *pb.Position
 
 // readPositions returns a participant's total position, or one page of those with its counterparties.
 func (l *Ledger) readPositions(query *pb.PositionsQuery, result *pb.LedgerQueryResult) historyStep {
-	number := l.accounts.findNumber(query.Participant)
+	number := l.accounts.FindNumber(query.Participant)
 	if number == compact.None {
 		result.Position = new(position).buildMessage(l.config.ID, "")
 		return nil
@@ -77,14 +79,15 @@ func (l *Ledger) readPositions(query *pb.PositionsQuery, result *pb.LedgerQueryR
 	if query.ByCounterparty {
 		return l.readCounterpartyPositions(number, query, result)
 	}
-	return l.readParty(number, func(reader *partyReader) {
+	ledgerID := l.config.ID
+	return l.readParty(number, func(reader *debts.PartyReader) {
 		var total position
-		for side := range sideCount {
-			for source := range reader.listObligations(side) {
+		for side := range debts.SideCount {
+			for source := range reader.ListObligations(side) {
 				total[side].addObligation(source)
 			}
 		}
-		result.Position = total.buildMessage(reader.ledger, "")
+		result.Position = total.buildMessage(ledgerID, "")
 	})
 }
 
@@ -95,34 +98,32 @@ func (l *Ledger) readPositions(query *pb.PositionsQuery, result *pb.LedgerQueryR
 func (l *Ledger) readCounterpartyPositions(
 	number int32, query *pb.PositionsQuery, result *pb.LedgerQueryResult,
 ) historyStep {
-	if l.debts.counterpartyLists == nil {
-		l.debts.counterpartyLists = &counterpartyCache{}
-	}
-	token, pageSize, cache := string(query.PageToken), pb.GetPageSize(query.Limit), l.debts.counterpartyLists
+	ledgerID := l.config.ID
+	token, pageSize, cache := string(query.PageToken), pb.GetPageSize(query.Limit), l.debts.GetCounterpartyCache()
 	_, cursorText, _ := strings.Cut(token, "\x00")
 	firstCursor, err := strconv.ParseUint(cursorText, 10, 64)
 	if err != nil {
 		firstCursor = l.cursor
 	}
-	cached := cache.findList(number, firstCursor)
-	page, hasMore := selectPage(cached, l.accounts.getName, token, pageSize)
+	cached := cache.FindList(number, firstCursor)
+	page, hasMore := selectPage(cached, l.accounts.GetName, token, pageSize)
 	for index := range page {
 		// A pair may have been removed or added since the list was sorted.
-		other := page[index].number
-		page[index].pairs[sideDebtor] = l.getDebts(number).pairs.findIndex(number, other)
-		page[index].pairs[sideCreditor] = l.getDebts(other).pairs.findIndex(other, number)
+		other := page[index].Number
+		page[index].Pairs[debts.SideDebtor] = l.getDebts(number).FindPair(number, other)
+		page[index].Pairs[debts.SideCreditor] = l.getDebts(other).FindPair(other, number)
 	}
-	return l.readParty(number, func(reader *partyReader) {
+	return l.readParty(number, func(reader *debts.PartyReader) {
 		if cached == nil {
-			sorted := reader.sortCounterparties()
-			page, hasMore = selectPage(sorted, reader.accounts.getName, token, pageSize)
+			sorted := reader.SortCounterparties()
+			page, hasMore = selectPage(sorted, reader.GetName, token, pageSize)
 			if hasMore {
-				cache.storeList(number, result.Cursor, sorted)
+				cache.StoreList(number, result.Cursor, sorted)
 			}
 		}
-		result.CounterpartyPositions = reader.buildPositions(page)
+		result.CounterpartyPositions = buildPositions(ledgerID, reader, page)
 		if hasMore {
-			lastName := reader.accounts.getName(page[len(page)-1].number)
+			lastName := reader.GetName(page[len(page)-1].Number)
 			result.NextPageToken = fmt.Appendf(nil, "%s\x00%d", lastName, firstCursor)
 		}
 	})
@@ -130,37 +131,47 @@ func (l *Ledger) readCounterpartyPositions(
 
 // selectPage returns a copy of up to pageSize elements of sorted, from firstName on.
 func selectPage(
-	sorted []counterparty, getName func(int32) string, firstName string, pageSize int,
-) (page []counterparty, hasMore bool) {
-	start := sort.Search(len(sorted), func(index int) bool { return getName(sorted[index].number) >= firstName })
+	sorted []debts.Counterparty, getName func(int32) string, firstName string, pageSize int,
+) (page []debts.Counterparty, hasMore bool) {
+	start := sort.Search(len(sorted), func(index int) bool { return getName(sorted[index].Number) >= firstName })
 	end := min(start+pageSize, len(sorted))
 	return slices.Clone(sorted[start:end]), end < len(sorted)
 }
 
 // buildPositions leaves out a counterparty that no longer has an open obligation.
-func (r *partyReader) buildPositions(page []counterparty) (messages []*pb.Position) {
+func buildPositions(ledgerID uint32, reader *debts.PartyReader, page []debts.Counterparty) (messages []*pb.Position) {
 	for _, other := range page {
 		var sum position
-		for side, pairIndex := range other.pairs {
-			if pairIndex != compact.None {
-				partition := r.getPartition([sideCount]int32{r.number, other.number}[side])
-				source := partition.pairs.Get(pairIndex)
-				partition.addTree(&sum[side], source.nettableRoot)
-				partition.addTree(&sum[side], source.otherRoot)
-			}
+		for side := range debts.SideCount {
+			reader.VisitPair(other, side, sum[side].addObligation)
 		}
-		if sum[sideDebtor].count+sum[sideCreditor].count > 0 {
-			messages = append(messages, sum.buildMessage(r.ledger, r.accounts.getName(other.number)))
+		if sum[debts.SideDebtor].count+sum[debts.SideCreditor].count > 0 {
+			messages = append(messages, sum.buildMessage(ledgerID, reader.GetName(other.Number)))
 		}
 	}
 	return messages
 }
 
-func (r *partitionReader) addTree(totals *debtTotals, root int32) {
-	for root != compact.None {
-		node := r.obligations.Get(root)
-		totals.addObligation(node)
-		r.addTree(totals, node.children[childOlder])
-		root = node.children[childNewer]
+// maxInlineObligations bounds a read between two entries to a fraction of a millisecond.
+const maxInlineObligations = 1000
+
+// readParty calls read for the account with number: at once if that has few open
+// obligations, and otherwise in the returned step, on a capture of the present state.
+func (l *Ledger) readParty(number int32, read func(*debts.PartyReader)) historyStep {
+	reader := l.debts.NewPartyReader(number, &l.accounts)
+	if !reader.HasMoreThan(maxInlineObligations) {
+		read(reader)
+		return func(machine.HistoryReader) error { return nil }
+	}
+	state, pairs := l.captureOpenState(), l.debts.CapturePairs()
+	reader.UseViews(&state.obligations, pairs, state.accounts)
+	return func(history machine.HistoryReader) error {
+		defer state.releaseViews()
+		defer pairs.ReleaseViews()
+		if err := machine.AdmitScan(history); err != nil {
+			return err
+		}
+		read(reader)
+		return nil
 	}
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -14,7 +15,7 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 	var unopenedIndexes []int
 	for index, message := range query.Posts {
 		post := wire.ConvertPost(message)
-		debtor := l.accounts.findNumber(post.Debtor)
+		debtor := l.accounts.FindNumber(post.Debtor)
 		if open, isOpen := l.findOpenObligation(debtor, post.ID); isOpen {
 			result.PostResults[index] = l.repeatOpenPost(&post, open)
 			continue
@@ -29,13 +30,13 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 	return func(history machine.HistoryReader) error {
 		for _, index := range unopenedIndexes {
 			post := wire.ConvertPost(query.Posts[index])
-			record, _, err := history.GetID(computePostKey(&post))
+			record, _, err := history.GetID(debts.ComputeKey(post.Debtor, post.ID))
 			if err != nil {
 				return err
 			}
 			switch state := getClosedState(record); {
 			case state == pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED:
-			case record.Digest == computeDebtDigest(post.Creditor, post.Amount, post.Attributes):
+			case record.Digest == debts.ComputeDigest(post.Creditor, post.Amount, post.Attributes):
 				result.PostResults[index] = &pb.LedgerResult{Duplicate: true, ObligationState: state}
 			default:
 				result.PostResults[index] = newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,

@@ -17,16 +17,16 @@ func (l *Ledger) reportLegProgress(hashlocks []byte) (notices []byte, err *pb.Er
 	}
 	for hashlock := range slices.Chunk(hashlocks, swap.SecretSize) {
 		notice := wire.Notice{Hashlock: wire.Hash(hashlock)}
-		state := l.swaps.findSwap(&notice.Hashlock)
+		state := l.swaps.FindSwap(&notice.Hashlock)
 		if state == nil {
-			for legs := l.tombstones.findClaimedLegs(&notice.Hashlock); legs != 0; legs &= legs - 1 {
+			for legs := l.tombstones.FindClaimedLegs(&notice.Hashlock); legs != 0; legs &= legs - 1 {
 				notice.Status = wire.LegStatus{State: pb.LegClaimed, LegIndex: uint8(bits.TrailingZeros8(legs))}
 				notices = wire.AppendNotice(notices, &notice)
 			}
 			continue
 		}
-		for reported := range l.swaps.readLegs(state) {
-			if legState := reported.getState(); legState == pb.LegLocked || legState == pb.LegClaimed {
+		for reported := range l.swaps.ReadLegs(state) {
+			if legState := reported.GetState(); legState == pb.LegLocked || legState == pb.LegClaimed {
 				l.fillFlatStatus(&notice.Status, reported)
 				notices = wire.AppendNotice(notices, &notice)
 			}

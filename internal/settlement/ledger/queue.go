@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/cervane/cervane/internal/base/money"
+	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -27,7 +28,7 @@ type queuedLeg struct {
 
 // findQueue returns nil unless a leg of payer waits.
 func (l *Ledger) findQueue(payer int32) *waitQueue {
-	if !l.accounts.records.Get(payer).hasQueue {
+	if !l.accounts.GetAccount(payer).HasQueue {
 		return nil
 	}
 	return l.queues[payer]
@@ -44,19 +45,19 @@ func (q *waitQueue) getQueuedCash() int64 {
 	return q.queuedCash.GetCapped(swap.Supply)
 }
 
-func (l *Ledger) enqueueLeg(state *swapState, added *leg) {
-	queue := l.findQueue(added.payer)
+func (l *Ledger) enqueueLeg(state *swaps.Swap, added *swaps.Leg) {
+	queue := l.findQueue(added.Payer)
 	if queue == nil {
 		queue = &waitQueue{}
-		l.queues[added.payer], l.getAccount(added.payer).hasQueue = queue, true
+		l.queues[added.Payer], l.accounts.ModifyAccount(added.Payer).HasQueue = queue, true
 	}
-	queue.legs = append(queue.legs, queuedLeg{swap: state.index, legIndex: added.legIndex})
-	queue.queuedCash.Add(added.getCash(state))
+	queue.legs = append(queue.legs, queuedLeg{swap: state.Index, legIndex: added.LegIndex})
+	queue.queuedCash.Add(added.GetCash(state))
 }
 
-func (l *Ledger) getQueuedLeg(queued queuedLeg) (*swapState, *leg) {
-	state := l.swaps.records.Modify(queued.swap)
-	return state, l.swaps.findLeg(state, queued.legIndex)
+func (l *Ledger) getQueuedLeg(queued queuedLeg) (*swaps.Swap, *swaps.Leg) {
+	state := l.swaps.ModifySwap(queued.swap)
+	return state, l.swaps.FindLeg(state, queued.legIndex)
 }
 
 // scheduleRecheck follows every change of an account or of one of its debts.
@@ -79,18 +80,18 @@ func (l *Ledger) recheckQueues() {
 		waiting := queue.legs[:0]
 		for _, queued := range queue.legs {
 			state, target := l.getQueuedLeg(queued)
-			if target.getState() != pb.LegQueued {
+			if target.GetState() != pb.LegQueued {
 				continue
 			}
 			if l.isBarredFromQueue(state) {
-				l.refuseLeg(state, target, l.swaps.getSubmission(state).refusal)
+				l.refuseLeg(state, target, l.swaps.GetSubmission(state).Refusal)
 				continue
 			}
 			switch reason := l.checkLeg(state, target, earmarked.GetCapped(swap.Supply)); reason {
 			case noRefusal:
 				l.grantLeg(state, target)
 			case pb.RefusalReason_REFUSAL_REASON_CONTENTION:
-				earmarked.Add(target.getCash(state))
+				earmarked.Add(target.GetCash(state))
 				waiting = append(waiting, queued)
 			default:
 				l.refuseLeg(state, target, reason)
@@ -99,7 +100,7 @@ func (l *Ledger) recheckQueues() {
 		queue.legs, queue.isScheduled = waiting, false
 		if len(waiting) == 0 {
 			delete(l.queues, payer)
-			l.getAccount(payer).hasQueue = false
+			l.accounts.ModifyAccount(payer).HasQueue = false
 		}
 	}
 	l.changedQueues = l.changedQueues[:0]

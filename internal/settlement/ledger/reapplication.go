@@ -4,6 +4,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -48,7 +49,7 @@ func (l *Ledger) changeHold(command *pb.LedgerCommand) *pb.LedgerResult {
 	var nextDigest uint64
 	if awaitedID := l.getReapplication(command).GetAwaitedRequestId(); awaitedID != "" {
 		digest := xxhash.Sum64String(awaitedID) | 1
-		if hold.Held && target.hasFlag(flagHeldByDebtor) || !hold.Held && record.Digest != digest {
+		if hold.Held && target.HasFlag(debts.FlagHeldByDebtor) || !hold.Held && record.Digest != digest {
 			return l.reportObligation(found)
 		}
 		if hold.Held {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -34,54 +35,54 @@ func (p *peer) findReveal(timeMS int64) int {
 }
 
 // recordReveal keeps a secret for the watcher of each other ledger of its cycle.
-func (l *Ledger) recordReveal(state *swapState, secret *wire.Hash) {
+func (l *Ledger) recordReveal(state *swaps.Swap, secret *wire.Hash) {
 	l.queueForPeers(state, secret, l.timeMS, false)
 }
 
 // reportLocks runs at a swap's first timeout. If every leg on this ledger is locked
 // and no marker exists, it tells the other ledgers, which can then prove the outcome
 // without this one. The report's time puts it before the watermark that the guard awaits.
-func (l *Ledger) reportLocks(state *swapState) {
-	if !state.refundGuard || l.swaps.getSubmission(state).refusal != noRefusal ||
-		state.legsByState[pb.LegLocked] != state.selectLedgerLegs(l.config.ID) {
+func (l *Ledger) reportLocks(state *swaps.Swap) {
+	if !state.RefundGuard || l.swaps.GetSubmission(state).Refusal != noRefusal ||
+		state.LegsByState[pb.LegLocked] != state.SelectLedgerLegs(l.config.ID) {
 		return
 	}
 	l.addLockReport(state, l.config.ID)
-	l.queueForPeers(state, &state.hashlock, state.firstTimeoutMS-1, true)
+	l.queueForPeers(state, &state.Hashlock, state.FirstTimeoutMS-1, true)
 }
 
-func (l *Ledger) addLockReport(state *swapState, reportingLedger uint32) {
-	state.lockedLegs |= state.selectLedgerLegs(reportingLedger)
-	l.swaps.getSubmission(state).isChanged = true
+func (l *Ledger) addLockReport(state *swaps.Swap, reportingLedger uint32) {
+	state.LockedLegs |= state.SelectLedgerLegs(reportingLedger)
+	l.swaps.GetSubmission(state).IsChanged = true
 }
 
 // keepLockReports precedes the shard's cancellation of state, which may overtake the other ledgers' reports.
 // hasAllLocks, of wire.Command, replaces them.
-func (l *Ledger) keepLockReports(state *swapState, hasAllLocks bool) {
+func (l *Ledger) keepLockReports(state *swaps.Swap, hasAllLocks bool) {
 	if l.version < machine.VersionLateLockReports || !l.hasReportedLocks(state) {
 		return
 	}
 	l.indexHashlock(state)
 	if hasAllLocks {
-		state.lockedLegs = 1<<state.hopCount - 1
-		l.swaps.getSubmission(state).isChanged = true
+		state.LockedLegs = 1<<state.HopCount - 1
+		l.swaps.GetSubmission(state).IsChanged = true
 	}
 }
 
-func (l *Ledger) hasReportedLocks(state *swapState) bool {
-	return state.lockedLegs&state.selectLedgerLegs(l.config.ID) != 0
+func (l *Ledger) hasReportedLocks(state *swaps.Swap) bool {
+	return state.LockedLegs&state.SelectLedgerLegs(l.config.ID) != 0
 }
 
 // addLateLockReport adds a report to a swap in history, if the shard has cancelled it after its first timeout.
 func (l *Ledger) addLateLockReport(hashlock *wire.Hash, reportingLedger uint32) {
 	state := l.findSwap(hashlock, string(l.history.Get(l.buildKey(keyHashlock, string(hashlock[:])))))
-	if state != nil && state.isCancelled && l.hasReportedLocks(state) && !state.hasAllLockReports {
+	if state != nil && state.IsCancelled && l.hasReportedLocks(state) && !state.HasAllLockReports {
 		l.addLockReport(state, reportingLedger)
 	}
 }
 
-func (l *Ledger) queueForPeers(state *swapState, secret *wire.Hash, timeMS int64, isLockReport bool) {
-	ledgers := wire.NewLedgerSet(state.getLedgers()...) &^ wire.NewLedgerSet(l.config.ID)
+func (l *Ledger) queueForPeers(state *swaps.Swap, secret *wire.Hash, timeMS int64, isLockReport bool) {
+	ledgers := wire.NewLedgerSet(state.GetLedgers()...) &^ wire.NewLedgerSet(l.config.ID)
 	for ; ledgers != 0; ledgers &= ledgers - 1 {
 		destination := &l.peers[bits.TrailingZeros64(uint64(ledgers))+1]
 		if count := len(destination.reveals); count == cap(destination.reveals) {
@@ -89,9 +90,9 @@ func (l *Ledger) queueForPeers(state *swapState, secret *wire.Hash, timeMS int64
 			destination.reveals = append(make([]wire.Reveal, 0, 3*count+1), destination.reveals...)
 		}
 		compact.PrefetchTail(&l.prefetcher, destination.reveals)
-		queued := extendList(&destination.reveals)
+		queued := compact.ExtendList(&destination.reveals)
 		queued.Secret, queued.TimeMS, queued.IsLockReport = *secret, timeMS, isLockReport
-		queued.HashlockPrefix = wire.GetHashlockPrefix(&state.hashlock)
+		queued.HashlockPrefix = wire.GetHashlockPrefix(&state.Hashlock)
 	}
 }
 
@@ -161,22 +162,22 @@ func (l *Ledger) relayReveals(command *pb.RelayCommand) *pb.LedgerResult {
 }
 
 func (l *Ledger) applyReveal(sourceLedger uint32, relayed *wire.Reveal) {
-	if relayed.IsLockReport && l.version >= machine.VersionLateLockReports && l.swaps.findSwap(&relayed.Secret) == nil {
+	if relayed.IsLockReport && l.version >= machine.VersionLateLockReports && l.swaps.FindSwap(&relayed.Secret) == nil {
 		l.addLateLockReport(&relayed.Secret, sourceLedger)
 		return
 	}
 	// Most swaps have ended by now, which the prefix shows without hashing the secret.
-	if l.swaps.hashlockIndex.FindFirst(uint64(relayed.HashlockPrefix)) == compact.None {
+	if l.swaps.FindCandidate(uint64(relayed.HashlockPrefix)) == compact.None {
 		return
 	}
 	if relayed.IsLockReport {
-		if state := l.swaps.findSwap(&relayed.Secret); state != nil {
+		if state := l.swaps.FindSwap(&relayed.Secret); state != nil {
 			l.addLockReport(state, sourceLedger)
 		}
 		return
 	}
 	hashlock := sha256.Sum256(relayed.Secret[:])
-	if state := l.swaps.findSwap(&hashlock); state != nil {
+	if state := l.swaps.FindSwap(&hashlock); state != nil {
 		l.claimLegs(state, &relayed.Secret, relayed.TimeMS, pb.ReleaseCause_RELEASE_CAUSE_RELAY)
 	}
 }

@@ -5,6 +5,9 @@ import (
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/accounts"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
+	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -14,51 +17,51 @@ import (
 // Every check that could fail a claim happens here.
 //
 // previousLeg is that of the preceding command, or nil. A cycle's legs on one ledger usually arrive together.
-func (l *Ledger) reserveLeg(prepared *preparedCommand, previousLeg *leg) swapResult {
+func (l *Ledger) reserveLeg(prepared *preparedCommand, previousLeg *swaps.Leg) swapResult {
 	command, err := &prepared.Command, prepared.err
-	claimedLegs, mayHaveEnded := l.tombstones.findSwap(&command.Terms)
+	claimedLegs, mayHaveEnded := l.tombstones.FindSwap(&command.Terms)
 	if claimedLegs &= 1 << command.LegIndex; claimedLegs != 0 {
 		return repeatClaimedLegs(claimedLegs)
 	}
-	var state *swapState
+	var state *swaps.Swap
 	switch {
 	case err != nil:
 	case prepared.repeatsTerms && previousLeg != nil:
-		state = l.swaps.records.Modify(previousLeg.swap)
+		state = l.swaps.ModifySwap(previousLeg.Swap)
 	default:
 		state, err = l.openSwap(command, prepared.idHash, mayHaveEnded)
 	}
 	if err != nil {
 		return l.rejectUnopenedSwap(command.Terms.SubmissionID, err)
 	}
-	if existing := l.swaps.findLeg(state, command.LegIndex); existing != nil {
+	if existing := l.swaps.FindLeg(state, command.LegIndex); existing != nil {
 		if !l.isRepetition(existing, command) {
 			return rejectSwapCommand(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
-				"leg_index=%d of cycle_id=%x is known with other fields", command.LegIndex, state.hashlock)
+				"leg_index=%d of cycle_id=%x is known with other fields", command.LegIndex, state.Hashlock)
 		}
 		return swapResult{leg: existing, swapVerdict: swapVerdict{isDuplicate: true}}
 	}
-	if state.attempt > 0 && l.version >= machine.VersionStableCycleIDs &&
-		l.swaps.getSubmission(state).refusal == swap.ReasonAbandoned {
+	if state.Attempt > 0 && l.version >= machine.VersionStableCycleIDs &&
+		l.swaps.GetSubmission(state).Refusal == swap.ReasonAbandoned {
 		// Even a refused leg would change the cycle ID that swap.DeriveCycle has given a gateway.
 		return swapResult{swapVerdict: swapVerdict{refusal: swap.ReasonAbandoned}}
 	}
-	added := l.swaps.addLeg(state, command.LegIndex)
-	added.isSetOff, added.isPairLeg, added.locksOnGrant = command.SetOff, len(command.Allocations) == 0, command.Lock
-	added.waitUntilMS = min(command.WaitUntilMS, state.leaseUntilMS)
+	added := l.swaps.AddLeg(state, command.LegIndex)
+	added.IsSetOff, added.IsPairLeg, added.LocksOnGrant = command.SetOff, len(command.Allocations) == 0, command.Lock
+	added.WaitUntilMS = min(command.WaitUntilMS, state.LeaseUntilMS)
 	l.setParties(added, command.Payer, command.Payee, &prepared.parties)
-	isResolved := added.payer != compact.None
-	if !added.isPairLeg {
+	isResolved := added.Payer != compact.None
+	if !added.IsPairLeg {
 		isResolved = l.resolveAllocations(added, prepared.allocations)
 	}
 
 	switch reason := l.checkNewLeg(state, added, isResolved); {
 	case reason == noRefusal:
 		l.grantLeg(state, added)
-	case reason == pb.RefusalReason_REFUSAL_REASON_CONTENTION && l.timeMS < added.waitUntilMS &&
-		added.payer != compact.None && !l.isBarredFromQueue(state) && !l.findQueue(added.payer).isFull():
+	case reason == pb.RefusalReason_REFUSAL_REASON_CONTENTION && l.timeMS < added.WaitUntilMS &&
+		added.Payer != compact.None && !l.isBarredFromQueue(state) && !l.findQueue(added.Payer).isFull():
 		l.queueSequence++
-		added.queueSequence = l.queueSequence
+		added.QueueSequence = l.queueSequence
 		l.enqueueLeg(state, added)
 		l.setLegState(state, added, pb.LegQueued)
 	default:
@@ -68,42 +71,42 @@ func (l *Ledger) reserveLeg(prepared *preparedCommand, previousLeg *leg) swapRes
 }
 
 // isBarredFromQueue reports whether the legs of state may neither join a queue nor be granted from one.
-func (l *Ledger) isBarredFromQueue(state *swapState) bool {
-	return l.version >= machine.VersionMarkerBarsQueue && l.swaps.getSubmission(state).refusal != noRefusal
+func (l *Ledger) isBarredFromQueue(state *swaps.Swap) bool {
+	return l.version >= machine.VersionMarkerBarsQueue && l.swaps.GetSubmission(state).Refusal != noRefusal
 }
 
-func (l *Ledger) isRepetition(existing *leg, command *wire.Command) bool {
-	reader := l.newSwapReader()
-	payer, payee := reader.getParties(existing)
-	if payer != command.Payer || payee != command.Payee || existing.isSetOff != command.SetOff {
+func (l *Ledger) isRepetition(existing *swaps.Leg, command *wire.Command) bool {
+	reader := l.swaps.NewReader(l.config.ID, &l.accounts)
+	payer, payee := reader.GetParties(existing)
+	if payer != command.Payer || payee != command.Payee || existing.IsSetOff != command.SetOff {
 		return false
 	}
 	if len(command.Allocations) == 0 {
 		// The journal does not record who chose the allocations of a claimed leg.
-		return existing.isPairLeg || existing.getState() == pb.LegClaimed
+		return existing.IsPairLeg || existing.GetState() == pb.LegClaimed
 	}
-	return !existing.isPairLeg && bytes.Equal(l.getAllocations(existing), command.Allocations)
+	return !existing.IsPairLeg && bytes.Equal(l.getAllocations(existing), command.Allocations)
 }
 
 // checkNewLeg returns why a leg cannot be granted now, if it cannot.
-func (l *Ledger) checkNewLeg(state *swapState, target *leg, isResolved bool) pb.RefusalReason {
-	switch refusal := l.swaps.getSubmission(state).refusal; {
+func (l *Ledger) checkNewLeg(state *swaps.Swap, target *swaps.Leg, isResolved bool) pb.RefusalReason {
+	switch refusal := l.swaps.GetSubmission(state).Refusal; {
 	case refusal != noRefusal:
 		return refusal
-	case state.isCancelled || l.timeMS >= state.leaseUntilMS || l.mayHaveMissedLockReport(state):
+	case state.IsCancelled || l.timeMS >= state.LeaseUntilMS || l.mayHaveMissedLockReport(state):
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
 	case !isResolved:
 		return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
 	}
-	return l.checkLeg(state, target, l.findQueue(target.payer).getQueuedCash())
+	return l.checkLeg(state, target, l.findQueue(target.Payer).getQueuedCash())
 }
 
 // mayHaveMissedLockReport reports whether the relay from another ledger of the cycle has passed the first timeout. Its
 // lock report was dropped if the swap was unknown then, so a leg that locked now would prove REFUSED and REFUNDED (S6).
-func (l *Ledger) mayHaveMissedLockReport(state *swapState) bool {
-	for _, ledger := range state.getLedgers() {
-		if uint32(ledger) != l.config.ID && l.peers[ledger].watermarkMS >= state.firstTimeoutMS {
-			return state.refundGuard && l.version >= machine.VersionMissedLockReports
+func (l *Ledger) mayHaveMissedLockReport(state *swaps.Swap) bool {
+	for _, ledger := range state.GetLedgers() {
+		if uint32(ledger) != l.config.ID && l.peers[ledger].watermarkMS >= state.FirstTimeoutMS {
+			return state.RefundGuard && l.version >= machine.VersionMissedLockReports
 		}
 	}
 	return false
@@ -112,9 +115,9 @@ func (l *Ledger) mayHaveMissedLockReport(state *swapState) bool {
 // checkLeg finds the pair of a resolved leg, and returns why the leg cannot be granted
 // now, if it cannot. earmarkedCash belongs to legs that are ahead in the payer's
 // queue. The reason is CONTENTION only if the leg would fit after other cycles release their reservations.
-func (l *Ledger) checkLeg(state *swapState, target *leg, earmarkedCash int64) pb.RefusalReason {
+func (l *Ledger) checkLeg(state *swaps.Swap, target *swaps.Leg, earmarkedCash int64) pb.RefusalReason {
 	switch {
-	case !l.acceptsBusinessDate(state.businessDate):
+	case !l.acceptsBusinessDate(state.BusinessDate):
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
 	case l.paused || l.awaitsCompletion:
 		return pb.RefusalReason_REFUSAL_REASON_LEDGER_PAUSED
@@ -123,17 +126,17 @@ func (l *Ledger) checkLeg(state *swapState, target *leg, earmarkedCash int64) pb
 }
 
 // checkFundsAndDebts is the part of checkLeg that concerns the parties of the leg.
-func (l *Ledger) checkFundsAndDebts(state *swapState, target *leg, earmarkedCash int64) pb.RefusalReason {
-	payer, cash := l.accounts.records.Get(target.payer), target.getCash(state)
-	if payer.suspended || l.accounts.records.Get(target.payee).suspended {
+func (l *Ledger) checkFundsAndDebts(state *swaps.Swap, target *swaps.Leg, earmarkedCash int64) pb.RefusalReason {
+	payer, cash := l.accounts.GetAccount(target.Payer), target.GetCash(state)
+	if payer.IsSuspended() || l.accounts.GetAccount(target.Payee).IsSuspended() {
 		return pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_SUSPENDED
 	}
-	debtReason := l.checkDebts(target, state.amount)
+	debtReason := l.checkDebts(target, state.Amount)
 	// Escrowed funds count as held by other cycles, because an aborted cycle returns them.
-	ceiling, laterFunds := payer.balance+payer.escrowed, l.getLaterFunds(target.payer, state.businessDate)
-	available := payer.balance - payer.reserved - laterFunds
-	if payer.escrowCap > 0 {
-		available = min(available, payer.escrowCap-payer.reserved-payer.escrowed)
+	ceiling, laterFunds := payer.GetBalance()+payer.GetEscrowed(), l.getLaterFunds(target.Payer, state.BusinessDate)
+	available := payer.GetBalance() - payer.GetReserved() - laterFunds
+	if payer.GetEscrowCap() > 0 {
+		available = min(available, payer.GetEscrowCap()-payer.GetReserved()-payer.GetEscrowed())
 	}
 	switch {
 	case debtReason == pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION:
@@ -142,7 +145,7 @@ func (l *Ledger) checkFundsAndDebts(state *swapState, target *leg, earmarkedCash
 		return pb.RefusalReason_REFUSAL_REASON_STALE_BALANCE
 	case cash > 0 && cash > ceiling-laterFunds:
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
-	case payer.escrowCap > 0 && cash > payer.escrowCap:
+	case payer.GetEscrowCap() > 0 && cash > payer.GetEscrowCap():
 		return pb.RefusalReason_REFUSAL_REASON_ESCROW_CAP
 	case cash > 0 && cash+earmarkedCash > available:
 		return pb.RefusalReason_REFUSAL_REASON_CONTENTION
@@ -151,36 +154,33 @@ func (l *Ledger) checkFundsAndDebts(state *swapState, target *leg, earmarkedCash
 }
 
 // checkDebts is the part of checkLeg that concerns the obligations.
-func (l *Ledger) checkDebts(target *leg, legAmount int64) (reason pb.RefusalReason) {
-	target.pair = l.findProbedPair()
-	if target.pair != compact.None {
+func (l *Ledger) checkDebts(target *swaps.Leg, legAmount int64) (reason pb.RefusalReason) {
+	partition := l.findLegPair(target)
+	if partition == nil {
 		return noRefusal
 	}
-	l.invalidateProbes(hashPair([sideCount]int32{target.payer, target.payee}))
-	debts := l.getDebts(target.payer)
-	target.pair = debts.pairs.findIndex(target.payer, target.payee)
-	if target.pair == compact.None {
+	if target.Pair == compact.None {
 		return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
 	}
-	if target.isPairLeg {
-		owner := debts.pairs.records.Get(target.pair)
-		switch shortfall := legAmount - owner.getNettableAmount(); {
+	if target.IsPairLeg {
+		owner := partition.GetPair(target.Pair)
+		switch shortfall := legAmount - owner.GetNettableAmount(); {
 		case shortfall <= 0:
 			return noRefusal
-		case uint64(shortfall) <= owner.pending:
+		case uint64(shortfall) <= owner.GetPending():
 			return pb.RefusalReason_REFUSAL_REASON_CONTENTION
 		}
 		return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
 	}
-	for index, amount := range l.getParts(target).iterate() {
+	for index, amount := range l.getParts(target).ListParts() {
 		// Before machine.VersionMarkerBarsQueue, a queued leg may name an obligation that is not open.
 		if index == compact.None {
 			return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
 		}
-		switch owed := debts.obligations.records.Get(index); {
-		case !owed.isEligible() || amount > owed.amount-owed.settled:
+		switch owed := partition.GetObligation(index).GetRecord(); {
+		case !owed.IsEligible() || amount > owed.GetAmount()-owed.GetSettled():
 			return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
-		case amount > owed.getFreeAmount():
+		case amount > owed.GetFreeAmount():
 			reason = pb.RefusalReason_REFUSAL_REASON_CONTENTION
 		}
 	}
@@ -188,10 +188,10 @@ func (l *Ledger) checkDebts(target *leg, legAmount int64) (reason pb.RefusalReas
 }
 
 // grantLeg reserves a leg that has passed checkLeg, and locks it if that was requested.
-func (l *Ledger) grantLeg(state *swapState, target *leg) {
-	l.reserveDebts(target, state.amount)
-	payer := l.changeFunds(target.payer, fundsChange{reserved: target.getCash(state)})
-	if target.locksOnGrant && !payer.selfLocking {
+func (l *Ledger) grantLeg(state *swaps.Swap, target *swaps.Leg) {
+	l.reserveDebts(target, state.Amount)
+	payer := l.changeFunds(target.Payer, accounts.Funds{Reserved: target.GetCash(state)})
+	if target.LocksOnGrant && !payer.IsSelfLocking() {
 		l.lockLeg(state, target, legTransition{})
 		return
 	}
@@ -200,10 +200,10 @@ func (l *Ledger) grantLeg(state *swapState, target *leg) {
 }
 
 // lockLeg moves a leg's reserved funds into escrow. It emits the leg.
-func (l *Ledger) lockLeg(state *swapState, target *leg, transition legTransition) {
-	cash := target.getCash(state)
-	payer := l.changeFunds(target.payer, fundsChange{balance: -cash, reserved: -cash, escrowed: cash})
-	target.lockedAtMS, payer.isUnresponsive = l.timeMS, false
+func (l *Ledger) lockLeg(state *swaps.Swap, target *swaps.Leg, transition legTransition) {
+	cash := target.GetCash(state)
+	payer := l.changeFunds(target.Payer, accounts.Funds{Balance: -cash, Reserved: -cash, Escrowed: cash})
+	target.LockedAtMS, payer.IsUnresponsive = l.timeMS, false
 	l.setLegState(state, target, pb.LegLocked)
 	l.emitLeg(state, target, transition)
 }
@@ -211,20 +211,20 @@ func (l *Ledger) lockLeg(state *swapState, target *leg, transition legTransition
 // applyLock executes a Lock command of a shard, or of the participant in command.Payer.
 // A reservation lapses at its lease, so a leg that is still RESERVED is within it.
 func (l *Ledger) applyLock(command *wire.Command, isPayer bool) swapResult {
-	var target *leg
+	var target *swaps.Leg
 	state := l.findSwap(&command.Terms.Hashlock, command.Terms.SubmissionID)
 	if state != nil {
-		target = l.swaps.findLeg(state, command.LegIndex)
+		target = l.swaps.FindLeg(state, command.LegIndex)
 	} else if !isPayer && l.isClaimedInJournal(command.Terms.SubmissionID) {
-		if leg := uint8(1) << command.LegIndex; l.tombstones.findClaimedLegs(&command.Terms.Hashlock)&leg != 0 {
+		if leg := uint8(1) << command.LegIndex; l.tombstones.FindClaimedLegs(&command.Terms.Hashlock)&leg != 0 {
 			return repeatClaimedLegs(leg)
 		}
 		return swapResult{err: errClaimedInJournal}
 	}
 	var payer string
 	if target != nil {
-		reader := l.newSwapReader()
-		payer, _ = reader.getParties(target)
+		reader := l.swaps.NewReader(l.config.ID, &l.accounts)
+		payer, _ = reader.GetParties(target)
 	}
 	// Another participant's leg is reported as missing, so that a participant learns nothing about it.
 	if target == nil || isPayer && command.Payer != payer {
@@ -233,20 +233,20 @@ func (l *Ledger) applyLock(command *wire.Command, isPayer bool) swapResult {
 			l.config.ID, command.LegIndex, command.Terms.Hashlock)
 	}
 	result := swapResult{leg: target}
-	switch legState := target.getState(); {
+	switch legState := target.GetState(); {
 	case legState == pb.LegLocked || legState == pb.LegClaimed:
 		result.isDuplicate = true
 	case legState != pb.LegReserved:
 		code := pb.ErrorCode_ERROR_CODE_INVALID_LEG_STATE
-		if l.timeMS >= state.leaseUntilMS {
+		if l.timeMS >= state.LeaseUntilMS {
 			code = pb.ErrorCode_ERROR_CODE_EXPIRED
 		}
 		result.err = pb.NewError(code, "leg_index=%d has state=%s, expected %s",
-			target.legIndex, legState, pb.LegReserved)
-	case target.awaitsPayer && !isPayer:
+			target.LegIndex, legState, pb.LegReserved)
+	case target.AwaitsPayer && !isPayer:
 		result.err = pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "payer=%q has given no mandate", payer)
 	default:
-		l.moveAllocations(target, moveNone)
+		l.moveAllocations(target, debts.MoveNone)
 		l.lockLeg(state, target, legTransition{previousState: pb.LegReserved})
 	}
 	return result
@@ -261,30 +261,30 @@ func (l *Ledger) cancelSwap(command *wire.Command) swapResult {
 		return rejectSwapCommand(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"cancellation of cycle_id=%x has no reason", command.Terms.Hashlock)
 	}
-	_, mayHaveEnded := l.tombstones.findSwap(&command.Terms)
+	_, mayHaveEnded := l.tombstones.FindSwap(&command.Terms)
 	state, err := l.openSwap(command, compact.HashString(command.Terms.SubmissionID), mayHaveEnded)
 	if err != nil {
 		return l.rejectUnopenedSwap(command.Terms.SubmissionID, err)
 	}
-	if state.legsByState[pb.LegClaimed] != 0 {
-		err := pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_LEG_STATE, "cycle_id=%x has a claimed leg", state.hashlock)
+	if state.LegsByState[pb.LegClaimed] != 0 {
+		err := pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_LEG_STATE, "cycle_id=%x has a claimed leg", state.Hashlock)
 		return swapResult{err: err, swap: state}
 	}
-	owner, wasCancelled := l.swaps.getSubmission(state), state.isCancelled
-	state.isCancelled, owner.isChanged = true, owner.isChanged || !wasCancelled
+	owner, wasCancelled := l.swaps.GetSubmission(state), state.IsCancelled
+	state.IsCancelled, owner.IsChanged = true, owner.IsChanged || !wasCancelled
 	l.keepLockReports(state, command.HasAllLocks)
-	for target := range l.swaps.listLegs(state) {
-		isMissed := target.awaitsPayer && command.Reason == pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT
+	for target := range l.swaps.ListLegs(state) {
+		isMissed := target.AwaitsPayer && command.Reason == pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT
 		l.releaseLeg(state, target, command.Reason, pb.ReleaseCause_RELEASE_CAUSE_CANCEL)
 		if isMissed {
 			l.recordMissedLock(state, target)
 		}
 	}
 	// From the first timeout on, a gateway may have derived REFUNDED, which a marker would contradict.
-	if !command.Superseded && l.timeMS < state.firstTimeoutMS {
-		owner.setRefusal(command.Reason)
+	if !command.Superseded && l.timeMS < state.FirstTimeoutMS {
+		owner.SetRefusal(command.Reason)
 	}
-	return swapResult{swap: state, swapVerdict: swapVerdict{isDuplicate: wasCancelled, refusal: owner.refusal}}
+	return swapResult{swap: state, swapVerdict: swapVerdict{isDuplicate: wasCancelled, refusal: owner.Refusal}}
 }
 
 // validatePosition checks the leg index and the set-off of a Reserve command with valid terms.

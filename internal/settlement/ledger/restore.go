@@ -1,6 +1,8 @@
 package ledger
 
-import pb "github.com/cervane/cervane/proto/cervane/v1"
+import (
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
 
 // suspendPayments keeps a restored ledger from moving money until an operator
 // resumes it, because a payment that the restore undid could be repeated.

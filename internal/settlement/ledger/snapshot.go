@@ -2,13 +2,13 @@ package ledger
 
 import (
 	"bufio"
-	"encoding/binary"
 	"io"
 	"maps"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -47,13 +47,9 @@ func (w *snapshotWriter) writeBytes(field protowire.Number, value []byte) {
 // encodes it as a pb.LedgerSnapshot. Equal states have equal snapshots.
 func (l *Ledger) Snapshot() func(io.Writer) error {
 	header, peers, open := l.buildSnapshotHeader(), l.peers, l.captureOpenState()
-	swaps, encodeJournal := l.captureSwaps(open.accounts), l.journal.CaptureState()
+	view, encodeJournal := l.swaps.CaptureView(l.config.ID, open.accounts), l.journal.CaptureState()
 	laterChanges := maps.Clone(l.laterChanges)
-	var buckets []*pb.TombstoneBucket
-	for _, bucket := range l.tombstones.buckets {
-		buckets = append(buckets,
-			&pb.TombstoneBucket{Number: bucket.number, ExpiresAtMs: bucket.expiresAtMS, Tombstones: bucket.tombstones})
-	}
+	buckets := l.tombstones.EncodeBuckets()
 	return func(output io.Writer) error {
 		for ledger, source := range peers {
 			if source.watermarkMS != 0 || source.lossMS != 0 || len(source.reveals) > 0 {
@@ -67,18 +63,20 @@ func (l *Ledger) Snapshot() func(io.Writer) error {
 		writer := snapshotWriter{Writer: bufio.NewWriterSize(output, snapshotBlockBytes)}
 		writer.writeMessage(fieldSnapshotHeader, header)
 		message := &pb.Account{}
-		for number, source := range open.accounts.records.ListElements() {
-			source.fillMessage(message, 0, open.accounts.getName(number))
+		for number, source := range open.accounts.ListAccounts() {
+			source.FillMessage(message, 0, open.accounts.GetName(number))
 			writer.writeMessage(fieldSnapshotAccounts, message)
 		}
 		// Each view is released as early as possible, because the ledger logs its changes for an open one.
-		open.accounts.records.Release()
-		writer.writeObligations(open)
-		open.obligations.releaseViews()
-		for _, source := range swaps.sortSubmissions(func(*swapState) bool { return true }) {
-			writer.writeMessage(fieldSnapshotSubmissions, swaps.buildRecord(source))
+		open.accounts.ReleaseView()
+		open.obligations.EncodeBlocks(snapshotBlockBytes, func(block []byte) {
+			writer.writeBytes(fieldSnapshotObligations, block)
+		})
+		open.obligations.ReleaseViews()
+		for _, source := range view.SortSubmissions(func(*swaps.Swap) bool { return true }) {
+			writer.writeMessage(fieldSnapshotSubmissions, view.BuildRecord(source))
 		}
-		swaps.releaseViews()
+		view.ReleaseViews()
 		for _, bucket := range buckets {
 			writer.writeMessage(fieldSnapshotTombstones, bucket)
 		}
@@ -109,43 +107,4 @@ func (l *Ledger) buildSnapshotHeader() *pb.LedgerSnapshotHeader {
 	// A map has no fixed encoding order, so watermarks are stored with the peers.
 	header.Status.WatermarksMs = nil
 	return header
-}
-
-func (w *snapshotWriter) writeObligations(open *openState) {
-	var block []byte
-	var previous obligation
-	for source := range open.obligations.listFrom(0, hintFilter{}) {
-		block, previous = appendObligation(block, source, &previous, open.getText(source)), *source
-		if len(block) >= snapshotBlockBytes {
-			w.writeBytes(fieldSnapshotObligations, block)
-			block, previous = block[:0], obligation{}
-		}
-	}
-	w.writeBytes(fieldSnapshotObligations, block)
-}
-
-// appendObligation encodes source as uvarints, some of them relative to the previous
-// obligation of the block, and then its text without the key. See Loader.loadObligations.
-func appendObligation(block []byte, source, previous *obligation, text []byte) []byte {
-	isAsPosted := source.amount == source.postedAmount && source.pending|source.settled|source.cancelled == 0 &&
-		source.lastPaymentCursor == 0
-	flags := uint64(source.flags) << 1
-	if isAsPosted {
-		flags |= 1
-	}
-	for _, value := range [...]uint64{
-		flags, source.sequence - previous.sequence, uint64(source.postedAtMS - previous.postedAtMS),
-		uint64(source.debtor), uint64(source.creditor), uint64(source.postedAmount),
-		uint64(source.idLength), uint64(len(text) - idOffset - int(source.idLength)),
-	} {
-		block = binary.AppendUvarint(block, value)
-	}
-	if !isAsPosted {
-		for _, value := range [...]int64{
-			source.amount, source.pending, source.settled, source.cancelled, int64(source.lastPaymentCursor),
-		} {
-			block = binary.AppendUvarint(block, uint64(value))
-		}
-	}
-	return append(block, text[idOffset:]...)
 }

@@ -39,8 +39,8 @@ func (l *Ledger) readStatement(query *pb.StatementQuery, result *pb.LedgerQueryR
 	}
 	// The current balance stands unless an entry follows the start of the page.
 	ledger, balance := l.config.ID, int64(0)
-	if number := l.accounts.findNumber(query.Participant); number != compact.None {
-		balance = l.accounts.records.Get(number).balance
+	if number := l.accounts.FindNumber(query.Participant); number != compact.None {
+		balance = l.accounts.GetAccount(number).GetBalance()
 	}
 	fillPage := func(afterCursor uint64) error {
 		page.afterCursor, page.byteCount, result.NextPageToken = afterCursor, 0, nil

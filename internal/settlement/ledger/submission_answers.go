@@ -17,24 +17,6 @@ const (
 	keyRefund = 'Z'
 )
 
-// isOutcomeCommandAllowed reports whether caller, which is no gateway, may send command about a cycle's outcome.
-// A finder can mark only a found cycle that this ledger has not seen, because its command names no first timeout.
-func (l *Ledger) isOutcomeCommandAllowed(caller machine.Role, command *pb.LedgerCommand) bool {
-	abandon, answers := command.GetAbandon(), command.GetRecordAnswers()
-	switch caller {
-	case machine.RoleCoordinator:
-		return l.version >= machine.VersionLateRefusals && abandon != nil ||
-			l.version >= machine.VersionSubmissionDigests && command.GetRecordDigests() != nil
-	case machine.RoleFinder:
-		if l.version >= machine.VersionRefundRecords && len(answers.GetRefunds()) > 0 {
-			return false
-		}
-		return l.version >= machine.VersionAnswerTimes && answers != nil && len(answers.Settlements) == 0 ||
-			l.version >= machine.VersionFoundDeadlines && isFinderID(abandon.GetSubmissionId()) && abandon.FirstTimeoutMs == 0
-	}
-	return false
-}
-
 func (l *Ledger) recordAnswers(command *pb.RecordAnswersCommand) *pb.LedgerResult {
 	if l.version < machine.VersionAnswerTimes {
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "command has no known kind")

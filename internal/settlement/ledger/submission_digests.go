@@ -5,6 +5,7 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -45,7 +46,7 @@ func (l *Ledger) recordDigests(command *pb.RecordDigestsCommand) *pb.LedgerResul
 
 // storeFinalState keeps the state of the legs of record, which has no open one, beyond the retention of history.
 func (l *Ledger) storeFinalState(record *pb.SubmissionRecord) {
-	if l.version < machine.VersionContentKeys || isFinderID(record.SubmissionId) || len(record.Swaps) == 0 {
+	if l.version < machine.VersionContentKeys || swaps.IsFinderID(record.SubmissionId) || len(record.Swaps) == 0 {
 		return
 	}
 	key := getDigestKey(record.SubmissionId)
@@ -57,7 +58,7 @@ func (l *Ledger) storeFinalState(record *pb.SubmissionRecord) {
 
 // storeContentMarker requires that id has a marker, and no attempt.
 func (l *Ledger) storeContentMarker(id string, digest uint64) {
-	if l.version < machine.VersionContentKeys || digest == 0 || isFinderID(id) {
+	if l.version < machine.VersionContentKeys || digest == 0 || swaps.IsFinderID(id) {
 		return
 	}
 	key := getContentMarkerKey(id, digest)
@@ -72,7 +73,7 @@ func (l *Ledger) storeContentMarker(id string, digest uint64) {
 func addSubmissionDigests(source journal.Source, ids []string, records []*pb.SubmissionRecord) error {
 	for index, id := range ids {
 		record := records[index]
-		if isFinderID(id) || len(record.Swaps) == 0 && !record.Expired {
+		if swaps.IsFinderID(id) || len(record.Swaps) == 0 && !record.Expired {
 			continue
 		}
 		used, _, err := source.GetID(getDigestKey(id))

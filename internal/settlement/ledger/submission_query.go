@@ -7,6 +7,7 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -51,7 +52,7 @@ func readEndedSubmissions(lookup *journal.Lookup, ids []string, records []*pb.Su
 
 // addUsedID completes a record, which may be nil, with what the used ID of a client's submission tells.
 func addUsedID(source journal.Source, id string, record *pb.SubmissionRecord) (*pb.SubmissionRecord, error) {
-	if isFinderID(id) || len(record.GetSwaps()) > 0 && record.Refusal == noRefusal {
+	if swaps.IsFinderID(id) || len(record.GetSwaps()) > 0 && record.Refusal == noRefusal {
 		return cmp.Or(record, &pb.SubmissionRecord{}), nil
 	}
 	used, isUsed, err := source.GetID(getSubmissionIDKey(id))

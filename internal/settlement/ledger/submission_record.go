@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
+	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -11,20 +13,20 @@ import (
 
 // addSubmissionRecord puts record in memory, and returns its first attempt.
 // It leaves the queues, timers and counts of open legs to the caller.
-func (l *Ledger) addSubmissionRecord(record *pb.SubmissionRecord) (*swapState, error) {
+func (l *Ledger) addSubmissionRecord(record *pb.SubmissionRecord) (*swaps.Swap, error) {
 	if err := swap.ValidateID("submission_id", record.SubmissionId); err != nil {
 		return nil, err
 	}
-	added := l.swaps.addSubmission(record.SubmissionId, compact.HashString(record.SubmissionId))
-	added.owner.refusal = record.Refusal
+	added := l.swaps.AddSubmission(record.SubmissionId, compact.HashString(record.SubmissionId))
+	added.Owner.Refusal = record.Refusal
 	for _, swapRecord := range record.Swaps {
 		terms, err := wire.ParseTerms(swapRecord.Terms)
 		if err != nil {
 			return nil, err
 		}
-		state := l.swaps.addSwap(added, &terms)
-		state.isCancelled = swapRecord.Cancelled
-		state.lockedLegs, state.hasAllLockReports = uint8(swapRecord.LockedLegs), swapRecord.HasAllLockReports
+		state := l.swaps.AddSwap(added, &terms)
+		state.IsCancelled = swapRecord.Cancelled
+		state.LockedLegs, state.HasAllLockReports = uint8(swapRecord.LockedLegs), swapRecord.HasAllLockReports
 		for _, legRecord := range swapRecord.Legs {
 			if err := l.addLegRecord(state, legRecord); err != nil {
 				return nil, fmt.Errorf("leg_index=%d: %w", legRecord.Status.GetLegIndex(), err)
@@ -34,36 +36,36 @@ func (l *Ledger) addSubmissionRecord(record *pb.SubmissionRecord) (*swapState, e
 	return added, nil
 }
 
-func (l *Ledger) addLegRecord(state *swapState, record *pb.LegRecord) error {
+func (l *Ledger) addLegRecord(state *swaps.Swap, record *pb.LegRecord) error {
 	source, status := record.Leg, record.Status
-	var allocations []namedAllocation
+	var allocations []debts.NamedAllocation
 	encoded := wire.AppendAllocationMessages(nil, source.GetAllocations())
-	if err := parseLeg(&allocations, source.GetPayer(), source.GetPayee(), encoded, state.amount); err != nil {
+	if err := parseLeg(&allocations, source.GetPayer(), source.GetPayee(), encoded, state.Amount); err != nil {
 		return err
 	}
-	if status.GetLegIndex() >= uint32(state.hopCount) || status.GetState() < pb.LegQueued ||
+	if status.GetLegIndex() >= uint32(state.HopCount) || status.GetState() < pb.LegQueued ||
 		status.State > pb.LegRefused {
-		return fmt.Errorf("status={%v} does not suit a cycle of %d legs", status, state.hopCount)
+		return fmt.Errorf("status={%v} does not suit a cycle of %d legs", status, state.HopCount)
 	}
-	added := l.swaps.addLeg(state, uint8(status.LegIndex))
-	state.moveLeg(added, status.State)
-	added.reason, added.awaitsPayer = uint8(status.Reason), status.AwaitsPayer
-	added.markSuspendedParties(status.PayerSuspended, status.PayeeSuspended)
-	added.lockedAtMS, added.releasedAtMS = status.LockedAtMs, status.ReleasedAtMs
-	added.awaitedLedgers = wire.NewLedgerSet(status.AwaitedLedgers...)
-	added.isSetOff, added.isPairLeg, added.locksOnGrant = source.SetOff, record.IsPairLeg, record.LockOnGrant
-	added.waitUntilMS, added.queueSequence = record.WaitUntilMs, record.QueueSequence
+	added := l.swaps.AddLeg(state, uint8(status.LegIndex))
+	state.MoveLeg(added, status.State)
+	added.Reason, added.AwaitsPayer = uint8(status.Reason), status.AwaitsPayer
+	added.MarkSuspendedParties(status.PayerSuspended, status.PayeeSuspended)
+	added.LockedAtMS, added.ReleasedAtMS = status.LockedAtMs, status.ReleasedAtMs
+	added.AwaitedLedgers = wire.NewLedgerSet(status.AwaitedLedgers...)
+	added.IsSetOff, added.IsPairLeg, added.LocksOnGrant = source.SetOff, record.IsPairLeg, record.LockOnGrant
+	added.WaitUntilMS, added.QueueSequence = record.WaitUntilMs, record.QueueSequence
 	l.setParties(added, source.Payer, source.Payee, &unresolvedParties)
-	isResolved := added.payer != compact.None && !added.isGranted()
+	isResolved := added.Payer != compact.None && !added.IsGranted()
 	if len(allocations) > 0 {
 		isResolved = l.resolveAllocations(added, allocations)
 	}
 	// Before machine.VersionMarkerBarsQueue, this marker has let any leg with accounts wait.
-	mayBeUnresolved := status.State == pb.LegQueued && added.payer != compact.None &&
-		l.swaps.getSubmission(state).refusal == pb.RefusalReason_REFUSAL_REASON_CONTENTION
+	mayBeUnresolved := status.State == pb.LegQueued && added.Payer != compact.None &&
+		l.swaps.GetSubmission(state).Refusal == pb.RefusalReason_REFUSAL_REASON_CONTENTION
 	if swap.IsOpen(status.State) && !isResolved && !mayBeUnresolved {
 		return fmt.Errorf("state=%s, but payer=%q has no such open obligation", status.State, source.Payer)
 	}
-	added.pair = l.getDebts(added.payer).pairs.findIndex(added.payer, added.payee)
+	added.Pair = l.getDebts(added.Payer).FindPair(added.Payer, added.Payee)
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -25,7 +26,7 @@ func restoreMarker(id string, used machine.IDRecord) *pb.SubmissionRecord {
 
 // loadMarker is restoreMarker during Apply.
 func (l *Ledger) loadMarker(id string) *pb.SubmissionRecord {
-	if l.version < machine.VersionDurableRefusals || isFinderID(id) {
+	if l.version < machine.VersionDurableRefusals || swaps.IsFinderID(id) {
 		return nil
 	}
 	used, _ := l.history.GetID(getSubmissionIDKey(id))
@@ -35,14 +36,14 @@ func (l *Ledger) loadMarker(id string) *pb.SubmissionRecord {
 // recordRefusedID is recordSubmissionID for a client's cycle that has a marker.
 func (l *Ledger) recordRefusedID(record *pb.SubmissionRecord) {
 	if l.version >= machine.VersionDurableRefusals && len(record.Swaps) > 0 && record.Refusal != noRefusal &&
-		!isFinderID(record.SubmissionId) && !l.hasJoinedSubmission(record.SubmissionId) {
+		!swaps.IsFinderID(record.SubmissionId) && !l.hasJoinedSubmission(record.SubmissionId) {
 		l.history.PutID(getSubmissionIDKey(record.SubmissionId), l.buildUsedID(record))
 	}
 }
 
 // storeMarker follows an Abandon command that has marked an unseen submission with reason.
 func (l *Ledger) storeMarker(command *pb.AbandonCommand, reason pb.RefusalReason) {
-	if l.version < machine.VersionDurableRefusals || isFinderID(command.SubmissionId) {
+	if l.version < machine.VersionDurableRefusals || swaps.IsFinderID(command.SubmissionId) {
 		return
 	}
 	l.history.PutID(getSubmissionIDKey(command.SubmissionId),

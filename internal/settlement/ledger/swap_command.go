@@ -6,6 +6,7 @@ import (
 	"math/bits"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -16,8 +17,8 @@ import (
 // It has at most four fields, so that the compiler keeps it in registers.
 type swapResult struct {
 	err  *pb.Error
-	leg  *leg
-	swap *swapState
+	leg  *swaps.Leg
+	swap *swaps.Swap
 	swapVerdict
 }
 
@@ -40,12 +41,12 @@ func repeatClaimedLegs(claimedLegs uint8) swapResult {
 }
 
 // listReportedLegs appends the legs of result to legs.
-func (l *Ledger) listReportedLegs(result swapResult, legs []*leg) []*leg {
+func (l *Ledger) listReportedLegs(result swapResult, legs []*swaps.Leg) []*swaps.Leg {
 	if result.leg != nil {
 		return append(legs, result.leg)
 	}
 	if result.swap != nil {
-		for reported := range l.swaps.readLegs(result.swap) {
+		for reported := range l.swaps.ReadLegs(result.swap) {
 			legs = append(legs, reported)
 		}
 	}
@@ -53,7 +54,7 @@ func (l *Ledger) listReportedLegs(result swapResult, legs []*leg) []*leg {
 }
 
 // applySwapCommand executes a shard's command. previousLeg is the result of the preceding one, or nil.
-func (l *Ledger) applySwapCommand(command *preparedCommand, previousLeg *leg) swapResult {
+func (l *Ledger) applySwapCommand(command *preparedCommand, previousLeg *swaps.Leg) swapResult {
 	switch command.Kind {
 	case wire.CommandReserve:
 		return l.reserveLeg(command, previousLeg)
@@ -72,7 +73,7 @@ func (l *Ledger) applyCommandBatch(requestIndex int, request machine.Request, re
 	if response != nil {
 		response.draft = wire.StartResults(make([]byte, 0, len(request.Payload)/3), l.timeMS)
 	}
-	if request.Caller != machine.RoleCoordinator {
+	if !l.isAllowed(request.Caller, swapCommandBatch{}) {
 		if response != nil {
 			response.draft = wire.AppendResult(response.draft,
 				wire.Result{ErrorCode: pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED})
@@ -87,7 +88,7 @@ func (l *Ledger) applyCommandBatch(requestIndex int, request machine.Request, re
 
 func (l *Ledger) applyCommands(chunk *preparedChunk, response *draftResponse) {
 	commands := chunk.commands
-	var previousLeg *leg
+	var previousLeg *swaps.Leg
 	l.runPrefetched(len(commands), func(first, end int) { l.startCommands(commands, first, end) }, func(index int) {
 		l.probe = l.getProbe(chunk, index)
 		result := l.applySwapCommand(&commands[index], previousLeg)
@@ -122,7 +123,7 @@ func (l *Ledger) appendResult(response *draftResponse, result swapResult) {
 		response.draft = wire.AppendLegStatus(response.draft, &wire.LegStatus{})
 		return
 	}
-	legs := l.listReportedLegs(result, make([]*leg, 0, swap.MaxHops))
+	legs := l.listReportedLegs(result, make([]*swaps.Leg, 0, swap.MaxHops))
 	response.draft = wire.AppendResult(response.draft, wire.Result{
 		ErrorCode: result.err.GetCode(), Refusal: result.refusal, Duplicate: result.isDuplicate,
 		MayHaveLostClaim: result.mayHaveLostClaim, LegCount: uint8(len(legs)),
@@ -135,7 +136,7 @@ func (l *Ledger) appendResult(response *draftResponse, result swapResult) {
 func (l *Ledger) describeResult(result swapResult) *pb.LedgerResult {
 	described := &pb.LedgerResult{Error: result.err, Duplicate: result.isDuplicate, Refusal: result.refusal}
 	for _, reported := range l.listReportedLegs(result, nil) {
-		described.Legs = append(described.Legs, reported.buildStatus())
+		described.Legs = append(described.Legs, reported.BuildStatus())
 	}
 	for legs := result.endedLegs; legs != 0; legs &= legs - 1 {
 		status := &pb.LegStatus{LegIndex: uint32(bits.TrailingZeros8(legs)), State: pb.LegClaimed}
@@ -162,7 +163,7 @@ func (l *Ledger) applyClaimMessage(message *pb.ClaimCommand) swapResult {
 	hashlock := sha256.Sum256(message.Secret)
 	state := l.findSwap(&hashlock, message.SubmissionId)
 	if state == nil && message.SubmissionId != "" && l.version >= machine.VersionKeyedLookups {
-		if claimedLegs := l.tombstones.findClaimedLegs(&hashlock); claimedLegs != 0 {
+		if claimedLegs := l.tombstones.FindClaimedLegs(&hashlock); claimedLegs != 0 {
 			return repeatClaimedLegs(claimedLegs)
 		}
 	}

@@ -34,9 +34,9 @@ func (l *Ledger) readSwapEvidence(query *pb.HeldSwapsQuery, result *pb.LedgerQue
 		}
 		submissions.SubmissionIds = append(submissions.SubmissionIds, held.SubmissionId)
 		// No leg is locked from the first timeout on.
-		state := l.swaps.findSwap((*wire.Hash)(held.Hashlock))
+		state := l.swaps.FindSwap((*wire.Hash)(held.Hashlock))
 		isFenced[index] = l.timeMS >= held.FirstTimeoutMs &&
-			(state == nil || state.legsByState[pb.LegLocked] == 0 || l.isFenced(state))
+			(state == nil || state.LegsByState[pb.LegLocked] == 0 || l.isFenced(state))
 	}
 	readRecords, view := l.getSubmissions(submissions, stored), l.captureView("")
 	// A ledger that has lost its data has lost its maxLeadMS too.

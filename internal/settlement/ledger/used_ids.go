@@ -7,20 +7,18 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
+	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// The kinds of used ID. Their values are stored.
+// The kinds of used ID. Their values are stored. debts.ComputeKey has a further one.
 const (
-	// idObligation, debtor, ID: an obligation that has closed, or its last rejected attempt.
-	// An open obligation has no record, or an outdated one, because it is in memory.
-	idObligation = 'o'
+
 	// idRequest, owner, request ID: the first result of any other write.
 	idRequest = 'r'
 	// idSubmission, submission ID: a client's cycle that this ledger took part in, or with a verdict a gateway's
@@ -37,16 +35,6 @@ const (
 	verdictSettled   = 0x100
 	verdictCancelled = 0x101
 )
-
-// computeDebtDigest need not resist collisions: only the debtor's own repetition could match by one, with no effect.
-func computeDebtDigest(creditor string, postedAmount int64, attributes wire.Attributes) uint64 {
-	digest := xxhash.Sum64String(creditor) ^ uint64(postedAmount)
-	attributes.DueAtMS = 0
-	if !attributes.IsEmpty() {
-		digest ^= xxhash.Sum64(attributes.AppendFields(make([]byte, 0, 128)))
-	}
-	return digest
-}
 
 func computeCommandDigest(command pb.Marshaler) uint64 {
 	digest := sha256.Sum256(pb.Encode(command))
@@ -83,7 +71,7 @@ func buildClosedRecord(debtDigest uint64, state pb.ObligationState, cursor uint6
 
 // recordSubmissionID keeps a repetition of the submission from being abandoned after its history has expired.
 func recordSubmissionID(history machine.History, record *pb.SubmissionRecord, used machine.IDRecord) {
-	if len(record.Swaps) > 0 && record.Refusal == noRefusal && !isFinderID(record.SubmissionId) {
+	if len(record.Swaps) > 0 && record.Refusal == noRefusal && !swaps.IsFinderID(record.SubmissionId) {
 		history.PutID(machine.NewIDKey(idSubmission, "", record.SubmissionId), used)
 	}
 }
@@ -179,15 +167,15 @@ func (l *Ledger) rebuildResult(requestID string, command *pb.LedgerCommand, code
 			kind.CancelObligation.Id)
 	case *pb.LedgerCommand_PayObligation:
 		result.Obligation, result.ObligationState = l.findObligation(kind.PayObligation.Debtor, kind.PayObligation.Id)
-		reported = l.accounts.findNumber(kind.PayObligation.Debtor)
+		reported = l.accounts.FindNumber(kind.PayObligation.Debtor)
 	case *pb.LedgerCommand_HoldObligation:
 		result.Obligation, result.ObligationState = l.findObligation(kind.HoldObligation.Debtor, kind.HoldObligation.Id)
 	case *pb.LedgerCommand_ConfigureAccount:
-		reported = l.accounts.findNumber(kind.ConfigureAccount.Participant)
+		reported = l.accounts.FindNumber(kind.ConfigureAccount.Participant)
 	case *pb.LedgerCommand_Transfer:
-		reported = l.accounts.findNumber(kind.Transfer.Payer)
+		reported = l.accounts.FindNumber(kind.Transfer.Payer)
 		if kind.Transfer.Payer == swap.Issuer {
-			reported = l.accounts.findNumber(kind.Transfer.Payee)
+			reported = l.accounts.FindNumber(kind.Transfer.Payee)
 		}
 	}
 	if reported != compact.None {
@@ -203,7 +191,7 @@ func formatCode(code pb.ErrorCode) string {
 // repeatPost returns the answer to a post whose ID has record, or nil if the post is a new attempt.
 func (l *Ledger) repeatPost(command *wire.Post, record machine.IDRecord) *pb.LedgerResult {
 	if state := getClosedState(record); state != pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED {
-		if record.Digest == computeDebtDigest(command.Creditor, command.Amount, command.Attributes) {
+		if record.Digest == debts.ComputeDigest(command.Creditor, command.Amount, command.Attributes) {
 			return &pb.LedgerResult{Duplicate: true, ObligationState: state}
 		}
 		if closed, _ := l.findObligation(command.Debtor, command.ID); closed != nil {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -13,8 +14,8 @@ type IDImporter struct {
 
 // ImportClosedObligation needs the debtor, ID, creditor, posted amount and state of closed, and its closing cursor.
 func (i IDImporter) ImportClosedObligation(closed *pb.Obligation, cursor uint64) {
-	i.History.PutID(machine.NewIDKey(idObligation, closed.Debtor, closed.Id),
-		buildClosedRecord(computeDebtDigest(closed.Creditor, closed.PostedAmount, wire.Attributes{}),
+	i.History.PutID(debts.ComputeKey(closed.Debtor, closed.Id),
+		buildClosedRecord(debts.ComputeDigest(closed.Creditor, closed.PostedAmount, wire.Attributes{}),
 			closed.State, cursor))
 }
 
@@ -26,7 +27,7 @@ func (i IDImporter) ImportRequest(owner, requestID string, digest uint64, code p
 
 // ImportRejectedPost records attempt 0, with the digest of the encoded PostCommand.
 func (i IDImporter) ImportRejectedPost(debtor, id string, digest uint64, code pb.ErrorCode) {
-	i.History.PutID(machine.NewIDKey(idObligation, debtor, id), machine.IDRecord{Digest: digest, Verdict: uint16(code)})
+	i.History.PutID(debts.ComputeKey(debtor, id), machine.IDRecord{Digest: digest, Verdict: uint16(code)})
 }
 
 // ImportSubmission records a submission that has no open leg.

@@ -5,15 +5,16 @@ import (
 	"github.com/cervane/cervane/internal/base/tasks"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 )
 
 // With workers, an entry passes five stages, of which only the third runs on the applying goroutine:
 //
 //  1. Chunks of commands are prepared (preparation.go).
-//  2. Each partition answers its probes of a chunk (debt_probe.go).
+//  2. Each partition answers its probes of a chunk (workers_probes.go).
 //  3. The commands are decided in order. They change swaps and funds, and fill blocks with operations and records.
-//  4. Each partition executes its operations of a block (debt_operation.go).
-//  5. The block's records are written to the journal (record_queue.go).
+//  4. Each partition executes its operations of a block (debts.Batch).
+//  5. The block's records are written to the journal (workers_records.go).
 //
 // The tasks of one stage and partition run in order. See journal/decisions/ledger-partitions.md.
 
@@ -22,16 +23,16 @@ type workerState struct {
 	// pool is nil without workers.
 	pool *tasks.Pool
 	// partitionTasks and journalTask are the last that were added, or nil.
-	partitionTasks [partitionCount]*tasks.Task
+	partitionTasks [debts.PartitionCount]*tasks.Task
 	journalTask    *tasks.Task
 	// defersDebts is false while every partition is idle and has no operation left.
 	defersDebts bool
 	// probe is the answered probe of the current Reserve command, or nil.
-	probe *debtProbe
+	probe *debts.Probe
 	// invalidatedHashes has the arguments of invalidateProbes.
 	invalidatedHashes compact.HashFilter
 	// closedIDs are from recycled blocks. They wait until the applying goroutine has time, or needs them.
-	closedIDs []closedID
+	closedIDs []debts.ClosedID
 }
 
 // startWorkers precedes the first record of an entry. It sets l.pool if the entry has workers.
@@ -51,8 +52,8 @@ func (l *Ledger) startWorkers(entry *machine.Entry) {
 	l.pool = tasks.NewPool(workerCount)
 	l.invalidatedHashes.Clear()
 	l.records.block = blockPool.Get().(*recordBlock)
-	for number := range l.debts.partitions {
-		l.debts.partitions[number].probing.isActive = true
+	for number := range debts.PartitionCount {
+		l.debts.GetPartition(int32(number)).StartProbing()
 	}
 	l.chunks.startPreparing(l.pool, entry.Requests, l.history)
 	writer := l.records.writer
@@ -63,8 +64,8 @@ func (l *Ledger) startWorkers(entry *machine.Entry) {
 func (l *Ledger) stopWorkers() {
 	l.releaseCurrentChunk()
 	l.submitBlock()
-	for number := range l.debts.partitions {
-		l.addPartitionTask(number, l.debts.partitions[number].probing.finishEntry)
+	for number := range debts.PartitionCount {
+		l.addPartitionTask(number, l.debts.GetPartition(int32(number)).FinishProbing)
 	}
 	for l.records.submitted.GetLength() > 0 {
 		l.archiveClosedIDs(&l.closedIDs)
@@ -75,7 +76,7 @@ func (l *Ledger) stopWorkers() {
 	l.chunks.stopPreparing()
 	blockPool.Put(l.records.block)
 	l.pool, l.records.block, l.defersDebts = nil, nil, false
-	l.partitionTasks, l.journalTask = [partitionCount]*tasks.Task{}, nil
+	l.partitionTasks, l.journalTask = [debts.PartitionCount]*tasks.Task{}, nil
 }
 
 func (l *Ledger) addPartitionTask(number int, run func()) *tasks.Task {
@@ -97,11 +98,11 @@ func (l *Ledger) finishOperations(number int) {
 	l.archiveClosedIDs(&l.closedIDs)
 	q := l.records
 	for position := range q.submitted.GetLength() {
-		l.archiveClosedIDs(&(*q.submitted.Get(position)).batches[number].output.closedIDs)
+		l.archiveClosedIDs(&(*q.submitted.Get(position)).batches[number].Output.ClosedIDs)
 	}
-	if batch := &q.block.batches[number]; len(batch.operations) > 0 {
-		l.debts.partitions[number].executeBatch(batch, l.timeMS, l.cursor)
-		l.archiveClosedIDs(&batch.output.closedIDs)
+	if batch := &q.block.batches[number]; batch.HasOperations() {
+		l.debts.GetPartition(int32(number)).ExecuteBatch(batch, l.timeMS, l.cursor)
+		l.archiveClosedIDs(&batch.Output.ClosedIDs)
 	}
 }
 
@@ -110,7 +111,7 @@ func (l *Ledger) finishAllOperations() {
 	if !l.defersDebts {
 		return
 	}
-	for number := range partitionCount {
+	for number := range debts.PartitionCount {
 		l.finishOperations(number)
 	}
 	for position := range l.records.submitted.GetLength() {
@@ -137,7 +138,7 @@ func (l *Ledger) submitFullBlock() {
 	}
 	l.submitBlock()
 	for q.submitted.GetLength() > maxSubmittedBlocks ||
-		q.submitted.GetLength() > 0 && q.submitted.Peek().tasks[partitionCount].IsDone() {
+		q.submitted.GetLength() > 0 && q.submitted.Peek().tasks[debts.PartitionCount].IsDone() {
 		l.recycleOldestBlock()
 	}
 }
@@ -146,15 +147,15 @@ func (l *Ledger) submitBlock() {
 	block, writer, timeMS, cursor := l.records.block, l.records.writer, l.timeMS, l.cursor
 	// A queue that awaits its recheck may refer to a closed obligation.
 	mayRemoveClosed := len(l.changedQueues) == 0
-	dependencies := append(make([]*tasks.Task, 0, partitionCount+1), l.journalTask)
+	dependencies := append(make([]*tasks.Task, 0, debts.PartitionCount+1), l.journalTask)
 	for number := range block.batches {
-		debts, batch := &l.debts.partitions[number], &block.batches[number]
+		partition, batch := l.debts.GetPartition(int32(number)), &block.batches[number]
 		block.tasks[number] = nil
-		if len(batch.operations) > 0 {
+		if batch.HasOperations() {
 			block.tasks[number] = l.addPartitionTask(number, func() {
-				debts.executeBatch(batch, timeMS, cursor)
+				partition.ExecuteBatch(batch, timeMS, cursor)
 				if mayRemoveClosed {
-					debts.removeClosedObligations()
+					partition.RemoveClosedObligations()
 				}
 			})
 			dependencies = append(dependencies, block.tasks[number])
@@ -164,7 +165,7 @@ func (l *Ledger) submitBlock() {
 		block.writeRecords(writer)
 		writer.IndexActivity()
 	}, dependencies...)
-	block.tasks[partitionCount] = l.journalTask
+	block.tasks[debts.PartitionCount] = l.journalTask
 	l.records.submitted.Push(block)
 	l.records.block = blockPool.Get().(*recordBlock)
 }
@@ -173,11 +174,11 @@ func (l *Ledger) recycleOldestBlock() {
 	block := l.records.submitted.Pop()
 	for number := range block.batches {
 		l.pool.Await(block.tasks[number])
-		output := &block.batches[number].output
-		l.closedIDs, output.closedIDs = append(l.closedIDs, output.closedIDs...), output.closedIDs[:0]
+		output := &block.batches[number].Output
+		l.closedIDs, output.ClosedIDs = append(l.closedIDs, output.ClosedIDs...), output.ClosedIDs[:0]
 	}
 	l.completeGrants(block)
-	l.pool.Await(block.tasks[partitionCount])
+	l.pool.Await(block.tasks[debts.PartitionCount])
 	for _, chunk := range block.chunks {
 		recycleChunk(chunk)
 	}

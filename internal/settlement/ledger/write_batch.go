@@ -12,8 +12,7 @@ import (
 // the results that say more than that the write was accepted.
 func (l *Ledger) applyWriteBatch(requestIndex int, request machine.Request) *pb.LedgerResponse {
 	response := &pb.LedgerResponse{}
-	// The admin repeats the writes that a restore has undone.
-	if request.Caller != machine.RoleGateway && (request.Caller != machine.RoleAdmin || l.version < machine.VersionAdminWrites) {
+	if !l.isAllowed(request.Caller, writeBatch{}) {
 		response.Results = append(response.Results,
 			newRejection(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "role=%d may not send writes", request.Caller))
 		return response

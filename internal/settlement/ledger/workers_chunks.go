@@ -7,6 +7,7 @@ import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/base/tasks"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 )
 
 // Workers prepare and probe this many chunks ahead of the current one. A chunk executes in about 0.1 ms, and a
@@ -24,7 +25,7 @@ type scheduledChunk struct {
 	// isPastEnd is true if the entry had no chunk left.
 	isPastEnd   bool
 	preparation *tasks.Task
-	probeTasks  [partitionCount]*tasks.Task
+	probeTasks  [debts.PartitionCount]*tasks.Task
 }
 
 // chunkSource supplies the prepared chunks of the current entry.
@@ -63,7 +64,7 @@ func (s *chunkSource) stopPreparing() {
 }
 
 func recycleChunk(chunk *scheduledChunk) {
-	chunk.preparation, chunk.probeTasks = nil, [partitionCount]*tasks.Task{}
+	chunk.preparation, chunk.probeTasks = nil, [debts.PartitionCount]*tasks.Task{}
 	chunkPool.Put(chunk)
 }
 
@@ -139,8 +140,8 @@ func (l *Ledger) scheduleProbes() {
 			return
 		}
 		for number, probes := range chunk.probes.lists {
-			if debts := &l.debts.partitions[number]; len(probes) > 0 && chunk.probes.isDeferrable {
-				chunk.probeTasks[number] = l.addPartitionTask(number, func() { debts.answerProbes(probes) })
+			if partition := l.debts.GetPartition(int32(number)); len(probes) > 0 && chunk.probes.isDeferrable {
+				chunk.probeTasks[number] = l.addPartitionTask(number, func() { partition.AnswerProbes(probes) })
 				// The partition is no longer idle.
 				l.defersDebts = true
 			}
@@ -149,7 +150,7 @@ func (l *Ledger) scheduleProbes() {
 }
 
 // getProbe returns the answered probe of the command at index of the current chunk, or nil.
-func (l *Ledger) getProbe(chunk *preparedChunk, index int) *debtProbe {
+func (l *Ledger) getProbe(chunk *preparedChunk, index int) *debts.Probe {
 	if !l.defersDebts {
 		return nil
 	}

@@ -1,11 +1,14 @@
-package ledger
+package debts
 
 import (
+	"cmp"
 	"iter"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/settlement/journal"
 )
 
 const (
@@ -22,12 +25,12 @@ func buildHints(debtor, creditor int32, idHash uint64) uint32 {
 		uint32(idHash)<<(2*partyHintBits)
 }
 
-// hintFilter passes every obligation that matches, and about 0.1% of the others. The zero value passes all.
-type hintFilter struct{ hints, debtorMask, creditorMask uint32 }
+// Filter passes every obligation that matches, and about 0.1% of the others. The zero value passes all.
+type Filter struct{ hints, debtorMask, creditorMask uint32 }
 
-// newHintFilter selects the obligations of party, unless that is compact.None, that have id, unless that is empty.
-func newHintFilter(party int32, id string) hintFilter {
-	filter := hintFilter{hints: buildHints(party, party, compact.HashString(id))}
+// NewFilter selects the obligations of party, unless that is compact.None, that have id, unless that is empty.
+func NewFilter(party int32, id string) Filter {
+	filter := Filter{hints: buildHints(party, party, compact.HashString(id))}
 	if party != compact.None {
 		filter.debtorMask, filter.creditorMask = partyHintMask, partyHintMask<<partyHintBits
 	}
@@ -37,17 +40,18 @@ func newHintFilter(party int32, id string) hintFilter {
 	return filter
 }
 
-// obligationView is the obligations of a debtTable as they were between two entries.
-type obligationView [partitionCount]partitionView
+// View is the obligations of a Table as they were between two entries.
+type View [PartitionCount]partitionView
 
 type partitionView struct {
-	records *compact.View[obligation]
+	records *compact.View[Obligation]
 	texts   compact.TextView
 	order   *compact.View[orderEntry]
 	gap     orderGap
 }
 
-func (t *debtTable) captureView() (view obligationView) {
+// CaptureView copies no record. The caller calls ReleaseViews.
+func (t *Table) CaptureView() (view View) {
 	for number := range view {
 		source := &t.partitions[number].obligations
 		view[number] = partitionView{
@@ -58,7 +62,8 @@ func (t *debtTable) captureView() (view obligationView) {
 	return view
 }
 
-func (v *obligationView) releaseViews() {
+// ReleaseViews ends the use of v.
+func (v *View) ReleaseViews() {
 	for _, partition := range v {
 		partition.records.Release()
 		partition.texts.Release()
@@ -74,12 +79,12 @@ func (v *partitionView) loadRun(position int, buffer []orderEntry) []orderEntry 
 	return v.order.LoadRun(int32(position), buffer[:min(len(buffer), int(v.gap.start)-position)])
 }
 
-// listFrom yields the open obligations from firstSequence on that pass filter, in sequence order. Each is valid until
+// ListFrom yields the open obligations from firstSequence on that pass filter, in sequence order. Each is valid until
 // the next.
-func (v *obligationView) listFrom(firstSequence uint64, filter hintFilter) iter.Seq[*obligation] {
-	return func(yield func(*obligation) bool) {
-		var scans [partitionCount]*partitionScan
-		var sequences [partitionCount]uint64
+func (v *View) ListFrom(firstSequence uint64, filter Filter) iter.Seq[*Obligation] {
+	return func(yield func(*Obligation) bool) {
+		var scans [PartitionCount]*partitionScan
+		var sequences [PartitionCount]uint64
 		for number := range scans {
 			scans[number] = v[number].startScan(firstSequence, filter)
 			sequences[number] = scans[number].advance()
@@ -103,19 +108,19 @@ func (v *obligationView) listFrom(firstSequence uint64, filter hintFilter) iter.
 // partitionScan reads the obligations of one partition that pass filter, a batch at a time.
 type partitionScan struct {
 	view   *partitionView
-	filter hintFilter
+	filter Filter
 	// position is that of the order's first entry after the batch, and count the number of its entries.
 	position, count int
 	// The batch has entries of the order, and a copy of the record at each index. An entry whose record has another
 	// sequence is of a closed obligation. offset selects the current one.
 	sequences  []uint64
 	indexes    []int32
-	records    [prefetchBatchSize + orderRunSize]obligation
+	records    [prefetchBatchSize + orderRunSize]Obligation
 	offset     int
 	prefetcher compact.Prefetcher
 }
 
-func (v *partitionView) startScan(firstSequence uint64, filter hintFilter) *partitionScan {
+func (v *partitionView) startScan(firstSequence uint64, filter Filter) *partitionScan {
 	scan := &partitionScan{view: v, filter: filter, count: int(v.order.GetLength() - (v.gap.end - v.gap.start))}
 	var buffer [1]orderEntry
 	scan.position = sort.Search(scan.count, func(position int) bool {
@@ -168,4 +173,35 @@ func (s *partitionScan) loadBatch() {
 		}
 	}
 	s.prefetcher.Flush()
+}
+
+// GetText returns the text of an obligation of the view.
+func (v *View) GetText(source *Obligation) []byte {
+	return v[GetPartitionNumber(source.debtor)].texts.Get(source.text)
+}
+
+// AddIneligibleObligations adds those that are held or not yet due, by which a finder explains other debts. They are
+// usually few, so it scans the records in memory order and sorts the matches by sequence.
+func (v *View) AddIneligibleObligations(encoder *journal.Encoder) {
+	type match struct {
+		sequence         uint64
+		partition, index int32
+	}
+	var matches []match
+	for number, partition := range v {
+		// A free slot is zero, and therefore eligible.
+		for index, source := range partition.records.ListElements() {
+			if !source.IsEligible() {
+				matches = append(matches, match{sequence: source.sequence, partition: int32(number), index: index})
+			}
+		}
+	}
+	slices.SortFunc(matches, func(left, right match) int { return cmp.Compare(left.sequence, right.sequence) })
+	var buffer [1]Obligation
+	for _, next := range matches {
+		source := &v[next.partition].records.LoadRun(next.index, buffer[:])[0]
+		change := journal.ObligationChange{Debtor: uint32(source.debtor), Creditor: uint32(source.creditor)}
+		source.fillRecord(&change.Obligation, v.GetText(source), true)
+		encoder.AddObligation(&change)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/base/tasks"
 	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 )
 
 const (
@@ -35,9 +36,9 @@ type recordSource struct {
 
 // recordBlock holds consecutive journal records, and the operations that complete them.
 type recordBlock struct {
-	batches [partitionCount]debtBatch
+	batches [debts.PartitionCount]debts.Batch
 	sources []recordSource
-	// legs lack what a moveResult has. text holds their strings.
+	// legs lack what a debts.MoveResult has. text holds their strings.
 	legs  []journal.Leg
 	text  []byte
 	calls []func(*journal.Writer)
@@ -46,13 +47,13 @@ type recordBlock struct {
 	// chunks are recycled with the block.
 	chunks []*scheduledChunk
 	// tasks has those of the batches, and then the one that writes the records. Each may be nil.
-	tasks [partitionCount + 1]*tasks.Task
+	tasks [debts.PartitionCount + 1]*tasks.Task
 }
 
 var blockPool = sync.Pool{New: func() any {
 	block := &recordBlock{legs: make([]journal.Leg, 0, blockRecordCount)}
 	for number := range block.batches {
-		block.batches[number].output.copiesStrings = true
+		block.batches[number].Output.CopiesStrings = true
 	}
 	return block
 }}
@@ -63,16 +64,16 @@ type recordQueue struct {
 	// block takes the next records. It is nil without workers, when leg and output hold the current record.
 	block  *recordBlock
 	leg    journal.Leg
-	output debtOutput
+	output debts.Output
 	// submitted has the earlier blocks that have not been recycled, the oldest first.
 	submitted compact.Queue[*recordBlock]
 }
 
-func (q *recordQueue) getOutput(partition int) *debtOutput {
+func (q *recordQueue) getOutput(partition int) *debts.Output {
 	if q.block == nil {
 		return &q.output
 	}
-	return &q.block.batches[partition].output
+	return &q.block.batches[partition].Output
 }
 
 // keepString returns value, or a copy of it, for the current record. Its caller may reuse value after that record.
@@ -80,10 +81,10 @@ func (q *recordQueue) keepString(value string) string {
 	if q.block == nil {
 		return value
 	}
-	return copyString(&q.block.text, value)
+	return compact.CopyString(&q.block.text, value)
 }
 
-// startLeg returns a record. The caller overwrites all but what a moveResult has, and calls finishLeg.
+// startLeg returns a record. The caller overwrites all but what a debts.MoveResult has, and calls finishLeg.
 func (q *recordQueue) startLeg(prefetcher *compact.Prefetcher) *journal.Leg {
 	b := q.block
 	if b == nil {
@@ -95,29 +96,29 @@ func (q *recordQueue) startLeg(prefetcher *compact.Prefetcher) *journal.Leg {
 		compact.PrefetchRange(prefetcher, b.legs, count+2*prefetchLegCount, count+3*prefetchLegCount)
 		compact.PrefetchRange(prefetcher, b.text, len(b.text)+2*textBytes, len(b.text)+3*textBytes)
 	}
-	return extendList(&b.legs)
+	return compact.ExtendList(&b.legs)
 }
 
 // finishLeg joins the result of startLeg with the last move of the partition of payer.
 func (q *recordQueue) finishLeg(payer int32) {
 	if q.block != nil {
-		q.block.sources = append(q.block.sources, recordSource{recordLeg, uint8(getPartitionNumber(payer))})
+		q.block.sources = append(q.block.sources, recordSource{recordLeg, uint8(debts.GetPartitionNumber(payer))})
 		return
 	}
 	output := &q.output
-	q.leg.NettableChange, q.leg.Allocations = output.moves[0].nettableChange, output.allocations
+	q.leg.NettableChange, q.leg.Allocations = output.Moves[0].NettableChange, output.Allocations
 	q.writer.AddLeg(&q.leg)
-	output.moves, output.allocations = output.moves[:0], output.allocations[:0]
+	output.Moves, output.Allocations = output.Moves[:0], output.Allocations[:0]
 }
 
 // addChange adds the last change of the partition of debtor.
 func (q *recordQueue) addChange(debtor int32) {
 	if q.block != nil {
-		q.block.sources = append(q.block.sources, recordSource{recordChange, uint8(getPartitionNumber(debtor))})
+		q.block.sources = append(q.block.sources, recordSource{recordChange, uint8(debts.GetPartitionNumber(debtor))})
 		return
 	}
-	q.writer.AddObligation(&q.output.changes[0])
-	q.output.changes = q.output.changes[:0]
+	q.writer.AddObligation(&q.output.Changes[0])
+	q.output.Changes = q.output.Changes[:0]
 }
 
 // addCall adds an infrequent record. What call reads must not change until the entry ends.
@@ -133,25 +134,25 @@ func (q *recordQueue) addCall(call func(*journal.Writer)) {
 // writeRecords removes the records from a block whose operations have been executed.
 func (b *recordBlock) writeRecords(writer *journal.Writer) {
 	var prefetcher compact.Prefetcher
-	var positions [partitionCount]struct{ change, move, allocation int }
+	var positions [debts.PartitionCount]struct{ change, move, allocation int }
 	legs, calls := b.legs, b.calls
 	for _, source := range b.sources {
-		output, next := &b.batches[source.partition].output, &positions[source.partition]
+		output, next := &b.batches[source.partition].Output, &positions[source.partition]
 		switch source.kind {
 		case recordLeg:
-			move := &output.moves[next.move]
-			legs[0].NettableChange = move.nettableChange
-			legs[0].Allocations = output.allocations[next.allocation:][:move.allocationCount]
-			next.move, next.allocation = next.move+1, next.allocation+move.allocationCount
+			move := &output.Moves[next.move]
+			legs[0].NettableChange = move.NettableChange
+			legs[0].Allocations = output.Allocations[next.allocation:][:move.AllocationCount]
+			next.move, next.allocation = next.move+1, next.allocation+move.AllocationCount
 			compact.PrefetchRange(&prefetcher, legs, 6, 7)
-			compact.PrefetchRange(&prefetcher, output.allocations, next.allocation+2, next.allocation+4)
+			compact.PrefetchRange(&prefetcher, output.Allocations, next.allocation+2, next.allocation+4)
 			prefetcher.Flush()
 			writer.AddLeg(&legs[0])
 			legs = legs[1:]
 		case recordChange:
-			compact.PrefetchRange(&prefetcher, output.changes, next.change+3, next.change+4)
+			compact.PrefetchRange(&prefetcher, output.Changes, next.change+3, next.change+4)
 			prefetcher.Flush()
-			writer.AddObligation(&output.changes[next.change])
+			writer.AddObligation(&output.Changes[next.change])
 			next.change++
 		case recordCall:
 			calls[0](writer)
@@ -160,8 +161,6 @@ func (b *recordBlock) writeRecords(writer *journal.Writer) {
 	}
 	b.sources, b.legs, b.text, b.calls = b.sources[:0], b.legs[:0], b.text[:0], b.calls[:0]
 	for number := range b.batches {
-		output := &b.batches[number].output
-		output.changes, output.moves = output.changes[:0], output.moves[:0]
-		output.allocations, output.text = output.allocations[:0], output.text[:0]
+		b.batches[number].Output.ClearRecords()
 	}
 }

@@ -1,13 +1,17 @@
-package ledger
+package swaps
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const (
@@ -31,10 +35,10 @@ func buildEndedKey(submissionID string) (key tombstoneKey) {
 
 func (k *tombstoneKey) getHash() uint64 { return binary.LittleEndian.Uint64(k[:]) }
 
-// tombstoneSet remembers the swaps that have ended until their leases end, so that
+// TombstoneSet remembers the swaps that have ended until their leases end, so that
 // a new swap needs no look-up in history, and neither does a shard's repeated
 // command. Buckets by first timeout keep the part in use small, and expire whole.
-type tombstoneSet struct {
+type TombstoneSet struct {
 	// buckets is in ascending order of number.
 	buckets []*tombstoneBucket
 }
@@ -47,7 +51,7 @@ type tombstoneBucket struct {
 	claimedIndex, endedIndex compact.HashIndex
 }
 
-func (s *tombstoneSet) findBucket(firstTimeoutMS int64) *tombstoneBucket {
+func (s *TombstoneSet) findBucket(firstTimeoutMS int64) *tombstoneBucket {
 	number := firstTimeoutMS >> tombstoneBucketBits
 	for position := len(s.buckets) - 1; position >= 0 && s.buckets[position].number >= number; position-- {
 		if bucket := s.buckets[position]; bucket.number == number {
@@ -57,7 +61,7 @@ func (s *tombstoneSet) findBucket(firstTimeoutMS int64) *tombstoneBucket {
 	return nil
 }
 
-func (s *tombstoneSet) openBucket(firstTimeoutMS, leaseUntilMS int64) *tombstoneBucket {
+func (s *TombstoneSet) openBucket(firstTimeoutMS, leaseUntilMS int64) *tombstoneBucket {
 	bucket := s.findBucket(firstTimeoutMS)
 	if bucket == nil {
 		bucket = &tombstoneBucket{number: firstTimeoutMS >> tombstoneBucketBits}
@@ -117,13 +121,14 @@ func (b *tombstoneBucket) hasEnded(submissionID string) bool {
 	return !b.endedIndex.IsEmpty() && b.findTombstone(&b.endedIndex, new(buildEndedKey(submissionID))) != nil
 }
 
-func (s *tombstoneSet) addClaimed(terms *swapTerms, claimedLegs uint8) {
-	s.openBucket(terms.firstTimeoutMS, terms.leaseUntilMS).addTombstone((*tombstoneKey)(terms.hashlock[:]), claimedLegs)
+// AddClaimed takes a bit for the index of each claimed leg.
+func (s *TombstoneSet) AddClaimed(terms *Terms, claimedLegs uint8) {
+	s.openBucket(terms.FirstTimeoutMS, terms.LeaseUntilMS).addTombstone((*tombstoneKey)(terms.Hashlock[:]), claimedLegs)
 }
 
-// addEnded does nothing for a client's submission, which is always looked up in history.
-func (s *tombstoneSet) addEnded(submissionID string, firstTimeoutMS, leaseUntilMS int64) {
-	if !isFinderID(submissionID) {
+// AddEnded does nothing for a client's submission, which is always looked up in history.
+func (s *TombstoneSet) AddEnded(submissionID string, firstTimeoutMS, leaseUntilMS int64) {
+	if !IsFinderID(submissionID) {
 		return
 	}
 	if bucket := s.openBucket(firstTimeoutMS, leaseUntilMS); !bucket.hasEnded(submissionID) {
@@ -131,9 +136,9 @@ func (s *tombstoneSet) addEnded(submissionID string, firstTimeoutMS, leaseUntilM
 	}
 }
 
-// findSwap returns a bit for the index of each leg of the swap of terms that was claimed, or 0 without a tombstone.
+// FindSwap returns a bit for the index of each leg of the swap of terms that was claimed, or 0 without a tombstone.
 // mayHaveEnded is false only if the found cycle of terms has not ended here, or its lease has.
-func (s *tombstoneSet) findSwap(terms *wire.Terms) (claimedLegs uint8, mayHaveEnded bool) {
+func (s *TombstoneSet) FindSwap(terms *wire.Terms) (claimedLegs uint8, mayHaveEnded bool) {
 	bucket := s.findBucket(terms.FirstTimeoutMS)
 	if bucket == nil {
 		return 0, false
@@ -142,8 +147,8 @@ func (s *tombstoneSet) findSwap(terms *wire.Terms) (claimedLegs uint8, mayHaveEn
 	return claimedLegs, claimedLegs != 0 || bucket.hasEnded(terms.SubmissionID)
 }
 
-// findClaimedLegs is findSwap for a swap whose first timeout is unknown.
-func (s *tombstoneSet) findClaimedLegs(hashlock *wire.Hash) uint8 {
+// FindClaimedLegs is findSwap for a swap whose first timeout is unknown.
+func (s *TombstoneSet) FindClaimedLegs(hashlock *wire.Hash) uint8 {
 	for _, bucket := range slices.Backward(s.buckets) {
 		if claimedLegs := bucket.findClaimedLegs(hashlock); claimedLegs != 0 {
 			return claimedLegs
@@ -152,6 +157,32 @@ func (s *tombstoneSet) findClaimedLegs(hashlock *wire.Hash) uint8 {
 	return 0
 }
 
-func (s *tombstoneSet) removeExpired(timeMS int64) {
+// RemoveExpired removes the buckets in which every lease has ended at timeMS.
+func (s *TombstoneSet) RemoveExpired(timeMS int64) {
 	s.buckets = slices.DeleteFunc(s.buckets, func(bucket *tombstoneBucket) bool { return bucket.expiresAtMS <= timeMS })
+}
+
+// IsFinderID reports whether a finder, and not a client, has submitted the cycle.
+func IsFinderID(submissionID string) bool { return strings.HasPrefix(submissionID, swap.FinderPrefix) }
+
+// LoadBucket adds an element of the result of EncodeBuckets.
+func (s *TombstoneSet) LoadBucket(message *pb.TombstoneBucket) error {
+	if len(message.Tombstones)%tombstoneBytes != 0 {
+		return fmt.Errorf("tombstones have %d bytes, expected a multiple of %d",
+			len(message.Tombstones), tombstoneBytes)
+	}
+	bucket := s.openBucket(message.Number<<tombstoneBucketBits, message.ExpiresAtMs)
+	for tombstone := range slices.Chunk(message.Tombstones, tombstoneBytes) {
+		bucket.addTombstone((*tombstoneKey)(tombstone), tombstone[tombstoneKeyBytes])
+	}
+	return nil
+}
+
+// EncodeBuckets returns messages that stay valid, and copies no tombstone.
+func (s *TombstoneSet) EncodeBuckets() (messages []*pb.TombstoneBucket) {
+	for _, bucket := range s.buckets {
+		messages = append(messages,
+			&pb.TombstoneBucket{Number: bucket.number, ExpiresAtMs: bucket.expiresAtMS, Tombstones: bucket.tombstones})
+	}
+	return messages
 }

@@ -1,6 +1,8 @@
-package ledger
+package debts
 
-import "github.com/cervane/cervane/internal/base/compact"
+import (
+	"github.com/cervane/cervane/internal/base/compact"
+)
 
 // A pair's obligations form treaps, ordered by sequence. A list would be cheaper
 // to append to, but a refund or a released hold inserts at any position. The
@@ -12,10 +14,10 @@ const (
 	childNewer
 )
 
-func (o *obligation) getPriority() uint64 { return compact.HashPair(o.sequence, 0) }
+func (o *Obligation) getPriority() uint64 { return compact.HashPair(o.sequence, 0) }
 
 // getChildLink returns the link to the subtree that would hold sequence.
-func (o *obligation) getChildLink(sequence uint64) *int32 {
+func (o *Obligation) getChildLink(sequence uint64) *int32 {
 	if sequence < o.sequence {
 		return &o.children[childOlder]
 	}

@@ -1,6 +1,7 @@
-package ledger
+package debts
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/accounts"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -17,9 +19,28 @@ import (
 // maxUnstoredCount obligations are stored together, each partition's on its own goroutine.
 const maxUnstoredCount = 1 << 15
 
+// loadedChunkSize obligations are hashed together, so that their cache misses overlap.
+const loadedChunkSize = 256
+
+// Loader fills an empty table with obligations in order of sequence.
+type Loader struct {
+	table        *Table
+	accounts     *accounts.Table
+	lastSequence uint64
+	// unstored has unstoredCount obligations, by partition, that the table still lacks.
+	unstored      [PartitionCount][]loadedObligation
+	unstoredCount int
+}
+
+// NewLoader takes the counts of pb.LedgerStatus. accounts.Table must have the parties of each obligation when that is loaded.
+func (t *Table) NewLoader(accountTable *accounts.Table, postedCount, dischargedCount uint64) *Loader {
+	t.lastSequence, t.partitions[0].dischargedCount = postedCount, dischargedCount
+	return &Loader{table: t, accounts: accountTable}
+}
+
 // loadedObligation is an obligation whose text is not stored yet.
 type loadedObligation struct {
-	obligation
+	Obligation
 	id         string
 	attributes []byte
 	// storeLoaded sets the remaining fields.
@@ -31,14 +52,14 @@ type loadedObligation struct {
 // LoadObligation adds the next open obligation, which has no attributes and no hold.
 // lastPaymentCursor is 0 if the journal has no payment of it.
 func (d *Loader) LoadObligation(message *pb.Obligation, lastPaymentCursor uint64) error {
-	loaded := loadedObligation{id: message.Id, obligation: obligation{
-		debtor: d.loaded.accounts.findNumber(message.Debtor), creditor: d.loaded.accounts.findNumber(message.Creditor),
+	loaded := loadedObligation{id: message.Id, Obligation: Obligation{
+		debtor: d.accounts.FindNumber(message.Debtor), creditor: d.accounts.FindNumber(message.Creditor),
 		amount: message.Amount, pending: message.Pending, settled: message.Settled, cancelled: message.Cancelled,
 		postedAmount: message.PostedAmount, postedAtMS: message.PostedAtMs, sequence: message.Sequence,
 		lastPaymentCursor: lastPaymentCursor,
 	}}
 	if message.CancelRequested {
-		loaded.flags = flagCancelRequested
+		loaded.flags = FlagCancelRequested
 	}
 	return d.addObligation(&loaded)
 }
@@ -47,23 +68,23 @@ func (d *Loader) addObligation(loaded *loadedObligation) error {
 	if err := d.checkNextObligation(loaded); err != nil {
 		return err
 	}
-	list := &d.unstored[getPartitionNumber(loaded.debtor)]
+	list := &d.unstored[GetPartitionNumber(loaded.debtor)]
 	*list = append(*list, *loaded)
 	d.unstoredCount++
 	if d.unstoredCount == maxUnstoredCount {
-		d.storeObligations()
+		d.StoreObligations()
 	}
 	return nil
 }
 
-// storeObligations precedes any use of the loaded ledger's debts.
-func (d *Loader) storeObligations() {
+// StoreObligations precedes any use of the table.
+func (d *Loader) StoreObligations() {
 	var storing sync.WaitGroup
 	for number, list := range d.unstored {
 		if len(list) > 0 {
 			storing.Go(func() {
-				for chunk := range slices.Chunk(list, chunkSize) {
-					d.loaded.debts.partitions[number].storeLoaded(chunk, &d.loaded.accounts)
+				for chunk := range slices.Chunk(list, loadedChunkSize) {
+					d.table.partitions[number].storeLoaded(chunk, d.accounts)
 				}
 			})
 		}
@@ -73,10 +94,10 @@ func (d *Loader) storeObligations() {
 	d.unstoredCount = 0
 }
 
-func (d *debtPartition) storeLoaded(obligations []loadedObligation, accounts *accountTable) {
+func (d *Partition) storeLoaded(obligations []loadedObligation, accountTable *accounts.Table) {
 	for index := range obligations {
 		loaded := &obligations[index]
-		loaded.debtorName, loaded.creditorName = accounts.getName(loaded.debtor), accounts.getName(loaded.creditor)
+		loaded.debtorName, loaded.creditorName = accountTable.GetName(loaded.debtor), accountTable.GetName(loaded.creditor)
 		d.taskPrefetcher.PrefetchString(loaded.debtorName)
 		d.taskPrefetcher.PrefetchString(loaded.creditorName)
 		d.taskPrefetcher.PrefetchString(loaded.id)
@@ -84,26 +105,26 @@ func (d *debtPartition) storeLoaded(obligations []loadedObligation, accounts *ac
 	d.taskPrefetcher.Flush()
 	for index := range obligations {
 		loaded := &obligations[index]
-		loaded.key = machine.NewIDKey(idObligation, loaded.debtorName, loaded.id)
+		loaded.key = ComputeKey(loaded.debtorName, loaded.id)
 		posted := wire.DecodePostedAttributes(loaded.attributes)
-		loaded.debtDigest = computeDebtDigest(loaded.creditorName, loaded.postedAmount, posted)
+		loaded.debtDigest = ComputeDigest(loaded.creditorName, loaded.postedAmount, posted)
 		loaded.idHash = compact.HashString(loaded.id)
 	}
 	startGroup := func(first, end int) {
 		for index := first; index < end; index++ {
 			loaded := &obligations[index]
-			d.taskPipeline.startNewDebt(d, [sideCount]int32{loaded.debtor, loaded.creditor}, loaded.id, loaded.idHash)
+			d.taskPipeline.StartNewDebt(d, [SideCount]int32{loaded.debtor, loaded.creditor}, loaded.id, loaded.idHash)
 		}
 	}
 	d.runPrefetched(len(obligations), startGroup, func(position int) {
 		loaded := &obligations[position]
-		index := d.obligations.records.Add(loaded.obligation)
+		index := d.obligations.records.Add(loaded.Obligation)
 		d.storeObligation(index, &loaded.key, loaded.id, loaded.idHash, loaded.attributes)
 	})
 }
 
 func (d *Loader) checkNextObligation(loaded *loadedObligation) error {
-	switch accountCount := uint32(d.loaded.accounts.getCount()); {
+	switch accountCount := uint32(d.accounts.GetCount()); {
 	case max(uint32(loaded.debtor), uint32(loaded.creditor)) >= accountCount || loaded.debtor == loaded.creditor:
 		return fmt.Errorf("obligation id=%q has debtor=%d and creditor=%d, expected two of %d accounts",
 			loaded.id, loaded.debtor, loaded.creditor, accountCount)
@@ -115,13 +136,13 @@ func (d *Loader) checkNextObligation(loaded *loadedObligation) error {
 	return nil
 }
 
-// loadObligations adds a block that appendObligation has encoded, and which must not change until FinishLoading.
-func (d *Loader) loadObligations(block []byte) error {
+// LoadObligations adds a block that appendObligation has encoded, and which must not change until StoreObligations.
+func (d *Loader) LoadObligations(block []byte) error {
 	fields := flat.Decoder{Data: block}
-	for previous := (obligation{}); fields.HasMore(); {
+	for previous := (Obligation{}); fields.HasMore(); {
 		flags := fields.ReadUint()
-		loaded := obligation{
-			flags:    obligationFlags(flags >> 1),
+		loaded := Obligation{
+			flags:    Flags(flags >> 1),
 			sequence: previous.sequence + fields.ReadUint(), postedAtMS: previous.postedAtMS + fields.ReadInt(),
 			debtor: int32(fields.ReadInt()), creditor: int32(fields.ReadInt()), postedAmount: fields.ReadInt(),
 		}
@@ -135,10 +156,50 @@ func (d *Loader) loadObligations(block []byte) error {
 		if fields.IsMalformed() {
 			return errors.New("a block ends within an obligation")
 		}
-		if err := d.addObligation(&loadedObligation{obligation: loaded, id: id, attributes: attributes}); err != nil {
+		if err := d.addObligation(&loadedObligation{Obligation: loaded, id: id, attributes: attributes}); err != nil {
 			return err
 		}
 		previous = loaded
 	}
 	return nil
+}
+
+// appendObligation encodes source as uvarints, some of them relative to the previous
+// obligation of the block, and then its text without the key. See Loader.LoadObligations.
+func appendObligation(block []byte, source, previous *Obligation, text []byte) []byte {
+	isAsPosted := source.amount == source.postedAmount && source.pending|source.settled|source.cancelled == 0 &&
+		source.lastPaymentCursor == 0
+	flags := uint64(source.flags) << 1
+	if isAsPosted {
+		flags |= 1
+	}
+	for _, value := range [...]uint64{
+		flags, source.sequence - previous.sequence, uint64(source.postedAtMS - previous.postedAtMS),
+		uint64(source.debtor), uint64(source.creditor), uint64(source.postedAmount),
+		uint64(source.idLength), uint64(len(text) - idOffset - int(source.idLength)),
+	} {
+		block = binary.AppendUvarint(block, value)
+	}
+	if !isAsPosted {
+		for _, value := range [...]int64{
+			source.amount, source.pending, source.settled, source.cancelled, int64(source.lastPaymentCursor),
+		} {
+			block = binary.AppendUvarint(block, uint64(value))
+		}
+	}
+	return append(block, text[idOffset:]...)
+}
+
+// EncodeBlocks calls write with the obligations in blocks of about blockBytes, each of which is valid during its call.
+func (v *View) EncodeBlocks(blockBytes int, write func(block []byte)) {
+	var block []byte
+	var previous Obligation
+	for source := range v.ListFrom(0, Filter{}) {
+		block, previous = appendObligation(block, source, &previous, v.GetText(source)), *source
+		if len(block) >= blockBytes {
+			write(block)
+			block, previous = block[:0], Obligation{}
+		}
+	}
+	write(block)
 }

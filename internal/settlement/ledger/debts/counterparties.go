@@ -1,4 +1,4 @@
-package ledger
+package debts
 
 import (
 	"slices"
@@ -8,18 +8,18 @@ import (
 	"github.com/cervane/cervane/internal/base/compact"
 )
 
-// maxCachedCounterparties bounds a counterpartyCache to 24 MB, or to one longer list.
+// maxCachedCounterparties bounds a CounterpartyCache to 24 MB, or to one longer list.
 const maxCachedCounterparties = 2_000_000
 
-// counterparty is an account that has open obligations with the one being read.
-type counterparty struct {
-	number int32
-	// pairs is indexed by the side of the account being read. An absent pair is compact.None.
-	pairs [sideCount]int32
+// Counterparty is an account that has open obligations with the one being read.
+type Counterparty struct {
+	Number int32
+	// Pairs is indexed by the side of the account being read. An absent pair is compact.None.
+	Pairs [SideCount]int32
 }
 
-// sortCounterparties returns the account's counterparties in order of name.
-func (r *partyReader) sortCounterparties() []counterparty {
+// SortCounterparties returns the account's counterparties in order of name.
+func (r *PartyReader) SortCounterparties() []Counterparty {
 	type namedPair struct {
 		name          string
 		number, index int32
@@ -31,27 +31,27 @@ func (r *partyReader) sortCounterparties() []counterparty {
 			for index != compact.None {
 				source := partition.pairs.Get(index)
 				number := source.accounts[1-side]
-				pairs = append(pairs, namedPair{r.accounts.getName(number), number, index, side})
+				pairs = append(pairs, namedPair{r.accounts.GetName(number), number, index, side})
 				index = source.links[side].next
 			}
 		}
 	}
 	slices.SortFunc(pairs, func(left, right namedPair) int { return strings.Compare(left.name, right.name) })
-	sorted := make([]counterparty, 0, len(pairs))
+	sorted := make([]Counterparty, 0, len(pairs))
 	for _, source := range pairs {
-		if len(sorted) == 0 || sorted[len(sorted)-1].number != source.number {
-			sorted = append(sorted, counterparty{
-				number: source.number, pairs: [sideCount]int32{compact.None, compact.None},
+		if len(sorted) == 0 || sorted[len(sorted)-1].Number != source.number {
+			sorted = append(sorted, Counterparty{
+				Number: source.number, Pairs: [SideCount]int32{compact.None, compact.None},
 			})
 		}
-		sorted[len(sorted)-1].pairs[source.side] = source.index
+		sorted[len(sorted)-1].Pairs[source.side] = source.index
 	}
 	return sorted
 }
 
-// counterpartyCache keeps results of sortCounterparties for the later pages of a list. It is no part
+// CounterpartyCache keeps results of SortCounterparties for the later pages of a list. It is no part
 // of the replicated state: a page that finds nothing here sorts again. It is safe for concurrent use.
-type counterpartyCache struct {
+type CounterpartyCache struct {
 	mutex sync.Mutex
 	// lists is keyed by account number, and emptied when full.
 	lists      map[int32]counterpartyList
@@ -61,12 +61,12 @@ type counterpartyCache struct {
 type counterpartyList struct {
 	// cursor is that of the state from which sorted was read.
 	cursor uint64
-	sorted []counterparty
+	sorted []Counterparty
 }
 
-// findList returns nil unless the list of number was read at minCursor or later. Such a
+// FindList returns nil unless the list of number was read at minCursor or later. Such a
 // list has every counterparty that has had an open obligation from minCursor until now.
-func (c *counterpartyCache) findList(number int32, minCursor uint64) []counterparty {
+func (c *CounterpartyCache) FindList(number int32, minCursor uint64) []Counterparty {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if list := c.lists[number]; list.cursor >= minCursor {
@@ -75,7 +75,8 @@ func (c *counterpartyCache) findList(number int32, minCursor uint64) []counterpa
 	return nil
 }
 
-func (c *counterpartyCache) storeList(number int32, cursor uint64, sorted []counterparty) {
+// StoreList keeps sorted, which was read at cursor, unless it has a later list.
+func (c *CounterpartyCache) StoreList(number int32, cursor uint64, sorted []Counterparty) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	previous := c.lists[number]

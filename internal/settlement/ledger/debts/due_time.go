@@ -1,0 +1,87 @@
+package debts
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/cervane/cervane/internal/settlement/ledger/timers"
+)
+
+// scheduleDueTime adds the timer of an obligation with FlagNotDue.
+func (t *obligationTable) scheduleDueTime(index int32) {
+	// The timer of an obligation that closes early or gets another date stays until such timers could be the majority.
+	if len(t.dueTimers) > 2*t.openCount {
+		t.dueTimers = slices.DeleteFunc(t.dueTimers, func(candidate timers.Timer) bool { return !t.isCurrent(candidate) })
+		// A date that was amended and restored has two timers. A sorted slice is a heap.
+		sort.Sort(&t.dueTimers)
+		t.dueTimers = slices.Compact(t.dueTimers)
+	}
+	t.dueTimers.PushTimer(t.buildDueTimer(index))
+}
+
+func (t *obligationTable) buildDueTimer(index int32) timers.Timer {
+	source := t.records.Get(index)
+	return timers.Timer{AtMS: source.GetAttributes(t.texts.Get(source.text)).DueAtMS, Sequence: source.sequence, Index: index}
+}
+
+func (t *obligationTable) isCurrent(candidate timers.Timer) bool {
+	source := t.records.Get(candidate.Index)
+	return source.sequence == candidate.Sequence && !source.HasFlag(FlagClosed) && source.HasFlag(FlagNotDue) &&
+		t.buildDueTimer(candidate.Index) == candidate
+}
+
+// findDueTimer returns the earliest current timer up to timeMS, or nil. It removes the outdated ones before that.
+func (t *obligationTable) findDueTimer(timeMS int64) *timers.Timer {
+	for ; len(t.dueTimers) > 0 && t.dueTimers[0].AtMS <= timeMS; t.dueTimers.PopTimer() {
+		if t.isCurrent(t.dueTimers[0]) {
+			return &t.dueTimers[0]
+		}
+	}
+	return nil
+}
+
+// TakeDueObligation returns the earliest obligation that is due at timeMS and has FlagNotDue, which the caller clears.
+// No partition may have a task.
+func (t *Table) TakeDueObligation(timeMS int64) (due Ref, isFound bool) {
+	var earliest *timers.Timer
+	for number := range t.partitions {
+		candidate := t.partitions[number].obligations.findDueTimer(timeMS)
+		if candidate != nil && (earliest == nil || candidate.IsBefore(earliest)) {
+			earliest, due.partition = candidate, &t.partitions[number]
+		}
+	}
+	if earliest != nil {
+		due.index = due.partition.obligations.dueTimers.PopTimer().Index
+	}
+	return due, earliest != nil
+}
+
+// HasUnmarkedDue reports whether TakeDueObligation would find an obligation.
+func (t *Table) HasUnmarkedDue(timeMS int64) bool {
+	for number := range t.partitions {
+		if t.partitions[number].obligations.findDueTimer(timeMS) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// changeValueDate is the part of ApplyChange that replaces the obligation's text and timer.
+func (d *Partition) changeValueDate(index int32, change *Change, timeMS int64) {
+	t := &d.obligations
+	target := t.records.Modify(index)
+	oldText := t.texts.Get(target.text)
+	attributes := target.GetAttributes(oldText)
+	attributes.ValueDate, attributes.DueAtMS = change.ValueDate, change.DueAtMS
+	d.attributes = append(d.attributes[:0], oldText[:idOffset+int(target.idLength)]...)
+	d.attributes = attributes.AppendAmendedFields(d.attributes, target.GetPostedAttributes(oldText).ValueDate)
+	t.texts.Remove(target.text)
+	var newText []byte
+	target.text, newText = t.texts.Allocate(len(d.attributes))
+	copy(newText, d.attributes)
+	target.flags &^= FlagNotDue
+	if change.DueAtMS > timeMS {
+		target.flags |= FlagNotDue
+		t.scheduleDueTime(index)
+	}
+}
