@@ -9,12 +9,17 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/transport"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -145,16 +150,16 @@ func TestGroupsStayAttachedWhileALinkToTheArchiveIsCut(t *testing.T) {
 }
 
 func checkDetachedAndLagging(ctx context.Context, api *client.Client) error {
-	status, err := api.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
+	described, err := api.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
 	if err != nil {
 		return err
 	}
-	for _, replica := range status.Shards[0].Replicas {
+	for _, replica := range described.Shards[0].Replicas {
 		if archive := replica.LogArchive; archive.GetName() == "archive-1" && !archive.Attached && archive.DetachmentReason != "" && archive.LagMs > 0 {
 			return nil
 		}
 	}
-	return fmt.Errorf("the shard has replicas=%v, expected a leader that is detached and ahead of archive-1", status.Shards[0].Replicas)
+	return fmt.Errorf("the shard has replicas=%v, expected a leader that is detached and ahead of archive-1", described.Shards[0].Replicas)
 }
 
 func TestAcceptedLossContinuesFromTheArchivesCopy(t *testing.T) {
@@ -210,4 +215,32 @@ func TestAddedArchivesProtectEarlierWrites(t *testing.T) {
 		started.RequireReady()
 	}
 	running.requireLedgersAgree(api)
+}
+
+func TestOnlyAGroupsReplicasReadItsArchivedLog(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=2", "replica_count=1", "finder_count=0")
+	requireAttached(t, started.Access)
+	directory := filepath.Dir(started.ClusterFile)
+	for _, testCase := range []struct {
+		credentialsPath string
+		serverID        config.NodeID
+		expected        codes.Code
+	}{
+		{"nodes/ledger-1-1/credentials", firstArchiveID, codes.OK},
+		{"nodes/gateway-1/credentials", firstArchiveID, codes.PermissionDenied},
+		{"credentials", firstArchiveID, codes.PermissionDenied},
+		{"nodes/ledger-2-1/credentials", firstLedgerIDs[0], codes.PermissionDenied},
+		{"nodes/archive-1/credentials", firstLedgerIDs[0], codes.PermissionDenied},
+	} {
+		credentials, err := auth.LoadCredentials(filepath.Join(directory, testCase.credentialsPath))
+		require.NoError(t, err)
+		network := transport.NewNetwork(started.Config, credentials, nil)
+		stream, err := pb.NewLogArchiveServiceClient(network.GetConnection(testCase.serverID)).FetchCopy(t.Context(), &pb.ArchivePosition{})
+		require.NoError(t, err)
+		if _, err := stream.Recv(); status.Code(err) != testCase.expected {
+			t.Errorf("FetchCopy on %s with %s returned err=%v, expected code %s", testCase.serverID, testCase.credentialsPath, err, testCase.expected)
+		}
+		network.Close()
+	}
 }

@@ -144,7 +144,7 @@ func (c *consoleTest) checkSignIn(t *testing.T) {
 }
 
 func (c *consoleTest) checkOverview(t *testing.T) {
-	c.waitForText(t, `(?s)(healthy.*leader.*conserved.*){3}`, `SETTLED\s+1\s`, `Open obligations\s+2\s`, `active, idle`)
+	c.waitForText(t, `(?s)(healthy.*leader.*attached.*conserved.*){3}`, `SETTLED\s+1\s`, `Open obligations\s+2\s`, `active, idle`)
 	c.saveScreenshot(t, "overview")
 }
 

@@ -147,8 +147,8 @@ func listChainCases(peak Load) []Benchmark {
 			execute: executeHubComparison, NeedsOwnClusters: true,
 		},
 		{
-			Name: "restart", Summary: "A ledger replica and the finders restarted with 3 million obligations open",
-			Target: "a replica serves, and a finder plans, within 10 s", Load: backlogOnly,
+			Name: "restart", Summary: "A ledger replica and the finders restarted, and a ledger rebuilt, with 3 million obligations open",
+			Target: "a replica serves, and a finder plans, within 10 s; a destroyed ledger serves within 60 s", Load: backlogOnly,
 			execute: executeRestart, NeedsOwnClusters: true,
 		},
 	}

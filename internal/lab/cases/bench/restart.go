@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/lab/replay"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/server/config"
@@ -18,7 +19,7 @@ const (
 	restartPollInterval = 50 * time.Millisecond
 )
 
-// executeRestart fills a cluster through a short replay, and then times restarts after SIGKILL.
+// executeRestart fills a cluster through a short replay, and then times restarts after SIGKILL, and a rebuild.
 func executeRestart(ctx context.Context, s *session) error {
 	day, err := s.load.createDay(s.Settings)
 	if err != nil {
@@ -43,7 +44,32 @@ func (s *session) timeRestarts(ctx context.Context, local *cluster.Local) error 
 		}
 		s.AddFigure(restart.figure, elapsed.Seconds(), "s")
 	}
+	if s.Settings.ArchiveCount == 0 {
+		return nil
+	}
+	elapsed, err := timeRebuild(ctx, local)
+	if err != nil {
+		return fmt.Errorf("time the rebuild of ledger 1: %w", err)
+	}
+	s.AddFigure("until a destroyed ledger's replicas serve", elapsed.Seconds(), "s")
 	return nil
+}
+
+// timeRebuild returns the time from the destruction of every disk of ledger 1 until all its replicas are ready.
+func timeRebuild(ctx context.Context, local *cluster.Local) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, restartTimeout)
+	defer cancel()
+	controller := fault.NewController(local.Config.Settings, local, local)
+	injection, err := controller.StartFault(ctx, fault.Fault{Action: fault.ActionDestroy, Target: "ledger/1"})
+	if err != nil {
+		return 0, err
+	}
+	startTime := time.Now()
+	if err := controller.EndFault(ctx, injection.ID); err != nil {
+		return 0, err
+	}
+	err = local.WaitUntilReady(ctx, injection.Nodes...)
+	return time.Since(startTime), err
 }
 
 // timeRestart returns the time from starting the killed nodes until they are ready and a finder is idle.

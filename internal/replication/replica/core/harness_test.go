@@ -87,6 +87,8 @@ type testGroup struct {
 	witnessedTerm uint64
 	// observe sees each message, and returns false to lose it.
 	observe func(Message) bool
+	// archive is nil unless config.HasArchive is set.
+	archive *testArchive
 }
 
 func startGroup(t *testing.T, config Config) *testGroup {
@@ -94,6 +96,9 @@ func startGroup(t *testing.T, config Config) *testGroup {
 	config.MaxVersion = max(config.MaxVersion, machine.OldestVersion)
 	config.Entropy, config.Logger = rand.NewChaCha8([32]byte{}), slog.New(slog.DiscardHandler)
 	g := &testGroup{t: t, config: config, members: make([]*testMember, config.MemberCount), observe: func(Message) bool { return true }}
+	if config.HasArchive {
+		g.archive = &testArchive{}
+	}
 	for id := range uint64(config.MemberCount) {
 		g.startMember(id+1, vfs.NewMem())
 	}
@@ -176,6 +181,9 @@ func (g *testGroup) stepMember(m *testMember) []Message {
 	}
 	m.record, m.served = m.core.GetVotingRecord(), cmp.Or(m.core.GetServedTermStart(), m.served)
 	m.steadyOffset = cmp.Or(m.core.GetSteadyOffset(), m.steadyOffset)
+	if g.archive != nil {
+		g.archive.exchangeMessages(now, m, output.ArchiveRequests)
+	}
 	if g.transfersSnapshots {
 		g.transferSnapshots(m, output.Transfers)
 	}
