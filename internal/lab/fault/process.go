@@ -51,7 +51,8 @@ func rollBackDisk(ctx context.Context, processes Processes, id config.NodeID, fa
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return func() {}, err
 	}
-	copyDirectory, err := os.MkdirTemp(filepath.Dir(directory), "rollback-")
+	// The copy is outside the files that a concurrent ActionDestroy deletes.
+	copyDirectory, err := os.MkdirTemp(filepath.Dir(filepath.Dir(directory)), "rollback-")
 	if err != nil {
 		return func() {}, err
 	}
@@ -68,7 +69,7 @@ func rollBackDisk(ctx context.Context, processes Processes, id config.NodeID, fa
 		return func() {}, ctx.Err()
 	}
 	release = processes.StopProcess(id, false)
-	if err := os.RemoveAll(directory); err != nil {
+	if err := errors.Join(os.RemoveAll(directory), os.MkdirAll(filepath.Dir(directory), 0o700)); err != nil {
 		return release, err
 	}
 	return release, os.Rename(copyDirectory, directory)
