@@ -25,7 +25,7 @@ type Closer struct {
 	name string
 	// Every day up to closedDate is known to be closed.
 	closedDate uint32
-	// partlyResumedAtMS is when skipsPausedLedgers first saw a resumed ledger, on the clock of ledger 1, or 0.
+	// partlyResumedAtMS is when awaitsResumption first saw a resumed ledger, on the clock of ledger 1, or 0.
 	partlyResumedAtMS int64
 	// hasReloadedTimeZone is true once the closer has compared the stored offsets with its machine's data.
 	hasReloadedTimeZone bool
@@ -112,12 +112,12 @@ func (c *Closer) AdvanceCutOffs(ctx context.Context) (isInProgress bool, err *pb
 		return false, cmp.Or(err, c.cutOffReachableLedgers(ctx, calendar))
 	}
 	if p.uncut != nil {
-		if calendar.awaitsRepeatedCutOff(p.uncut) && !c.skipsPausedLedgers(calendar, p.uncut) {
-			return true, c.cutOffLaterLedgers(ctx, p)
+		if c.awaitsResumption(calendar, p.uncut) {
+			return true, nil
 		}
 		return true, c.cutOffDay(ctx, calendar, p.uncut)
 	}
-	// A restored cluster is paused while its lost writes, and the closes between them, are repeated.
+	// A restored cluster is paused until an operator has checked it.
 	date, scheduleErr := findDueDate(calendar.States[0], calendar.timeMS)
 	if date > calendar.getLastDate() && calendar.pausedCount < len(calendar.States) {
 		if gap := calendar.States[0].UnconfirmedTimeGap; gap != nil {
@@ -141,15 +141,16 @@ func (c *Closer) followCalendar(ctx context.Context, calendar *Calendar) {
 	}
 }
 
-// skipsPausedLedgers reports whether day, which a backup holds without its cut-off, continues although some ledgers are
-// paused. They have no cut-off left to repeat, and the operator has resumed the others.
-func (c *Closer) skipsPausedLedgers(calendar *Calendar, day *pb.LedgerDay) bool {
-	if !day.HasEndedReapplication || calendar.pausedCount == len(calendar.States) {
+// awaitsResumption reports whether day, which a backup holds without its cut-off, waits for an operator to resume the
+// restored ledgers. It continues without those that stay paused.
+func (c *Closer) awaitsResumption(calendar *Calendar, day *pb.LedgerDay) bool {
+	isRestored := day.IsReapplied && day.Phase < pb.DayCutOff && calendar.pausedCount > 0
+	if !isRestored || calendar.pausedCount == len(calendar.States) {
 		c.partlyResumedAtMS = 0
-		return false
+		return isRestored
 	}
 	c.partlyResumedAtMS = cmp.Or(c.partlyResumedAtMS, calendar.timeMS)
-	return !day.PayDue || calendar.timeMS >= c.partlyResumedAtMS+maxResumptionMS
+	return day.PayDue && calendar.timeMS < c.partlyResumedAtMS+maxResumptionMS
 }
 
 // AdvanceStatements is the rest of AdvanceCloses. It waits while a day lacks its cut-off.
@@ -186,24 +187,6 @@ func buildAdvance(day *pb.LedgerDay, phase pb.DayPhase) *pb.LedgerDay {
 		Date: day.Date, Phase: phase, PayDue: day.PayDue, LedgerCount: day.LedgerCount,
 		CompleteFromMs: day.CompleteFromMs, AllRefuseLaterLegs: day.AllRefuseLaterLegs,
 	}
-}
-
-// cutOffLaterLedgers cuts each unfenced day off on the ledgers that were added after its first close. They have no
-// cut-off to repeat, and their repeated writes belong to later days.
-func (c *Closer) cutOffLaterLedgers(ctx context.Context, p progress) *pb.Error {
-	states := p.calendar.States
-	for _, day := range p.unclosed {
-		isFenced := states[0].FindDay(day.Date).GetPhase() >= pb.DayFenced
-		for index := int(day.LedgerCount); !isFenced && index < len(states); index++ {
-			if states[index].FindDay(day.Date).GetPhase() >= pb.DayCutOff {
-				continue
-			}
-			if err := c.advanceToPhase(ctx, uint32(index+1), day, pb.DayCutOff); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 func (c *Closer) cutOffDay(ctx context.Context, calendar *Calendar, day *pb.LedgerDay) *pb.Error {

@@ -136,7 +136,6 @@ func (c *Calendar) mergeDay(date uint32) *pb.LedgerDay {
 	for _, state := range c.States {
 		day := state.FindDay(date)
 		merged.PayDue, merged.IsReapplied = merged.PayDue || day.GetPayDue(), merged.IsReapplied || day.GetIsReapplied()
-		merged.HasEndedReapplication = merged.HasEndedReapplication || day.GetHasEndedReapplication()
 		merged.LedgerCount = max(merged.LedgerCount, day.GetLedgerCount())
 		merged.CompleteFromMs = max(merged.CompleteFromMs, day.GetCompleteFromMs())
 	}
@@ -153,11 +152,6 @@ func (c *Calendar) mergeDay(date uint32) *pb.LedgerDay {
 		merged.IsReapplied = true
 	}
 	return merged
-}
-
-// awaitsRepeatedCutOff reports whether a paused ledger may still repeat its cut-off of day, a result of mergeDay.
-func (c *Calendar) awaitsRepeatedCutOff(day *pb.LedgerDay) bool {
-	return day.IsReapplied && day.Phase < pb.DayCutOff && c.pausedCount > 0
 }
 
 // ListDays describes the days from the calendar's first date on.
@@ -282,9 +276,7 @@ func CheckAddedLedger(ctx context.Context, environment Environment, number uint3
 	}
 	for _, date := range calendar.listDates() {
 		day := calendar.mergeDay(date)
-		isReady := day.Phase >= pb.DayFenced || calendar.States[number-1].FindDay(date).GetPhase() >= pb.DayCutOff
-		// A repeated cut-off waits for the ledger's repeated writes, and a paused cluster settles nothing.
-		if !isReady && (!day.IsReapplied || calendar.pausedCount == 0 || number > day.LedgerCount) {
+		if day.Phase < pb.DayFenced && calendar.States[number-1].FindDay(date).GetPhase() < pb.DayCutOff {
 			return newUnavailableError("date=%s has yet to reach its cut-off on ledger=%d",
 				swap.FormatDate(date), number)
 		}

@@ -141,17 +141,6 @@ func TestFirstDayLeavesOutCyclesThatHavePartlyExpired(t *testing.T) {
 	f.requireStatements("70 70 unpaid=70rent", "30 30 unpaid=70")
 }
 
-func TestRepeatedCutOffWaitsForEachPausedLedger(t *testing.T) {
-	const cutOff = `day {advance {date: 20822 phase: DAY_PHASE_CUT_OFF ledger_count: 2 is_reapplied: true}}`
-	f := newFixture(t)
-	f.applyText(2, `set_paused {request_id: "restored" paused: true}`)
-	f.applyText(1, cutOff)
-	f.advanceCloses()
-	f.applyText(2, `transfer {request_id: "lost" payer: "$issuer" payee: "alice" amount: 5}`, cutOff)
-	f.advanceCloses()
-	f.requireStatements("0 +100 100 unpaid=100rent", "0 +5 5 unpaid=100")
-}
-
 func TestAuditFindsHalfOfCycle(t *testing.T) {
 	f := newFixture(t)
 	f.lockLeg(1, "half", 0, 30)

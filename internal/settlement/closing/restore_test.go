@@ -1,31 +1,65 @@
 package closing_test
 
-import "testing"
+import (
+	"bytes"
+	"testing"
 
-func TestLedgerAddedAfterRepeatedCloseKeepsItsWritesOutOfThatDay(t *testing.T) {
-	const (
-		firstCutOff  = `day {advance {date: 20822 phase: DAY_PHASE_CUT_OFF ledger_count: 2 is_reapplied: true}}`
-		secondCutOff = `day {advance {date: 20823 phase: DAY_PHASE_CUT_OFF ledger_count: 3 is_reapplied: true}}`
-	)
-	f := newFixture(t)
-	// Ledger 2 was lost, and repeats no cut-off.
-	f.applyText(2, `set_paused {request_id: "restored" paused: true}`)
-	f.applyText(1, firstCutOff, secondCutOff)
-	f.addLedger()
-	f.applyText(3, `transfer {request_id: "second day" payer: "$issuer" payee: "alice" amount: 5}`, secondCutOff)
-	f.applyText(2, `set_paused {request_id: "resumed"}`)
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/settlement/ledger"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func (f *fixture) requireFirstPhase(situation string, expected pb.DayPhase) {
+	f.t.Helper()
 	f.advanceCloses()
-	f.requireStatements("0 +100 100 unpaid=100rent", "0 0 unpaid=100", "0 0",
-		"100 100 unpaid=100rent", "0 0 unpaid=100", "0 +5 5")
+	if actual := f.readCalendar().ListDays()[0].Phase; actual != expected {
+		f.t.Fatalf("phase=%s %s, expected %s", actual, situation, expected)
+	}
 }
 
-func TestDayThatOneSnapshotHasFencedWaitsForOtherCutOffs(t *testing.T) {
+// newRestoredClose returns paused ledgers whose backup has the beginning of a day that never reached its cut-off.
+func newRestoredClose(t *testing.T) *fixture {
+	f := newFixture(t)
+	for number := range uint32(2) {
+		f.applyText(number+1, `day {advance {date: 20822 ledger_count: 2 pay_due: true}}`,
+			`set_paused {request_id: "restored" paused: true}`)
+		var backup bytes.Buffer
+		require.NoError(t, f.ledgers[number].Snapshot()(&backup))
+		f.ledgers[number] = ledger.New(ledger.Config{ID: number + 1, LedgerCount: 3, ClusterID: "restored"})
+		require.NoError(t, f.ledgers[number].Restore(&backup))
+	}
+	return f
+}
+
+func TestCloseInBackupEndsWhileOneLedgerStaysPaused(t *testing.T) {
+	f := newRestoredClose(t)
+	f.applyText(1, `set_paused {request_id: "resumed"}`)
+	f.restartLedger(1)
+	f.advanceCloses()
+	f.timeMS += 10_000
+	f.applyText(1, `day {advance {}}`)
+	f.requireFirstPhase("after ledger=1 was resumed", pb.DayClosed)
+	f.requireStatements("0 +100 -100rent 0", "0 0 unpaid=100")
+}
+
+func TestCloseInBackupPaysOnLedgersThatAreResumedTogether(t *testing.T) {
+	f := newRestoredClose(t)
+	f.advanceCloses()
+	f.timeMS += 60_000
+	f.applyText(1, `day {advance {}}`)
+	f.requireFirstPhase("while every ledger is paused", pb.DayBegun)
+	f.applyText(1, `set_paused {request_id: "resumed"}`)
+	f.requireFirstPhase("between the calls of one resumption", pb.DayBegun)
+	f.applyText(2, `set_paused {request_id: "resumed"}`)
+	f.requireFirstPhase("after every ledger was resumed", pb.DayClosed)
+	f.requireStatements("0 +100 -100rent 0", "0 +100 100")
+}
+
+// Release 0.3.0 captured the ledgers of a backup at different moments.
+func TestDayThatOneSnapshotHasFencedEndsOnTheOtherLedgers(t *testing.T) {
 	f := newFixture(t)
 	f.applyText(1, `day {advance {date: 20822 phase: DAY_PHASE_FENCED ledger_count: 2}}`)
 	f.applyText(2, `set_paused {request_id: "restored" paused: true}`)
 	f.advanceCloses()
-	f.applyText(2, `transfer {request_id: "lost" payer: "$issuer" payee: "alice" amount: 5}`,
-		`day {advance {date: 20822 phase: DAY_PHASE_CUT_OFF ledger_count: 2 is_reapplied: true}}`)
-	f.advanceCloses()
-	f.requireStatements("0 +100 100 unpaid=100rent", "0 +5 5 unpaid=100")
+	f.requireStatements("0 +100 100 unpaid=100rent", "0 0 unpaid=100")
 }

@@ -1,7 +1,6 @@
 package closing_test
 
 import (
-	"bytes"
 	"context"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/closing"
-	"github.com/cervane/cervane/internal/settlement/ledger"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -42,21 +40,6 @@ func TestDebtCancelledInFlightKeepsReferenceAndUnpaidRow(t *testing.T) {
 	})
 	f.advanceCloses()
 	f.requireStatements("0 +100 -10rent 90 unpaid=20rent", "0 0 unpaid=100")
-}
-
-func TestDayInBackupWaitsForItsRepeatedCutOff(t *testing.T) {
-	f := newFixture(t)
-	f.applyText(1, `day {advance {date: 20822 ledger_count: 2}}`, `set_paused {request_id: "backup" paused: true}`)
-	var snapshot bytes.Buffer
-	require.NoError(t, f.ledgers[0].Snapshot()(&snapshot))
-	f.ledgers[0] = ledger.New(ledger.Config{ID: 1, LedgerCount: 3, ClusterID: "restored"})
-	require.NoError(t, f.ledgers[0].Restore(&snapshot))
-	f.advanceCloses()
-	const cutOff = `day {advance {date: 20822 phase: DAY_PHASE_CUT_OFF ledger_count: 2 is_reapplied: true}}`
-	f.applyText(1, `pay_obligation {request_id: "lost" debtor: "alice" id: "debt" amount: 100}`, cutOff)
-	f.applyText(2, cutOff)
-	f.advanceCloses()
-	f.requireStatements("0 +100 -100rent 0", "0 0 unpaid=100")
 }
 
 // largeIndexEnvironment has a currency code that makes each index exceed one command.

@@ -22,7 +22,8 @@ func (c *dayCollector) selectUnpaidDebts(table *debtTable, accounts []*pb.Accoun
 		if later != nil {
 			debt.amount += later.amount
 		}
-		if debt.sequence <= c.postedCount && calendar.IsDueInClose(debt.valueDate, debt.dueAtMS, c.day.Date, c.day.CutOffAtMs) {
+		if debt.sequence <= c.postedCount &&
+			calendar.IsDueInClose(debt.valueDate, debt.dueAtMS, c.day.Date, c.day.CutOffAtMs) {
 			unpaid = append(unpaid, debt)
 		}
 	}

@@ -64,7 +64,8 @@ func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.Ledge
 		return rejectDisputed(command.Debtor, command.Id)
 	}
 	l.changeObligation(found, debts.Change{
-		Action: pb.ObligationAction_OBLIGATION_ACTION_CANCELLED, Operator: command.Operator, SetFlags: debts.FlagCancelRequested,
+		Action: pb.ObligationAction_OBLIGATION_ACTION_CANCELLED, Operator: command.Operator,
+		SetFlags: debts.FlagCancelRequested,
 	})
 	result := l.reportObligation(found)
 	l.storeCancelled(result.Obligation)
@@ -112,7 +113,7 @@ func (l *Ledger) reportObligation(reported debts.Ref) *pb.LedgerResult {
 	return &pb.LedgerResult{Obligation: changed, ObligationState: changed.State}
 }
 
-// isPostponement reports whether ValueDate, which may be 0, would make target nettable later than it is now.
+// isPostponement reports whether valueDate, which may be 0, would make target nettable later than it is now.
 func (l *Ledger) isPostponement(target debts.Ref, valueDate uint32) bool {
 	dueAtMS := target.GetAttributes().DueAtMS
 	return l.getDueTimeMS(valueDate) > max(dueAtMS, l.timeMS)

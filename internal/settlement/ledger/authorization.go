@@ -15,7 +15,8 @@ type (
 // isAllowed is the only check of what a node may send to a ledger. kind is that of a pb.LedgerCommand, or a batch.
 // The commands in a batch of writes are checked as a gateway's.
 func (l *Ledger) isAllowed(caller machine.Role, kind any) bool {
-	isGateway, isShard, isFinder := caller == machine.RoleGateway, caller == machine.RoleCoordinator, caller == machine.RoleFinder
+	isGateway, isShard := caller == machine.RoleGateway, caller == machine.RoleCoordinator
+	isFinder := caller == machine.RoleFinder
 	switch kind := kind.(type) {
 	case swapCommandBatch, *pb.LedgerCommand_Retain:
 		return isShard

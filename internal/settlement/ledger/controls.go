@@ -7,8 +7,8 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// idChangedControls is a kind of used ID on an added ledger: a participant. Its digest is the accounts.ControlSet that commands
-// have set since the inheritance.
+// idChangedControls is a kind of used ID on an added ledger: a participant. Its digest is the accounts.ControlSet that
+// commands have set since the inheritance.
 const idChangedControls = 'C'
 
 // inheritance is the state by which an added ledger gets the controls that were set for all ledgers.

@@ -134,7 +134,7 @@ func (l *Ledger) moveDayToPhase(day, command *pb.LedgerDay) {
 		if l.version >= machine.VersionCutOffLedgerCount {
 			day.CutOffLedgerCount = day.LedgerCount
 		}
-		// A restore repeats the cut-off between the same writes.
+		// Release 0.4.0 repeated the cut-off from this record after a restore.
 		l.emitRequest(pb.NewAdvanceCommand(&pb.LedgerDay{
 			Date: day.Date, Phase: pb.DayCutOff, PayDue: day.PayDue, LedgerCount: day.LedgerCount, IsReapplied: true,
 			Actor: day.Actor,
@@ -169,7 +169,7 @@ func (l *Ledger) addDay(command *pb.LedgerDay, storesAction bool) *pb.LedgerResu
 	return nil
 }
 
-// endReapplication tells the closers that no further cut-off will be repeated.
+// endReapplication applies a command that only release 0.4.0 sent.
 func (l *Ledger) endReapplication() *pb.LedgerResult {
 	for _, day := range l.days.GetDays() {
 		if day.IsReapplied && day.Phase < pb.DayFenced {

@@ -38,7 +38,7 @@ func (l *Ledger) storeTimeZone(zone *pb.TimeZone) *pb.LedgerResult {
 	return accepted
 }
 
-// getDueTimeMS returns the time at which ValueDate starts in the calendar's zone.
+// getDueTimeMS returns the time at which valueDate starts in the calendar's zone.
 func (l *Ledger) getDueTimeMS(valueDate uint32) int64 {
 	return calendar.ConvertLocalTime(l.days.GetTimeZone(), valueDate, 0)
 }

@@ -49,7 +49,7 @@ func (l *Ledger) recordLaterClaim(state *swaps.Swap, claimed *swaps.Leg, credite
 	}
 }
 
-// getLaterFunds returns the part of an account's funds that a leg with BusinessDate may not spend.
+// getLaterFunds returns the part of an account's funds that a leg with businessDate may not spend.
 func (l *Ledger) getLaterFunds(number int32, businessDate uint32) (amount int64) {
 	if len(l.laterChanges) == 0 {
 		return 0

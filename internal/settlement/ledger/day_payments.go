@@ -163,7 +163,8 @@ type closeBook struct {
 
 func newCloseBook(l *Ledger, date uint32) *closeBook {
 	return &closeBook{ledger: l, filter: func(candidate debts.Ref) bool {
-		return !l.accounts.GetAccount(candidate.GetRecord().GetCreditor()).IsSuspended() && candidate.GetAttributes().ValueDate <= date
+		return !l.accounts.GetAccount(candidate.GetRecord().GetCreditor()).IsSuspended() &&
+			candidate.GetAttributes().ValueDate <= date
 	}}
 }
 
@@ -182,7 +183,8 @@ func (b *closeBook) FindNextDebt(debtor int32, afterSequence uint64) (clearing.D
 	}
 	source := partition.GetObligation(index).GetRecord()
 	return clearing.Debt{
-		Debtor: debtor, Creditor: source.GetCreditor(), Sequence: source.GetSequence(), Amount: source.GetFreeAmount(), Index: index,
+		Debtor: debtor, Creditor: source.GetCreditor(), Sequence: source.GetSequence(),
+		Amount: source.GetFreeAmount(), Index: index,
 	}, true
 }
 

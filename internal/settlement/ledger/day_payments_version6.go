@@ -153,7 +153,8 @@ func (p *duePayer) payOlderDebts(debtor int32, endSequence uint64) bool {
 			queue.PopTimer()
 			p.readCount++
 			partition := l.getDebts(debtor)
-			pushNextNettable(queue, partition, partition.GetPair(partition.FindPair(debtor, oldest.GetRecord().GetCreditor())), oldest.GetIndex())
+			owner := partition.GetPair(partition.FindPair(debtor, oldest.GetRecord().GetCreditor()))
+			pushNextNettable(queue, partition, owner, oldest.GetIndex())
 			continue
 		}
 		id := strings.Clone(oldest.GetID())

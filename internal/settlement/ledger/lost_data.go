@@ -23,7 +23,7 @@ func (l *Ledger) recordLossTimes(command *pb.RelayCommand) {
 	}
 }
 
-// mayHaveLostSwap reports whether a ledger with lossMS may have lost its legs of a swap with FirstTimeoutMS.
+// mayHaveLostSwap reports whether a ledger with lossMS may have lost its legs of a swap with firstTimeoutMS.
 func mayHaveLostSwap(firstTimeoutMS, maxLeadMS, lossMS int64) bool {
 	return swap.MayPrecedeLoss(firstTimeoutMS-maxLeadMS, lossMS)
 }

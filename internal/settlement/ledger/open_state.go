@@ -43,7 +43,8 @@ func (s *openState) releaseViews() {
 
 // fillObligation overwrites message, whose strings then alias text.
 func (s *openState) fillObligation(source *debts.Obligation, text []byte, message *pb.Obligation) *pb.Obligation {
-	source.FillMessage(message, s.ledger, text, s.accounts.GetName(source.GetDebtor()), s.accounts.GetName(source.GetCreditor()))
+	source.FillMessage(message, s.ledger, text,
+		s.accounts.GetName(source.GetDebtor()), s.accounts.GetName(source.GetCreditor()))
 	return message
 }
 
@@ -104,7 +105,8 @@ func (l *Ledger) readDebtGraph(result *pb.LedgerQueryResult) historyStep {
 			encoder.AddAccount(&described)
 		}
 		for source := range pairs.ListNettable() {
-			encoder.AddPair(uint32(source.GetParty(debts.SideDebtor)), uint32(source.GetParty(debts.SideCreditor)), source.GetNettableAmount())
+			debtor, creditor := source.GetParty(debts.SideDebtor), source.GetParty(debts.SideCreditor)
+			encoder.AddPair(uint32(debtor), uint32(creditor), source.GetNettableAmount())
 		}
 		state.obligations.AddIneligibleObligations(&encoder)
 		encoder.AddPaused(isPaused)

@@ -146,7 +146,9 @@ func (p *preparer) prepareCommands(reader *wire.CommandReader, chunk *preparedCh
 }
 
 // prepareReserve takes the terms of the preceding command if that is a valid Reserve, or nil.
-func (p *preparer) prepareReserve(command *preparedCommand, previousTerms *wire.Terms, allocations *[]debts.NamedAllocation) {
+func (p *preparer) prepareReserve(
+	command *preparedCommand, previousTerms *wire.Terms, allocations *[]debts.NamedAllocation,
+) {
 	terms := &command.Terms
 	command.repeatsTerms = previousTerms != nil && previousTerms.Amount == terms.Amount && *previousTerms == *terms
 	command.err, command.allocations = nil, nil

@@ -10,8 +10,7 @@ func (l *Ledger) suspendPayments() {
 	l.paused, l.resumeAtMS, l.paymentsSuspended = true, 0, true
 }
 
-// markRestoredDays makes the closers wait for the cut-offs that followed the backup, which an operator may repeat.
-// It modifies days.
+// markRestoredDays makes the closers wait with each unfinished day until an operator resumes a ledger. It modifies days.
 func markRestoredDays(days *pb.DayState) {
 	for _, day := range days.GetDays() {
 		day.IsReapplied = day.IsReapplied || day.Phase < pb.DayFenced

@@ -27,7 +27,9 @@ A command and a field of version 5. A restored cluster without a loss report sti
 `TestCloseInBackupEndsWhileOneLedgerStaysPaused`, `TestCloseInBackupPaysOnLedgersThatAreResumedTogether`,
 `TestReapplyLetsCloseInBackupEndWhileOneLedgerStaysPaused`.
 
-## Still open
+## What remained with `reapply`
+
+The log archive has replaced `reapply`, so no lost write can arrive later, and the close now continues at the first resumption.
 
 `TestKnownIssueCloseInBackupEndsWithoutALossReportWhileOneLedgerStaysPaused` shows the wait without a report. No closer can end it by itself.
 That test and `TestCloseInBackupIncludesWritesThatAreReappliedHoursAfterAResumption` have the same inputs for three hours, or any other interval.

@@ -1447,15 +1447,14 @@ type LedgerDay struct {
 	LeaseHolder  string   `protobuf:"bytes,9,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
 	LeaseUntilMs int64    `protobuf:"varint,10,opt,name=lease_until_ms,json=leaseUntilMs,proto3" json:"lease_until_ms,omitempty"`
 	Seal         *DaySeal `protobuf:"bytes,11,opt,name=seal,proto3" json:"seal,omitempty"`
-	// True if the cut-off was repeated after a restore, or the backup held the day before its fence. Each paused ledger
-	// may still repeat its own cut-off.
+	// True if a backup held the day before its fence, or release 0.4.0 repeated its cut-off after a restore.
 	IsReapplied bool `protobuf:"varint,12,opt,name=is_reapplied,json=isReapplied,proto3" json:"is_reapplied,omitempty"`
 	// As in BusinessDay. Only ledger 1 has it.
 	Actor *Actor `protobuf:"bytes,13,opt,name=actor,proto3" json:"actor,omitempty"`
 	// Set with the cut-off if every ledger of the day had reported refuses_later_legs. The shards may then date cycles
 	// with the next day before the last ledger has its cut-off.
 	AllRefuseLaterLegs bool `protobuf:"varint,80,opt,name=all_refuse_later_legs,json=allRefuseLaterLegs,proto3" json:"all_refuse_later_legs,omitempty"`
-	// With is_reapplied, from version 5 on: the loss report's cut-offs have been repeated. A restore resets it.
+	// Only release 0.4.0 reads it.
 	HasEndedReapplication bool `protobuf:"varint,81,opt,name=has_ended_reapplication,json=hasEndedReapplication,proto3" json:"has_ended_reapplication,omitempty"`
 	// From version 5 on: ledger_count at the cut-off. The ledgers above it were added during the close.
 	CutOffLedgerCount uint32 `protobuf:"varint,82,opt,name=cut_off_ledger_count,json=cutOffLedgerCount,proto3" json:"cut_off_ledger_count,omitempty"`
@@ -1901,7 +1900,7 @@ type DayCommand_ConfirmActions struct {
 }
 
 type DayCommand_EndReapplication struct {
-	// Sets has_ended_reapplication of each day that awaits its cut-off or its fence. Its value is not used.
+	// Only release 0.4.0 sends it. It sets has_ended_reapplication of each restored day that awaits its fence.
 	EndReapplication bool `protobuf:"varint,82,opt,name=end_reapplication,json=endReapplication,proto3,oneof"`
 }
 

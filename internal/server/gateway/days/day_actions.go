@@ -3,11 +3,9 @@ package days
 import (
 	"context"
 	"math"
-	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica"
-	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -16,7 +14,7 @@ import (
 // recordDayActionsPeriodically returns when ctx ends.
 func (s *Service) recordDayActionsPeriodically(ctx context.Context) {
 	for wait.SleepUnlessDone(ctx, idleCloseInterval) {
-		s.recordDayActions(ctx, nil)
+		s.recordDayActions(ctx)
 	}
 }
 
@@ -26,23 +24,13 @@ func (s *Service) readLatestDay(ctx context.Context) (*pb.LedgerQueryResult, *pb
 }
 
 // recordDayActions moves the closes and schedules that ledger 1 keeps into the registry. After an error they stay on
-// the ledger for the next call of any gateway. newAction is nil unless the caller of ctx has just caused it.
-func (s *Service) recordDayActions(ctx context.Context, newAction *pb.OperatorAction) {
+// the ledger for the next call of any gateway.
+func (s *Service) recordDayActions(ctx context.Context) {
 	result, err := s.readLatestDay(ctx)
 	if err != nil {
 		return
 	}
-	state := result.Day.GetState()
-	if newAction != nil && state.GetLastActionBatchId() == 0 {
-		// Ledger 1 keeps no action until all of its members are upgraded.
-		now := time.Now()
-		newAction.TimeMs, newAction.Actor = now.UnixMilli(), access.DescribeOperator(ctx)
-		batch := &pb.ActionBatch{BatchId: uint64(now.UnixNano()), Actions: []*pb.OperatorAction{newAction}}
-		if s.actions.SendActions(ctx, batch) != nil {
-			s.actions.AddBatch(batch)
-		}
-	}
-	for _, batch := range state.GetUnrecordedActions() {
+	for _, batch := range result.Day.GetState().GetUnrecordedActions() {
 		if s.actions.SendActions(ctx, batch) != nil {
 			return
 		}

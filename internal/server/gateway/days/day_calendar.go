@@ -9,7 +9,6 @@ import (
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/settlement/closing"
 	"github.com/cervane/cervane/internal/settlement/lookalike"
-	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -22,28 +21,23 @@ func (s *Service) SetCloseSchedule(
 	if err != nil {
 		return nil, err
 	}
-	// Version 3 would compare stores_action when request_id is reused.
-	latest, err := s.readLatestDay(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if request.TimeZone != "" && latest.Day.GetVersion() < machine.VersionCalendarTimeZone {
-		return nil, pb.NewError(apierror.InvalidArgument,
-			`time_zone=%q needs a schedule until "cervane cluster finish-upgrade" has run`, request.TimeZone)
+	if request.TimeZone != "" {
+		if latest, err := s.readLatestDay(ctx); err != nil {
+			return nil, err
+		} else if latest.Day.GetVersion() < machine.VersionCalendarTimeZone {
+			return nil, pb.NewError(apierror.InvalidArgument,
+				`time_zone=%q needs a schedule until "cervane cluster finish-upgrade" has run`, request.TimeZone)
+		}
 	}
 	command := pb.NewDayCommand(&pb.DayCommand{
-		Kind: &pb.DayCommand_SetSchedule{SetSchedule: request}, StoresAction: latest.Day.GetCanStoreActions(),
+		Kind: &pb.DayCommand_SetSchedule{SetSchedule: request}, StoresAction: true,
 	})
 	result := s.groups.Ledgers[0].ExecuteCommand(ctx, command)
 	if result.Error != nil {
 		return nil, result.Error
 	}
 	access.LogAction(ctx, s.logger, "close schedule changed", "request", request.String())
-	var newAction *pb.OperatorAction
-	if !result.Duplicate {
-		newAction = swap.DescribeSchedule(request)
-	}
-	s.recordDayActions(ctx, newAction)
+	s.recordDayActions(ctx)
 	if err := closing.PublishTimeZone(ctx, s.environment); err != nil {
 		s.logger.Warn("a ledger gets the calendar's time zone later", "error", err)
 	}
@@ -66,6 +60,6 @@ func (s *Service) ConfirmTime(ctx context.Context, request *pb.ConfirmTimeReques
 	}
 	access.LogAction(ctx, s.logger, "time confirmed", "request", request.String())
 	wait.NotifyWaiter(s.closeRequests)
-	s.recordDayActions(ctx, nil)
+	s.recordDayActions(ctx)
 	return &pb.ConfirmTimeResponse{}, nil
 }

@@ -149,12 +149,10 @@ func (s *Service) CloseDay(ctx context.Context, request *pb.CloseDayRequest) (*p
 		return nil, err
 	}
 	wait.NotifyWaiter(s.closeRequests)
-	var newAction *pb.OperatorAction
 	if isNew {
 		access.LogAction(ctx, s.logger, "close of day begun", "request", request.String())
-		newAction = swap.DescribeClose(begun)
 	}
-	s.recordDayActions(ctx, newAction)
+	s.recordDayActions(ctx)
 	day, err := closing.ReadBegunDay(ctx, s.environment, date)
 	if err != nil {
 		return nil, err

@@ -21,7 +21,8 @@ func (t *obligationTable) scheduleDueTime(index int32) {
 
 func (t *obligationTable) buildDueTimer(index int32) timers.Timer {
 	source := t.records.Get(index)
-	return timers.Timer{AtMS: source.GetAttributes(t.texts.Get(source.text)).DueAtMS, Sequence: source.sequence, Index: index}
+	dueAtMS := source.GetAttributes(t.texts.Get(source.text)).DueAtMS
+	return timers.Timer{AtMS: dueAtMS, Sequence: source.sequence, Index: index}
 }
 
 func (t *obligationTable) isCurrent(candidate timers.Timer) bool {

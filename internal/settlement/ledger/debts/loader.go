@@ -32,7 +32,7 @@ type Loader struct {
 	unstoredCount int
 }
 
-// NewLoader takes the counts of pb.LedgerStatus. accounts.Table must have the parties of each obligation when that is loaded.
+// NewLoader takes the counts of pb.LedgerStatus. accountTable must get an obligation's parties before it is loaded.
 func (t *Table) NewLoader(accountTable *accounts.Table, postedCount, dischargedCount uint64) *Loader {
 	t.lastSequence, t.partitions[0].dischargedCount = postedCount, dischargedCount
 	return &Loader{table: t, accounts: accountTable}

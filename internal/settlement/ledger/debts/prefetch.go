@@ -132,7 +132,8 @@ func (p *Pipeline) StartMove(partition *Partition, pairIndex int32, parts Parts)
 
 func (p *Pipeline) startOperations(partition *Partition, batch *Batch, first, end int) {
 	// The applying goroutine has added the operations, and a third one has prepared their writes.
-	for index := end + compact.PipelineGroupSize; index < min(end+2*compact.PipelineGroupSize, len(batch.operations)); index++ {
+	const groupSize = compact.PipelineGroupSize
+	for index := end + groupSize; index < min(end+2*groupSize, len(batch.operations)); index++ {
 		if write := batch.operations[index].write; write != nil {
 			compact.PrefetchWhole(p.Prefetcher, write)
 		}
