@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	stagingPrefix = ".incomplete-"
+	// StagingPrefix starts the name of a temporary entry, which CreateDirectory ignores.
+	StagingPrefix = ".incomplete-"
 	// recoveryDirectoryName exists in the root of a newly formatted file system.
 	recoveryDirectoryName = "lost+found"
 )
@@ -39,7 +40,7 @@ func CreateDirectory(directory, commitName string, fill func(staging string) err
 		return err
 	}
 	for _, name := range names {
-		if name != recoveryDirectoryName && !strings.HasPrefix(name, stagingPrefix) {
+		if name != recoveryDirectoryName && !strings.HasPrefix(name, StagingPrefix) {
 			return fmt.Errorf("directory %s is not empty: it contains %q", directory, name)
 		}
 	}
@@ -62,7 +63,7 @@ func createAbsentDirectory(directory string, fill func(staging string) error) er
 }
 
 func stageContent(parent string, fill, publish func(staging string) error) error {
-	staging, err := os.MkdirTemp(parent, stagingPrefix)
+	staging, err := os.MkdirTemp(parent, StagingPrefix)
 	if err != nil {
 		return err
 	}

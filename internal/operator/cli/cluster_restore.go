@@ -35,8 +35,10 @@ of "cluster init" default to those of the cluster that was backed up.`,
 	command.Flags().BoolVar(&acceptLoss, "accept-loss", false, "restore, and lose what followed the state")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		// The replay needs as much space as one replica of each group, which the system's directory may lack.
-		if info, err := os.Stat(filepath.Dir(filepath.Clean(arguments[1]))); err == nil && info.IsDir() && acceptLoss {
-			flags.defaultWorkDirectory = filepath.Dir(filepath.Clean(arguments[1]))
+		for _, directory := range []string{filepath.Dir(filepath.Clean(arguments[1])), arguments[1]} {
+			if info, err := os.Stat(directory); err == nil && info.IsDir() && acceptLoss {
+				flags.defaultWorkDirectory = directory
+			}
 		}
 		opened, state, err := flags.openState(command, arguments[0])
 		if err != nil {

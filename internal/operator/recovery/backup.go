@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cervane/cervane/internal/base/atomicfile"
 	"github.com/cervane/cervane/internal/base/objectstore"
 	"github.com/cervane/cervane/internal/server/backup"
 )
@@ -51,7 +52,7 @@ func Open(ctx context.Context, source Source) (_ *Backup, err error) {
 	if opened.Version < 1 || opened.Version > backup.FormatVersion {
 		return nil, fmt.Errorf("%s has version=%d, expected 1 to %d", backup.DescriptorName, opened.Version, backup.FormatVersion)
 	}
-	if opened.workDirectory, err = os.MkdirTemp(source.WorkDirectory, ".cervane-backup-"); err != nil {
+	if opened.workDirectory, err = os.MkdirTemp(source.WorkDirectory, atomicfile.StagingPrefix); err != nil {
 		return nil, err
 	}
 	if opened.Version < backup.FormatVersion {

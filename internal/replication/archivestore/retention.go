@@ -21,11 +21,28 @@ func (s *Store) needsSnapshot(chain *pb.StoredChain) bool {
 	if origin == nil || chain.EntryBytes-origin.EntryBytes >= max(s.options.SnapshotLogBytes, origin.Size) {
 		return true
 	}
+	if origin.FirstSegment <= s.damagedSequence {
+		return true
+	}
 	retained := s.segments[origin.FirstSegment-s.segments[0].header.Sequence:]
 	// The last segment is excluded, because no snapshot frees it.
 	sealedBytes := retained[len(retained)-1].precedingBytes - retained[0].precedingBytes
 	return len(retained) > maxRetainedSegmentCount ||
 		sealedBytes > sharedLogFactor*(s.options.SnapshotLogBytes+s.sumSnapshotBytes())
+}
+
+// ReportDamage follows a read that has found a file corrupt. Every group then needs a snapshot, after which no chain
+// uses the present files.
+func (s *Store) ReportDamage() error {
+	checkpoint, err := s.Seal()
+	if err != nil {
+		return err
+	}
+	checkpoint.Close()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.damagedSequence = max(s.damagedSequence, checkpoint.lastSequence)
+	return nil
 }
 
 // sumSnapshotBytes requires mutex.

@@ -78,6 +78,8 @@ type Store struct {
 	uploadCount uint64
 	checkpoints map[*Checkpoint]struct{}
 	barriers    map[*Barrier]struct{}
+	// damagedSequence is the last segment that precedes ReportDamage, or 0.
+	damagedSequence uint64
 	// err fails every later write, because the kernel reports a failed writeback only once.
 	err error
 }

@@ -307,6 +307,28 @@ func TestRolledBackArchiveOverwritesNothing(t *testing.T) {
 	f.requireState(time.Time{}, 30, 30)
 }
 
+func TestDamagedSegmentIsReplacedBySnapshots(t *testing.T) {
+	f := newFixture(t, 1)
+	fileSystem := vfs.NewMem()
+	f.startArchive(0, fileSystem)
+	f.attachGroups(ledger, shard)
+	f.copyArchives()
+	f.appendEntries(time.Second, ledger, shard)
+	file, err := fileSystem.OpenReadWrite("/archive/current/000000000002.log", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("damage"), 5000)
+	require.NoError(t, errors.Join(err, file.Close()))
+	requireErrorText(t, f.copier.CopyArchives(t.Context()), "data is corrupt")
+	f.appendEntries(time.Second, ledger, shard)
+	for _, group := range f.stores[0].ListGroups() {
+		if group.NeedsSnapshot {
+			f.saveSnapshot(group.Name, nil)
+		}
+	}
+	f.copyArchives()
+	f.requireState(time.Time{}, 20, 20)
+}
+
 func TestFailureOfAnyWriteKeepsTheBackupWhole(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes several seconds")

@@ -189,5 +189,8 @@ func (c GroupCopy) sendParts(send func(*pb.ImportedCopyPart) error) error {
 		return err
 	}
 	defer snapshot.Close()
-	return sendChunks(snapshot, func(data []byte) error { return send(&pb.ImportedCopyPart{SnapshotData: data}) })
+	return chunks.WriteBuffered(func(writer io.Writer) error {
+		_, err := io.Copy(writer, snapshot)
+		return err
+	}, func(data []byte) error { return send(&pb.ImportedCopyPart{SnapshotData: data}) })
 }

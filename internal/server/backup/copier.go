@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/replication/archivestore"
@@ -94,6 +96,11 @@ func (c *Copier) CopyArchives(ctx context.Context) error {
 	}
 	if err := c.storeManifest(ctx, sealed); err != nil {
 		closeCheckpoints(sealed.checkpoints)
+		if status.Code(err) == codes.DataLoss {
+			// The next manifest starts after the damaged file.
+			c.Close()
+			c.latest.BackupManifest, c.isLatestOpen = nil, false
+		}
 		return err
 	}
 	c.Close()

@@ -38,6 +38,8 @@ const (
 	transferCount = 8
 )
 
+var errDamaged = errors.New("is damaged")
+
 // The constructors fail only for invalid options.
 var (
 	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2))
@@ -139,7 +141,7 @@ func (r *Repository) getDecrypted(ctx context.Context, name string) ([]byte, err
 		content, err = decompressor.DecodeAll(content, nil)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the backup's object %s is damaged: %w", name, err)
+		return nil, fmt.Errorf("the backup's object %s %w: %w", name, errDamaged, err)
 	}
 	return content, nil
 }
@@ -207,7 +209,9 @@ func (r *Repository) readListedManifests(ctx context.Context, loaded map[string]
 
 func (r *Repository) getManifest(ctx context.Context, name string) (*pb.BackupManifest, error) {
 	content, err := r.getDecrypted(ctx, name)
-	if err != nil {
+	if errors.Is(err, errDamaged) {
+		return nil, fmt.Errorf("%w; delete it to use the backup's other periods", err)
+	} else if err != nil {
 		return nil, err
 	}
 	manifest := new(pb.BackupManifest)

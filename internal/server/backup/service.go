@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/chunks"
 	"github.com/cervane/cervane/internal/replication/archivestore"
+	"github.com/cervane/cervane/internal/replication/storage/disk"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -75,7 +77,7 @@ func (s *Service) ReadCheckpoint(stream pb.BackupService_ReadCheckpointServer) e
 		response = new(pb.CheckpointResponse)
 		if request.GetEndBarrier() {
 			response.IsBarrierIntact, endBarrier = endBarrier(), func() bool { return false }
-		} else if err := sendFile(stream, checkpoint, request); err != nil {
+		} else if err := s.sendFile(stream, checkpoint, request); err != nil {
 			return err
 		}
 	}
@@ -103,32 +105,32 @@ func (s *Service) sealStore(ctx context.Context, beginsBarrier bool) (_ *archive
 	}, nil
 }
 
-func sendFile(stream pb.BackupService_ReadCheckpointServer, checkpoint *archivestore.Checkpoint, request *pb.CheckpointRequest) error {
-	file, err := openRequestedFile(checkpoint, request)
-	if err != nil {
-		return err
+// sendFile verifies the frames, so each backup also checks the archive's disk.
+func (s *Service) sendFile(stream pb.BackupService_ReadCheckpointServer, checkpoint *archivestore.Checkpoint, request *pb.CheckpointRequest) error {
+	file, size, err := openRequestedFile(checkpoint, request)
+	if err == nil {
+		defer file.Close()
+		err = chunks.WriteBuffered(func(writer io.Writer) error { return disk.CopyFrames(writer, bufio.NewReader(file), size) },
+			func(data []byte) error { return stream.Send(&pb.CheckpointResponse{Data: data}) })
 	}
-	defer file.Close()
-	return sendChunks(file, func(data []byte) error { return stream.Send(&pb.CheckpointResponse{Data: data}) })
+	if errors.Is(err, disk.ErrCorrupt) {
+		return status.Errorf(codes.DataLoss, "the archive asks the groups for new snapshots: %v", errors.Join(err, s.Store.ReportDamage()))
+	}
+	return err
 }
 
-func sendChunks(file io.Reader, send func(data []byte) error) error {
-	return chunks.WriteBuffered(func(writer io.Writer) error {
-		_, err := io.Copy(writer, file)
-		return err
-	}, send)
-}
-
-func openRequestedFile(checkpoint *archivestore.Checkpoint, request *pb.CheckpointRequest) (io.ReadCloser, error) {
-	if request.GetSnapshot() == nil {
-		return checkpoint.OpenSegment(request.GetSegment())
+func openRequestedFile(checkpoint *archivestore.Checkpoint, request *pb.CheckpointRequest) (_ io.ReadCloser, size int64, _ error) {
+	if segment := findSegment(checkpoint.Segments, request.GetSegment()); segment != nil {
+		file, err := checkpoint.OpenSegment(segment.Sequence)
+		return file, segment.Size, err
 	}
 	for _, origin := range archivestore.ListOrigins(checkpoint.GetCatalog()) {
-		if origin.Sha256 == request.GetSnapshot().Sha256 {
-			return checkpoint.OpenSnapshot(origin)
+		if origin.Index > 0 && origin.Sha256 == request.GetSnapshot().GetSha256() {
+			file, err := checkpoint.OpenSnapshot(origin)
+			return file, origin.Size, err
 		}
 	}
-	return nil, status.Errorf(codes.NotFound, "the checkpoint has no snapshot with sha256=%q", request.GetSnapshot().Sha256)
+	return nil, 0, status.Errorf(codes.NotFound, "the checkpoint has no file for request={%v}", request)
 }
 
 // ImportCopy implements the backup service. The snapshot comes last, so that no replica loads a part of the copy.

@@ -5391,10 +5391,8 @@ type PauseLedgerRequest struct {
 	LeaseMs *int64 `protobuf:"varint,4,opt,name=lease_ms,json=leaseMs,proto3,oneof" json:"lease_ms,omitempty"`
 	// With paused and no lease: a restored ledger accepts deposits, withdrawals and transfers again, but no cycles.
 	ResumePayments bool `protobuf:"varint,5,opt,name=resume_payments,json=resumePayments,proto3" json:"resume_payments,omitempty"`
-	// With lease_ms: the lease is a backup's, which is kept apart from an operator's pause. Neither lease ends the other.
-	ForBackup     bool `protobuf:"varint,80,opt,name=for_backup,json=forBackup,proto3" json:"for_backup,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PauseLedgerRequest) Reset() {
@@ -5458,13 +5456,6 @@ func (x *PauseLedgerRequest) GetLeaseMs() int64 {
 func (x *PauseLedgerRequest) GetResumePayments() bool {
 	if x != nil {
 		return x.ResumePayments
-	}
-	return false
-}
-
-func (x *PauseLedgerRequest) GetForBackup() bool {
-	if x != nil {
-		return x.ForBackup
 	}
 	return false
 }
@@ -6559,17 +6550,15 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x1cConfigureParticipantResponse\x12/\n" +
 	"\baccounts\x18\x01 \x03(\v2\x13.cervane.v1.AccountR\baccounts\x12+\n" +
 	"\x11duplicate_ledgers\x18\x05 \x03(\rR\x10duplicateLedgers\x12\x16\n" +
-	"\x06resent\x18\x06 \x01(\bR\x06resent\"\xd8\x01\n" +
+	"\x06resent\x18\x06 \x01(\bR\x06resent\"\xbf\x01\n" +
 	"\x12PauseLedgerRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06ledger\x18\x02 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06paused\x18\x03 \x01(\bR\x06paused\x12\x1e\n" +
 	"\blease_ms\x18\x04 \x01(\x03H\x00R\aleaseMs\x88\x01\x01\x12'\n" +
-	"\x0fresume_payments\x18\x05 \x01(\bR\x0eresumePayments\x12\x1d\n" +
-	"\n" +
-	"for_backup\x18P \x01(\bR\tforBackupB\v\n" +
-	"\t_lease_ms\"K\n" +
+	"\x0fresume_payments\x18\x05 \x01(\bR\x0eresumePaymentsB\v\n" +
+	"\t_lease_msJ\x04\bP\x10Q\"K\n" +
 	"\x13PauseLedgerResponse\x12\x1c\n" +
 	"\tduplicate\x18\x01 \x01(\bR\tduplicate\x12\x16\n" +
 	"\x06resent\x18\x02 \x01(\bR\x06resent\"\xb2\x01\n" +

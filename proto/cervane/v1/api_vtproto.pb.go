@@ -4907,18 +4907,6 @@ func (m *PauseLedgerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ForBackup {
-		i--
-		if m.ForBackup {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0x80
-	}
 	if m.ResumePayments {
 		i--
 		if m.ResumePayments {
@@ -7525,9 +7513,6 @@ func (m *PauseLedgerRequest) SizeVT() (n int) {
 	}
 	if m.ResumePayments {
 		n += 2
-	}
-	if m.ForBackup {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20115,26 +20100,6 @@ func (m *PauseLedgerRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ResumePayments = bool(v != 0)
-		case 80:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForBackup", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ForBackup = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1559,7 +1559,7 @@ type SetPausedCommand struct {
 	// See PauseLedgerRequest.lease_ms.
 	LeaseMs        *int64 `protobuf:"varint,3,opt,name=lease_ms,json=leaseMs,proto3,oneof" json:"lease_ms,omitempty"`
 	ResumePayments bool   `protobuf:"varint,4,opt,name=resume_payments,json=resumePayments,proto3" json:"resume_payments,omitempty"`
-	// See PauseLedgerRequest.for_backup. Version 3 ignores it.
+	// Selects the separate lease of a backup. Only the logs of releases up to 0.4.0 have it.
 	ForBackup     bool `protobuf:"varint,80,opt,name=for_backup,json=forBackup,proto3" json:"for_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -20,7 +20,7 @@ func (s *Service) PauseLedger(ctx context.Context, request *pb.PauseLedgerReques
 	}
 	command := &pb.SetPausedCommand{
 		RequestId: request.RequestId, Paused: request.Paused,
-		LeaseMs: request.LeaseMs, ResumePayments: request.ResumePayments, ForBackup: request.ForBackup,
+		LeaseMs: request.LeaseMs, ResumePayments: request.ResumePayments,
 	}
 	result := ledger.ExecuteCommand(ctx, &pb.LedgerCommand{Kind: &pb.LedgerCommand_SetPaused{SetPaused: command}})
 	if result.Error != nil {
