@@ -9,6 +9,7 @@ import (
 
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/operator/supervisor"
 	"github.com/cervane/cervane/internal/server/config"
 )
 
@@ -64,7 +65,7 @@ func RunLocal(
 			err = options.After(ctx, local)
 		}
 		for _, crash := range local.GetCrashes() {
-			if _, isPanic := cluster.FindRuntimeFailure(crash.LogOutput); isPanic {
+			if _, isPanic := supervisor.FindRuntimeFailure(crash.LogOutput); isPanic {
 				return errors.Join(err, crash)
 			}
 		}

@@ -10,14 +10,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cervane/cervane/internal/base/wait"
-	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/dayfile"
+	"github.com/cervane/cervane/internal/operator/usage"
 	"github.com/cervane/cervane/internal/server/config"
 )
 
 // playAndSample starts the run's clock and plays the day while it samples the use of resources.
 func (r *run) playAndSample(
-	ctx context.Context, meter *cluster.UsageMeter,
+	ctx context.Context, meter *usage.Meter,
 ) (samples []usageSample, footprints []Footprint, err error) {
 	samples = []usageSample{takeUsageSample(ctx, meter)}
 	// The runners' clocks then start within the network's delay of each other.
@@ -37,7 +37,7 @@ func (r *run) playAndSample(
 }
 
 // sampleEachSecond reports each second as it ends, and returns the usage at those moments.
-func (r *run) sampleEachSecond(ctx context.Context, meter *cluster.UsageMeter) (samples []usageSample) {
+func (r *run) sampleEachSecond(ctx context.Context, meter *usage.Meter) (samples []usageSample) {
 	for second := 1; wait.SleepFor(ctx, time.Duration(second)*time.Second-time.Since(r.startTime)) == nil; second++ {
 		r.options.Observer.ObserveSecond(r.recorder.getSecond(second - 1))
 		// A paused node answers late, and must not delay the next sample.

@@ -14,6 +14,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/operator/audit/live"
 	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/operator/usage"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -145,7 +146,7 @@ func (r *run) readDecimalPlaces(ctx context.Context, ledger uint32) (int, bool) 
 }
 
 func (r *run) playAndAudit(ctx context.Context) (_ *Report, _ []*pb.Account, err error) {
-	meter := r.access.StartUsageMeter(ctx)
+	meter := usage.StartMeter(ctx, r.access)
 	defer meter.Stop()
 	if err := r.startAudit(ctx); err != nil {
 		return nil, nil, err

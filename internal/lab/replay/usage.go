@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/operator/usage"
 )
 
 // runnerRole names this process among the roles of a report.
@@ -15,18 +15,18 @@ const runnerRole = "replay"
 
 // usageSample is what the cluster and the runner had consumed at one moment.
 type usageSample struct {
-	cluster cluster.UsageReport
-	runner  cluster.Usage
+	cluster usage.Report
+	runner  usage.Usage
 }
 
-func takeUsageSample(ctx context.Context, meter *cluster.UsageMeter) usageSample {
+func takeUsageSample(ctx context.Context, meter *usage.Meter) usageSample {
 	return usageSample{runner: getRunnerUsage(), cluster: meter.GetUsage(ctx)}
 }
 
-func getRunnerUsage() cluster.Usage {
+func getRunnerUsage() usage.Usage {
 	var own syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &own) // Fails only for an invalid argument.
-	runner := cluster.Usage{
+	runner := usage.Usage{
 		CPUSeconds: time.Duration(own.Utime.Nano() + own.Stime.Nano()).Seconds(), PeakMemoryBytes: own.Maxrss,
 	}
 	if runtime.GOOS != "darwin" {
@@ -38,7 +38,7 @@ func getRunnerUsage() cluster.Usage {
 // computeCores returns the mean use of the cluster, and of each role, from first to last.
 func computeCores(first, last usageSample) (total float64, byRole map[string]float64) {
 	seconds := max(last.cluster.Elapsed-first.cluster.Elapsed, time.Millisecond).Seconds()
-	getCores := func(before, after cluster.Usage) float64 {
+	getCores := func(before, after usage.Usage) float64 {
 		return roundToHundredths((after.CPUSeconds - before.CPUSeconds) / seconds)
 	}
 	byRole = map[string]float64{runnerRole: getCores(first.runner, last.runner)}

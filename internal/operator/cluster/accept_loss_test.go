@@ -184,6 +184,7 @@ func (f *awaitedHostFixture) expectRecordedLoss() {
 }
 
 func TestAwaitedHostIsReplacedOnlyAfterADecision(t *testing.T) {
+	t.Parallel()
 	f := createAwaitedHostFixture(t, false)
 	f.startHost("1")
 	f.startHost("2")
@@ -206,6 +207,7 @@ func TestAwaitedHostIsReplacedOnlyAfterADecision(t *testing.T) {
 }
 
 func TestDecisionLosesNothingThatTheLogArchiveHas(t *testing.T) {
+	t.Parallel()
 	f := createAwaitedHostFixture(t, true)
 	f.startHost("1")
 	f.startHost("2")
@@ -218,6 +220,7 @@ func TestDecisionLosesNothingThatTheLogArchiveHas(t *testing.T) {
 
 // No replica runs during the replacement, so the command cannot know that the host is awaited.
 func TestReplicasDemandADecisionAfterAnUncheckedReplacement(t *testing.T) {
+	t.Parallel()
 	f := createAwaitedHostFixture(t, false)
 	require.NoError(t, f.access.ReplaceNodes(f.ctx, f.lostIDs, f.network+"4"))
 	f.startHost("1")

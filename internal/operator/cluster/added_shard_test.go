@@ -29,6 +29,7 @@ func waitForUnavailableLedger(t *testing.T, started *clustertest.Cluster, shard 
 }
 
 func TestAddedShardGetsNoCycleUntilItReachesTheLedgers(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, minimalProfile...)
 	var endPartition func()
 	addition := newAddition(config.RoleCoordinator)
@@ -52,6 +53,7 @@ func TestAddedShardGetsNoCycleUntilItReachesTheLedgers(t *testing.T) {
 
 // A ledger whose members accept connections is reported only after a longer silence.
 func TestAddedShardGetsNoCycleWhileALedgerIsSilent(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=2", "replica_count=1", "finder_count=0")
 	addition := newAddition(config.RoleCoordinator)
 	addition.NodeTimeout = 2 * time.Second

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAlertsUseExportedMetricsAndHaveRunbooks(t *testing.T) {
+	t.Parallel()
 	rules, rulesErr := os.ReadFile("../../../deploy/alerts.yml")
 	runbook, runbookErr := os.ReadFile("../../../deploy/runbook.md")
 	if err := errors.Join(rulesErr, runbookErr); err != nil {

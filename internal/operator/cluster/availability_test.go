@@ -34,6 +34,7 @@ func killNodes(started *clustertest.Cluster, ids []config.NodeID) (release func(
 }
 
 func TestRestartsWhileOneMemberOfEveryGroupIsDown(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, "finder_count=0")
 	api := started.NewOperatorClient()
 	running := startLoad(t, api)

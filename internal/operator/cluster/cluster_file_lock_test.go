@@ -10,6 +10,7 @@ import (
 )
 
 func TestConcurrentCommandsLoseNoChangeOfClusterFile(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, minimalProfile...)
 	other, err := cluster.Open(started.ClusterFile)
 	requireNoError(t, err)

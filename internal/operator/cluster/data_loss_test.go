@@ -54,6 +54,7 @@ func waitForDataLoss(t *testing.T, access *cluster.Access, expected string) {
 }
 
 func TestWipedGroupStartsAgainOnlyWhenTheLossIsAccepted(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=1", "finder_count=0", "archive_count=0")
 	api := started.NewOperatorClient()
 	group := started.NewGroupClient(config.RoleLedger, 1)
@@ -110,6 +111,7 @@ func waitForWatermark(t *testing.T, started *clustertest.Cluster, api *client.Cl
 }
 
 func TestRollbackOfEveryMemberIsNoticed(t *testing.T) {
+	t.Parallel()
 	const noWitness = config.RoleAdmin
 	for name, witnessRole := range map[string]config.Role{
 		"by a gateway": config.RoleGateway, "by another ledger": config.RoleLedger, "by its records": noWitness,
@@ -156,6 +158,7 @@ func TestRollbackOfEveryMemberIsNoticed(t *testing.T) {
 }
 
 func TestPeerWithAnOldClusterFileJoinsTheSuccessor(t *testing.T) {
+	t.Parallel()
 	network := drawLoopbackNetwork(t)
 	directory, deployment := t.TempDir(), createDeployment(network+"1", network+"2", network+"3")
 	deployment.DataDirectory = t.TempDir()

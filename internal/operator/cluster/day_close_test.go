@@ -94,6 +94,7 @@ func (l *closingLoad) requireEveryCycleOnce(otherCycleCount int64) {
 }
 
 func TestCloseRefusesNoCycle(t *testing.T) {
+	t.Parallel()
 	running := &closingLoad{load: startLoad(t,
 		clustertest.Start(t, "finder_count=0", "shard_count=2").NewOperatorClient())}
 	for range 4 {
@@ -104,6 +105,7 @@ func TestCloseRefusesNoCycle(t *testing.T) {
 }
 
 func TestCloseSurvivesFailover(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, "finder_count=0", "gateway_count=2")
 	running := &closingLoad{load: startLoad(t, started.NewOperatorClient())}
 	for _, injected := range []fault.Fault{
@@ -124,6 +126,7 @@ func TestCloseSurvivesFailover(t *testing.T) {
 }
 
 func TestCloseSurvivesGrowth(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, "finder_count=0", "replica_count=1")
 	api := started.NewOperatorClient()
 	running := &closingLoad{load: startLoad(t, api)}
@@ -187,6 +190,7 @@ func requireTwoDays(t *testing.T, api *client.Client) {
 }
 
 func TestStatementsOutliveHistory(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, shortRetentionProfile...)
 	api := started.NewOperatorClient()
 	closeTwoDays(t, api, func(firstCursor uint64) {

@@ -32,6 +32,7 @@ func executeDayCommand(t *testing.T, started *clustertest.Cluster, command *pb.D
 }
 
 func TestClientReadsIndexAboveMessageLimits(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=1", "replica_count=1", "finder_count=0")
 	_, restartGateway := started.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "gateway"})
 	date, _ := swap.ParseDate("date", closedDate)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/operator/supervisor"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
 )
@@ -52,8 +53,8 @@ func (a *Access) AddNodes(ctx context.Context, addition Addition) ([]config.Node
 		return nil, err
 	}
 	// In a local cluster, the reservations keep the ports until the supervisor has its own.
-	var ports portReservations
-	defer ports.releaseAll()
+	var ports supervisor.PortReservations
+	defer ports.ReleaseAll()
 	added, err := a.writeAddition(addition, &ports)
 	if err != nil {
 		return nil, err
@@ -83,7 +84,7 @@ func (a *Access) checkAllReady(ctx context.Context) error {
 }
 
 // writeAddition saves the cluster file last, so that an earlier failure changes nothing.
-func (a *Access) writeAddition(addition Addition, ports *portReservations) ([]config.Node, error) {
+func (a *Access) writeAddition(addition Addition, ports *supervisor.PortReservations) ([]config.Node, error) {
 	settings, err := a.Config.Settings.WithAddedNodes(addition.Role, addition.LedgerValues)
 	if err != nil {
 		return nil, err
@@ -120,7 +121,7 @@ func listAddedIDs(earlier, later config.Settings) []config.NodeID {
 }
 
 func (a *Access) writeLocalAddition(
-	grown *config.Cluster, added []config.Node, hosts []string, ports *portReservations,
+	grown *config.Cluster, added []config.Node, hosts []string, ports *supervisor.PortReservations,
 ) (err error) {
 	if len(hosts) > 0 {
 		return fmt.Errorf("hosts=%v: a local cluster runs on this machine only", hosts)
@@ -128,7 +129,7 @@ func (a *Access) writeLocalAddition(
 	for index := range added {
 		node := &added[index]
 		for _, address := range listAddressFields(node) {
-			*address, err = ports.reserveAddress("", false)
+			*address, err = ports.ReserveAddress("", false)
 			if err != nil {
 				return err
 			}
@@ -293,11 +294,11 @@ func (l *Local) superviseAdditions(ctx context.Context) {
 			for _, address := range listAddressFields(&node) {
 				// Without a reservation the node still starts, unless the port is taken, which it then reports.
 				if parsed, err := netip.ParseAddrPort(*address); err == nil {
-					_, _ = l.ports.reservePort(int(parsed.Port()), true)
+					_, _ = l.ports.ReservePort(int(parsed.Port()), true)
 				}
 			}
 			l.network.SetCluster(cluster)
-			l.supervisors.Go(l.addProcess(node.ID).superviseChild)
+			l.supervisors.Go(l.addProcess(node.ID).SuperviseChild)
 			isGrown = true
 		}
 		if isGrown {

@@ -30,6 +30,7 @@ func expectControls(t *testing.T, api *client.Client, ledger uint32, expectedAcc
 }
 
 func TestAddedLedgersInheritControls(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=2", "replica_count=1", "finder_count=0", "gateway_count=2")
 	api := started.NewOperatorClient()
 	requestCount := 0

@@ -105,6 +105,7 @@ func waitForCyclesOnEachShard(t *testing.T, api *client.Client, shardCount int) 
 }
 
 func TestGrowthUnderLoadThenRestore(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, "finder_count=0")
 	api := started.NewOperatorClient()
 	running := startLoad(t, api)
@@ -142,6 +143,7 @@ func TestGrowthUnderLoadThenRestore(t *testing.T) {
 }
 
 func TestAddedFinderNetsOnAnAddedLedger(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=1", "replica_count=1", "finder_count=0")
 	api := started.NewOperatorClient()
 	for _, role := range []config.Role{config.RoleFinder, config.RoleLedger, config.RoleCoordinator} {
@@ -159,6 +161,7 @@ func TestAddedFinderNetsOnAnAddedLedger(t *testing.T) {
 }
 
 func TestRestartCompletesAnInterruptedAddition(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, minimalProfile...)
 	api := started.NewOperatorClient()
 	_, err := started.AddNodes(t.Context(), newAddition(config.RoleLedger, "decimals=3"))
@@ -190,6 +193,7 @@ func TestRestartCompletesAnInterruptedAddition(t *testing.T) {
 }
 
 func TestGrowthOnSeparateHosts(t *testing.T) {
+	t.Parallel()
 	network := drawLoopbackNetwork(t)
 	directory, deployment := t.TempDir(), createDeployment(network+"1", network+"2", network+"3")
 	deployment.DataDirectory = t.TempDir()
@@ -225,6 +229,7 @@ func TestGrowthOnSeparateHosts(t *testing.T) {
 }
 
 func TestStreamFromTipReadsAnAddedLedgerFromItsBeginning(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, minimalProfile...)
 	api := started.NewOperatorClient()
 	depositFunds(t, api, "alice", "before")

@@ -25,6 +25,7 @@ func createDeployment(hosts ...string) cluster.Deployment {
 }
 
 func TestInitializeSeparatesReplicasAndSecrets(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	created, err := cluster.Initialize(directory,
 		createDeployment("a.example", "B.example", "192.0.2.1", "2001:db8::1"), nil)
@@ -61,6 +62,7 @@ func TestInitializeSeparatesReplicasAndSecrets(t *testing.T) {
 }
 
 func TestInitializeRefusesInvalidDeployment(t *testing.T) {
+	t.Parallel()
 	for expected, deployment := range map[string]cluster.Deployment{
 		"2 hosts are listed":       createDeployment("a", "b"),
 		`host "a" is listed twice`: createDeployment("a", "b", "A"),
@@ -126,6 +128,7 @@ func connectWhenReady(ctx context.Context, t *testing.T, directory string) (*clu
 }
 
 func TestRestoreOntoSeparateHosts(t *testing.T) {
+	t.Parallel()
 	network := drawLoopbackNetwork(t)
 	original := clustertest.Start(t, "finder_count=0")
 	running := startLoad(t, original.NewOperatorClient())
@@ -150,6 +153,7 @@ func TestRestoreOntoSeparateHosts(t *testing.T) {
 }
 
 func TestReplaceLostHostUnderLoad(t *testing.T) {
+	t.Parallel()
 	t.Run("survivors keep running", func(t *testing.T) { replaceLostHost(t, false) })
 	t.Run("survivors restart", func(t *testing.T) { replaceLostHost(t, true) })
 }

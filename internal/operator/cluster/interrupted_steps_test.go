@@ -13,6 +13,7 @@ import (
 )
 
 func TestAuthorityRemovalWaitsForInterruptedSwitch(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, minimalProfile...)
 	waitForReload := func() {
 		clustertest.WaitUntil(t, func() error { return started.CheckCredentialsLoaded(t.Context()) })
@@ -33,6 +34,7 @@ func TestAuthorityRemovalWaitsForInterruptedSwitch(t *testing.T) {
 }
 
 func TestAuthoritySwitchWaitsForInterruptedAddition(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, minimalProfile...)
 	// The addition ends before it has written any node's bundle.
 	authority, err := auth.LoadAuthority(filepath.Dir(started.GetCAFile()))
@@ -46,6 +48,7 @@ func TestAuthoritySwitchWaitsForInterruptedAddition(t *testing.T) {
 }
 
 func TestRestartCompletesAdditionWithChangedSetting(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, minimalProfile...)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

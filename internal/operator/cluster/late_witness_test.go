@@ -14,6 +14,7 @@ import (
 )
 
 func TestRollbackIsNoticedByAWitnessThatReturnsLater(t *testing.T) {
+	t.Parallel()
 	t.Run("in the same run", func(t *testing.T) { rollBackWithoutWitnesses(t, false) })
 	t.Run("after another restart", func(t *testing.T) { rollBackWithoutWitnesses(t, true) })
 }

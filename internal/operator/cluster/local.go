@@ -15,6 +15,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/cervane/cervane/internal/operator/supervisor"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/node"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -69,7 +70,7 @@ type Local struct {
 
 	options            Options
 	lockFile           *os.File
-	ports              portReservations
+	ports              supervisor.PortReservations
 	supervisors        sync.WaitGroup
 	server             *grpc.Server
 	failStart          context.CancelCauseFunc
@@ -78,7 +79,7 @@ type Local struct {
 	supervisedSettings atomic.Pointer[config.Settings]
 
 	mutex     sync.Mutex
-	processes map[config.NodeID]*process
+	processes map[config.NodeID]*supervisor.Process
 	crashes   []Crash
 }
 
@@ -86,7 +87,7 @@ type Local struct {
 func Start(ctx context.Context, options Options) (*Local, error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	local := &Local{options: options, processes: map[config.NodeID]*process{}, stopAdditions: func() {}}
+	local := &Local{options: options, processes: map[config.NodeID]*supervisor.Process{}, stopAdditions: func() {}}
 	ctx, local.failStart = context.WithCancelCause(ctx)
 	err := local.launchNodes()
 	if err == nil {
@@ -130,7 +131,7 @@ func (l *Local) launchNodes() (err error) {
 		}
 	}
 	for _, process := range l.processes {
-		l.supervisors.Go(process.superviseChild)
+		l.supervisors.Go(process.SuperviseChild)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var additions sync.WaitGroup
@@ -142,8 +143,8 @@ func (l *Local) launchNodes() (err error) {
 	return nil
 }
 
-func (l *Local) addProcess(id config.NodeID) *process {
-	added := newProcess(l.buildArguments(id), l.GetLogPath(id), func(cause error, logOutput string) {
+func (l *Local) addProcess(id config.NodeID) *supervisor.Process {
+	added := supervisor.NewProcess(l.buildArguments(id), l.GetLogPath(id), func(cause error, logOutput string) {
 		l.recordCrash(Crash{Node: id, Cause: cause, LogOutput: logOutput})
 	})
 	l.mutex.Lock()
@@ -152,7 +153,7 @@ func (l *Local) addProcess(id config.NodeID) *process {
 	return added
 }
 
-func (l *Local) getProcess(id config.NodeID) *process {
+func (l *Local) getProcess(id config.NodeID) *supervisor.Process {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.processes[id]
@@ -185,7 +186,7 @@ func (l *Local) serveFaults() error {
 
 func (l *Local) recordCrash(crash Crash) {
 	// An injected full disk ends a node by design, also while other nodes are still starting.
-	if !l.getProcess(crash.Node).hasFaultState() {
+	if !l.getProcess(crash.Node).HasFaultState() {
 		l.failStart(crash)
 	}
 	if l.options.Logger != nil {
@@ -222,19 +223,19 @@ func (l *Local) GetRecordPath(id config.NodeID) string { return node.GetRecordPa
 
 // StopProcess ends a node, and keeps it down until release is called.
 func (l *Local) StopProcess(id config.NodeID, graceful bool) (release func()) {
-	return l.getProcess(id).stopChild(graceful)
+	return l.getProcess(id).StopChild(graceful)
 }
 
 // PauseProcess suspends a node until release is called.
-func (l *Local) PauseProcess(id config.NodeID) (release func()) { return l.getProcess(id).pauseChild() }
+func (l *Local) PauseProcess(id config.NodeID) (release func()) { return l.getProcess(id).PauseChild() }
 
 // SetFaultState replaces the faults inside a node. A node that is down starts with the
 // state, and one that is paused or starting gets it as soon as it answers.
 func (l *Local) SetFaultState(ctx context.Context, id config.NodeID, state *pb.FaultState) error {
 	process := l.getProcess(id)
-	process.setFaultState(state)
+	process.SetFaultState(state)
 	isDelivered := func(ctx context.Context) bool {
-		return !process.needsFaultState(state) || l.Access.SetFaultState(ctx, id, state) == nil
+		return !process.NeedsFaultState(state) || l.Access.SetFaultState(ctx, id, state) == nil
 	}
 	firstAttempt, cancel := context.WithTimeout(ctx, adminTimeout/4)
 	defer cancel()
@@ -261,14 +262,14 @@ func (l *Local) terminateNodes(graceful bool) {
 	}
 	var group sync.WaitGroup
 	for _, process := range l.processes {
-		group.Go(func() { process.endSupervision(graceful) })
+		group.Go(func() { process.EndSupervision(graceful) })
 	}
 	group.Wait()
 	l.supervisors.Wait()
 	if l.Access != nil {
 		l.Close()
 	}
-	l.ports.releaseAll()
+	l.ports.ReleaseAll()
 	if l.lockFile != nil {
 		// A child that another goroutine has just forked shares the lock until its exec, so closing would not release it.
 		_ = syscall.Flock(int(l.lockFile.Fd()), syscall.LOCK_UN)

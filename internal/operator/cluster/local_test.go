@@ -19,6 +19,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/operator/usage"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -61,6 +62,7 @@ func getNodeStatus(t *testing.T, access *cluster.Access, id config.NodeID) *pb.N
 }
 
 func TestRestartKeepsDataSettingsAndAddress(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	first := clustertest.StartInDirectory(t, directory, "finder_count=0", "lock_timeout=7s")
 	running := startLoad(t, first.NewOperatorClient())
@@ -82,8 +84,9 @@ func TestRestartKeepsDataSettingsAndAddress(t *testing.T) {
 }
 
 func TestCrashedNodeRestartsAndStaysAccounted(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, minimalProfile...)
-	meter := started.StartUsageMeter(t.Context())
+	meter := usage.StartMeter(t.Context(), started.Access)
 	defer meter.Stop()
 	before := meter.GetUsage(t.Context())
 	err := syscall.Kill(int(getNodeStatus(t, started.Access, firstLedgerID).GetProcessId()), syscall.SIGKILL)
@@ -106,6 +109,7 @@ func TestCrashedNodeRestartsAndStaysAccounted(t *testing.T) {
 }
 
 func TestNodesEndWithKilledSupervisor(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	supervisor := exec.Command(os.Args[0])
 	supervisor.Env = append(os.Environ(), supervisorDirectoryVariable+"="+directory)
@@ -136,6 +140,7 @@ func TestNodesEndWithKilledSupervisor(t *testing.T) {
 }
 
 func TestDefaultsExposeNeitherFaultsNorProfiles(t *testing.T) {
+	t.Parallel()
 	local, err := cluster.Start(t.Context(), cluster.Options{Directory: t.TempDir(), Overrides: minimalProfile})
 	if err != nil {
 		t.Fatal(err)
@@ -171,6 +176,7 @@ func getMonitoringPage(t *testing.T, node config.Node, path string) (statusCode 
 }
 
 func TestNodeRefusesDataOfAnotherCluster(t *testing.T) {
+	t.Parallel()
 	source, directory := clustertest.Start(t, minimalProfile...), t.TempDir()
 	target := clustertest.StartInDirectory(t, directory, minimalProfile...)
 	source.Kill()
@@ -186,6 +192,7 @@ func TestNodeRefusesDataOfAnotherCluster(t *testing.T) {
 
 // TestEveryActionKeepsSettledCycles injects through the supervisor's service, as another process would.
 func TestEveryActionKeepsSettledCycles(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, "finder_count=0")
 	remote, err := cluster.Open(started.ClusterFile)
 	if err != nil {
@@ -242,6 +249,7 @@ func waitForSuccessor(t *testing.T, access *cluster.Access, previousLeader confi
 }
 
 func TestPartitionCutsGatewayOffFromClients(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, minimalProfile...)
 	api := started.NewOperatorClient()
 	_, heal := started.InjectFault(fault.Fault{Action: fault.ActionPartition, Target: "gateway"})
@@ -257,6 +265,7 @@ func TestPartitionCutsGatewayOffFromClients(t *testing.T) {
 }
 
 func TestPartitionOutlastsRestart(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
 	_, heal := started.InjectFault(fault.Fault{Action: fault.ActionPartition, Target: firstLedgerID.String()})
 	started.StopProcess(firstLedgerID, false)()
@@ -276,6 +285,7 @@ func TestPartitionOutlastsRestart(t *testing.T) {
 }
 
 func TestGatewayThatStartsInAPartitionServesAfterIt(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, minimalProfile...)
 	injection, heal := started.InjectFault(fault.Fault{Action: fault.ActionPartition, Target: "gateway"})
 	started.StopProcess(injection.Nodes[0], false)()
@@ -292,6 +302,7 @@ func TestGatewayThatStartsInAPartitionServesAfterIt(t *testing.T) {
 }
 
 func TestFaultWithoutALeaderReportsATimeout(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, minimalProfile...)
 	started.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "ledger/1"})
 	pause := fault.Fault{Action: fault.ActionPause, Target: "ledger/1/leader"}

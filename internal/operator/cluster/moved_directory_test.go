@@ -15,6 +15,7 @@ import (
 )
 
 func TestFormerDataDirectoriesDoNotSkipTheThirdReplica(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
 	ctx, cancel := context.WithTimeout(t.Context(), 2*clustertest.WaitTimeout)
 	defer cancel()

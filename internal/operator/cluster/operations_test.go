@@ -10,6 +10,7 @@ import (
 )
 
 func TestRollingRestartFailsNoCycle(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, "finder_count=0", "gateway_count=2")
 	api := started.NewOperatorClient()
 	running := startLoad(t, api)
@@ -33,6 +34,7 @@ func TestRollingRestartFailsNoCycle(t *testing.T) {
 }
 
 func TestAuthorityRotationFailsNoCycle(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, "finder_count=0")
 	running := startLoad(t, started.NewOperatorClient())
 	withOldAuthority, err := cluster.Open(started.ClusterFile)
@@ -61,6 +63,7 @@ func TestAuthorityRotationFailsNoCycle(t *testing.T) {
 }
 
 func TestAuthoritySwitchWaitsForEveryNode(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, minimalProfile...)
 	started.InjectFault(fault.Fault{Action: fault.ActionKill, Target: firstLedgerID.String()})
 	if err := started.RotateCredentials(t.Context(), cluster.AuthorityAdd, false); err != nil {

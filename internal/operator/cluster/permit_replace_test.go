@@ -11,6 +11,7 @@ import (
 )
 
 func TestMachineThatNeverStartsCanBeReplaced(t *testing.T) {
+	t.Parallel()
 	network := drawLoopbackNetwork(t)
 	directory, deployment := t.TempDir(), createDeployment(network+"1", network+"2", network+"3")
 	deployment.DataDirectory = t.TempDir()

@@ -46,7 +46,7 @@ func (l *Local) prepareDirectory(layout layout) error {
 // writeStoppedLocalCluster writes a new local cluster that Start can run later.
 func writeStoppedLocalCluster(layout layout, cluster *config.Cluster) error {
 	var local Local
-	defer local.ports.releaseAll()
+	defer local.ports.ReleaseAll()
 	if err := local.reserveAddresses(cluster); err != nil {
 		return err
 	}
@@ -140,7 +140,7 @@ func (l *Local) reserveAddresses(cluster *config.Cluster) (err error) {
 		})
 		fixedAddress = &cluster.Nodes[index].APIAddress
 		// This comes first, so that no other node is given the port.
-		*fixedAddress, err = l.ports.reservePort(int(l.options.APIPort), true)
+		*fixedAddress, err = l.ports.ReservePort(int(l.options.APIPort), true)
 		if err != nil {
 			return err
 		}
@@ -153,7 +153,7 @@ func (l *Local) reserveAddresses(cluster *config.Cluster) (err error) {
 				if address == fixedAddress || (address == &node.APIAddress) != isPublic {
 					continue
 				}
-				*address, err = l.ports.reserveAddress(*address, isPublic)
+				*address, err = l.ports.ReserveAddress(*address, isPublic)
 				if err != nil {
 					return err
 				}
@@ -162,7 +162,7 @@ func (l *Local) reserveAddresses(cluster *config.Cluster) (err error) {
 	}
 	cluster.SupervisorAddress = ""
 	if l.options.EnableFaults {
-		cluster.SupervisorAddress, err = l.ports.reserveAddress("", false)
+		cluster.SupervisorAddress, err = l.ports.ReserveAddress("", false)
 	}
 	return err
 }

@@ -3,23 +3,25 @@ package cluster
 import (
 	"testing"
 
+	"github.com/cervane/cervane/internal/operator/supervisor"
 	"github.com/cervane/cervane/internal/server/config"
 )
 
 func TestAPIAddressIsGivenToNoOtherNode(t *testing.T) {
-	var probe portReservations
-	apiAddress, err := probe.reservePort(0, false)
+	t.Parallel()
+	var probe supervisor.PortReservations
+	apiAddress, err := probe.ReservePort(0, false)
 	if err != nil {
 		t.Fatal(err)
 	}
-	probe.releaseAll()
+	probe.ReleaseAll()
 	// The ledger's previous address stands for a new port that the kernel happens to select.
 	cluster := &config.Cluster{Nodes: []config.Node{
 		{ID: config.NodeID{Role: config.RoleLedger, Group: 1, Member: 1}, Address: apiAddress},
 		{ID: config.NodeID{Role: config.RoleGateway, Member: 1}, APIAddress: apiAddress},
 	}}
 	var local Local
-	defer local.ports.releaseAll()
+	defer local.ports.ReleaseAll()
 	if err := local.reserveAddresses(cluster); err != nil {
 		t.Fatal(err)
 	}

@@ -10,6 +10,7 @@ import (
 )
 
 func TestWaitUntilReadyPollsAReadyNodeAgain(t *testing.T) {
+	t.Parallel()
 	// pollDuration exceeds a poll in which a node does not answer.
 	const pollDuration = 1500 * time.Millisecond
 	started := clustertest.Start(t, "ledger_count=1", "replica_count=1", "finder_count=0", "gateway_count=2")

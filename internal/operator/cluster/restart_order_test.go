@@ -10,6 +10,7 @@ import (
 
 // An upgraded sender's commands are refused until the last member of the receiving group is upgraded.
 func TestRollingRestartFinishesEachRoleBeforeItsSenders(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=1", "finder_count=1")
 	var roles []config.Role
 	recordRole := func(id config.NodeID) { roles = append(roles, id.Role) }

@@ -12,6 +12,7 @@ import (
 )
 
 func TestRollingRestartSparesGroupWithHungDisk(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
 	ids := started.Config.Settings.ListNodeIDs()
 	before := started.GetNodeStatuses(t.Context(), ids)

@@ -34,6 +34,7 @@ func readBusinessDate(t *testing.T, started *clustertest.Cluster) string {
 }
 
 func TestRestoreDatesNoCycleAfterACutOffThatALedgerLacks(t *testing.T) {
+	t.Parallel()
 	const nextDate = "2026-03-03"
 	// lateGroups has the indexes, among ledger 1, ledger 2 and the shard, of the snapshots that follow the last close.
 	testCases := map[string]struct {

@@ -123,6 +123,7 @@ func requireCursorUndone(t *testing.T, api *client.Client, cursor uint64) (backu
 }
 
 func TestRestoreRefusesUndoneCursors(t *testing.T) {
+	t.Parallel()
 	original := clustertest.Start(t, archivedProfile...)
 	api := original.NewOperatorClient()
 	keptCursor := depositFunds(t, api, "alice", "kept")
@@ -177,6 +178,7 @@ func readShardTip(t *testing.T, api *client.Client) (cursor uint64) {
 }
 
 func TestRestoredLedgerMovesNoMoneyUntilResumed(t *testing.T) {
+	t.Parallel()
 	profile := []string{"ledger_count=1", "finder_count=0"}
 	original := clustertest.Start(t, profile...)
 	api := original.NewOperatorClient()
@@ -233,6 +235,7 @@ func waitUntilExpired(t *testing.T, api *client.Client, afterCursor uint64) {
 }
 
 func TestBackupOlderThanRetentionKeepsItsHistory(t *testing.T) {
+	t.Parallel()
 	original := clustertest.Start(t, shortRetentionProfile...)
 	api := original.NewOperatorClient()
 	keptCursor := depositFunds(t, api, "alice", "kept")
@@ -253,6 +256,7 @@ func TestBackupOlderThanRetentionKeepsItsHistory(t *testing.T) {
 // The backup was written by version 0.1.0, after a deposit of 100.00 for alice
 // and before her withdrawal at cursor 16.
 func TestRestoreReadsFormat1Backup(t *testing.T) {
+	t.Parallel()
 	backup := openBackup(t, recovery.Source{Location: copyFormat1Backup(t)})
 	_, api := restoreBackup(t, backup, []string{"ledger_count=2", "finder_count=2"})
 	withdrawal := newFundsRequest("alice", "w", 3000)
@@ -268,6 +272,7 @@ func TestRestoreReadsFormat1Backup(t *testing.T) {
 }
 
 func TestLedgerAddedAfterRestoreRefusesEarlierCursor(t *testing.T) {
+	t.Parallel()
 	depositOnAddedLedger := func(api *client.Client, requestID string) uint64 {
 		result, err := api.Deposit(t.Context(),
 			&pb.FundsRequest{Ledger: 2, Participant: "member-debtor", Amount: 1, RequestId: requestID})

@@ -10,6 +10,7 @@ import (
 
 // "cluster rotate --authority switch" finds an expired authority, replaces it, and ends before RotateCredentials.
 func TestInterruptedSwitchOfAnExpiredAuthorityIsRepeatable(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	started := clustertest.StartInDirectory(t, directory, minimalProfile...)
 	requireNoError(t, started.RotateCredentials(t.Context(), cluster.AuthorityAdd, false))

@@ -14,6 +14,7 @@ import (
 )
 
 func TestInterruptedAuthorityStepIsRepeatable(t *testing.T) {
+	t.Parallel()
 	testCases := []struct {
 		completedSteps  []cluster.AuthorityStep
 		step            cluster.AuthorityStep
@@ -52,6 +53,7 @@ func TestInterruptedAuthorityStepIsRepeatable(t *testing.T) {
 }
 
 func TestAdditionGeneratesAuthorityAfterInterruptedExpiryReplacement(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	started := clustertest.StartInDirectory(t, directory, minimalProfile...)
 	setAuthorityExpiry(t, directory, time.Now().Add(-time.Minute))
@@ -76,6 +78,7 @@ func TestAdditionGeneratesAuthorityAfterInterruptedExpiryReplacement(t *testing.
 }
 
 func TestRotationRefusesMismatchedTokenKeys(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, minimalProfile...)
 	// The replacement ends after it has written token.key, before it writes token.pub.
 	keyDirectory := t.TempDir()

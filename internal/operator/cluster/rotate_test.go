@@ -60,6 +60,7 @@ func setAuthorityExpiry(t *testing.T, directory string, expiry time.Time) {
 }
 
 func TestExpiredAdminCertificateIsRenewed(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	clustertest.StartInDirectory(t, directory, archivedProfile...)
 	setCertificateExpiry(t, directory, "credentials/identity.pem", time.Now().Add(-time.Minute))
@@ -71,6 +72,7 @@ func TestExpiredAdminCertificateIsRenewed(t *testing.T) {
 }
 
 func TestRotationRecoversFromExpiry(t *testing.T) {
+	t.Parallel()
 	for _, isAuthorityExpired := range []bool{false, true} {
 		t.Run(fmt.Sprint("authority expired=", isAuthorityExpired), func(t *testing.T) {
 			directory, expiry := t.TempDir(), time.Now().Add(-time.Minute)
@@ -118,6 +120,7 @@ func readMetric(node config.Node, name string) (float64, error) {
 }
 
 func TestExpiryMetricsCoverAuthority(t *testing.T) {
+	t.Parallel()
 	directory, expiry := t.TempDir(), time.Now().Add(48*time.Hour)
 	started := clustertest.StartInDirectory(t, directory, minimalProfile...)
 	setAuthorityExpiry(t, directory, expiry)
@@ -134,6 +137,7 @@ func TestExpiryMetricsCoverAuthority(t *testing.T) {
 }
 
 func TestFailedReloadIsRetried(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	started := clustertest.StartInDirectory(t, directory, minimalProfile...)
 	path := filepath.Join(directory, "nodes", firstLedgerID.String(), "credentials", "ca.pem")
@@ -158,6 +162,7 @@ func TestFailedReloadIsRetried(t *testing.T) {
 }
 
 func TestTokenKeyRotationNeedsNoRestart(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, minimalProfile...)
 	oldAPI := started.NewOperatorClient()
 	stream, err := oldAPI.StreamLedgerEvents(t.Context(), &pb.StreamLedgerEventsRequest{Ledger: 1, FromTip: true})
@@ -186,6 +191,7 @@ func TestTokenKeyRotationNeedsNoRestart(t *testing.T) {
 }
 
 func TestClientFollowsReplacedAuthority(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, minimalProfile...)
 	api := started.NewOperatorClient()
 	for _, step := range []cluster.AuthorityStep{cluster.AuthorityAdd, cluster.AuthoritySwitch} {

@@ -14,6 +14,7 @@ import (
 
 // With one ledger, no watermark covers the deposit.
 func TestRollbackIsNoticedAfterARestartOfEveryWitness(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=1", "finder_count=0", "archive_count=0")
 	api, copies, nodeIDs := started.NewOperatorClient(), t.TempDir(), started.Config.Settings.ListNodeIDs()
 	depositOnFirstLedger(t, api, "first")

@@ -77,6 +77,7 @@ func requireFirstTimeout(t *testing.T, api *client.Client, expected time.Duratio
 }
 
 func TestNodeWithDifferentFileIsUnreadyAndUsesStoredSettings(t *testing.T) {
+	t.Parallel()
 	// No stored setting acts on a log archive.
 	started := clustertest.Start(t, "replica_count=1", "finder_count=0", "archive_count=0")
 	api := started.NewOperatorClient()
@@ -97,6 +98,7 @@ func TestNodeWithDifferentFileIsUnreadyAndUsesStoredSettings(t *testing.T) {
 }
 
 func TestNodeWithDifferentFixedKeyExits(t *testing.T) {
+	t.Parallel()
 	for name, override := range map[string]string{
 		"gateway-1": "decimals=4", "finder-1": "currency=EUR", "coordinator-1-1": "ledger.2.currency=EUR",
 	} {
@@ -117,6 +119,7 @@ func TestNodeWithDifferentFixedKeyExits(t *testing.T) {
 }
 
 func TestSetAndRestartChangeStoredSettings(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, "gateway_count=2", "finder_count=0")
 	api := started.NewOperatorClient()
 	running := startLoad(t, api)
@@ -135,6 +138,7 @@ func TestSetAndRestartChangeStoredSettings(t *testing.T) {
 }
 
 func TestStoreSettingsRefusesUndistributedFile(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, minimalProfile...)
 	setOwnClusterFile(t, started, "gateway-1")
 	started.RequireReady()
@@ -149,6 +153,7 @@ func TestStoreSettingsRefusesUndistributedFile(t *testing.T) {
 }
 
 func TestStartStoresOverridesOfExistingCluster(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	first := clustertest.StartInDirectory(t, directory, "replica_count=1", "finder_count=0", "snapshot_bytes=4096")
 	startLoad(t, first.NewOperatorClient()).stop()
@@ -158,6 +163,7 @@ func TestStartStoresOverridesOfExistingCluster(t *testing.T) {
 }
 
 func TestOperatorToolsUseStoredSettings(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, archivedProfile...)
 	if err := started.ChangeSettings([]string{"lock_timeout=5s"}); err != nil {
 		t.Fatal(err)
@@ -177,6 +183,7 @@ func TestOperatorToolsUseStoredSettings(t *testing.T) {
 }
 
 func TestLedgerOneDayAheadIsRefused(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, "replica_count=1", "finder_count=0")
 	api := started.NewOperatorClient()
 	startLoad(t, api).stop()

@@ -13,6 +13,7 @@ import (
 )
 
 func TestRollbackIsNoticedByAWitnessThatStartsSlowly(t *testing.T) {
+	t.Parallel()
 	const slowDuration = 3 * time.Second
 	for name, isLoadSlow := range map[string]bool{"replay": false, "load": true} {
 		t.Run(name, func(t *testing.T) {

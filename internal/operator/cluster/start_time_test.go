@@ -11,6 +11,7 @@ import (
 )
 
 func TestRestartedLedgerTakesTheTimeOfTheRunningGroups(t *testing.T) {
+	t.Parallel()
 	const step = 24 * time.Hour
 	started := clustertest.Start(t, "ledger_count=2", "finder_count=0")
 	started.InjectFault(fault.Fault{Action: fault.ActionClockSkew, Target: "all", ValueMS: step.Milliseconds()})

@@ -8,6 +8,7 @@ import (
 )
 
 func TestRollingUpgradeNeedsThePreviousRelease(t *testing.T) {
+	t.Parallel()
 	testCases := []struct {
 		name         string
 		role         pb.MemberRole

@@ -18,6 +18,7 @@ func removeVotingRecords(t *testing.T, started *clustertest.Cluster, ids []confi
 }
 
 func TestTwoMembersRestartAsTheThirdFails(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
 	api := started.NewOperatorClient()
 	depositOnFirstLedger(t, api, "first")

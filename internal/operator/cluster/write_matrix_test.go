@@ -43,6 +43,7 @@ func listWriteKinds() (kinds []string) {
 }
 
 func TestMatrixHasEveryKindOfWrite(t *testing.T) {
+	t.Parallel()
 	var listed []string
 	for _, row := range writeRows {
 		listed = append(listed, row.kinds...)
@@ -133,6 +134,7 @@ func (r *matrixRun) requireControlsOnLedger(started *clustertest.Cluster, ledger
 }
 
 func TestEveryWriteSurvivesInBackup(t *testing.T) {
+	t.Parallel()
 	original := clustertest.Start(t, archivedProfile...)
 	run := prepareRows(t, original)
 	run.executeWrites(original)
@@ -143,6 +145,7 @@ func TestEveryWriteSurvivesInBackup(t *testing.T) {
 }
 
 func TestEveryWriteSurvivesGrowth(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, minimalProfile...)
 	run := prepareRows(t, started)
 	run.executeWrites(started)
@@ -154,6 +157,7 @@ func TestEveryWriteSurvivesGrowth(t *testing.T) {
 }
 
 func TestEveryWriteSurvivesFailover(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
 	run := prepareRows(t, started)
 	run.executeWrites(started)
@@ -166,6 +170,7 @@ func TestEveryWriteSurvivesFailover(t *testing.T) {
 }
 
 func TestEveryWriteSurvivesExpiredHistory(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, shortRetentionProfile...)
 	run := prepareRows(t, started)
 	run.executeWrites(started)

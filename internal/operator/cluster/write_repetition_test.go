@@ -81,6 +81,7 @@ func (s *writeSubject) writeWithLostReply(started *clustertest.Cluster, onLoss f
 }
 
 func TestEveryWriteAppliesOnceAfterLostReply(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, minimalProfile...)
 	run := prepareRows(t, started)
 	run.forEachRow("write", started.NewOperatorClient(), func(s *writeSubject) {
@@ -90,6 +91,7 @@ func TestEveryWriteAppliesOnceAfterLostReply(t *testing.T) {
 }
 
 func TestEveryWriteIsUncertainAfterItsTokenHasEnded(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, minimalProfile...)
 	run, api := prepareRows(t, started), started.NewOperatorClient()
 	run.forEachRow("write", api, func(s *writeSubject) {
@@ -122,6 +124,7 @@ func (s *writeSubject) emptyAccounts() {
 }
 
 func TestEveryWriteIsRepeatedAfterRemovalOfItsParties(t *testing.T) {
+	t.Parallel()
 	started := clustertest.Start(t, minimalProfile...)
 	run, api := prepareRows(t, started), started.NewOperatorClient()
 	run.executeWrites(started)

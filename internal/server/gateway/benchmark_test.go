@@ -15,6 +15,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/workload"
 	"github.com/cervane/cervane/internal/operator/audit/days"
 	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/operator/usage"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/settlement/archive"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -74,7 +75,7 @@ func BenchmarkStoredDay(b *testing.B) {
 
 // measureLookups also reports the CPU time of the whole cluster, less what it uses while idle.
 func (c *benchmarkCluster) measureLookups(b *testing.B, lookups []lookup) {
-	meter := c.StartUsageMeter(b.Context())
+	meter := usage.StartMeter(b.Context(), c.Access)
 	defer meter.Stop()
 	time.Sleep(10 * time.Second)
 	settled := meter.GetUsage(b.Context())
@@ -169,7 +170,7 @@ func (c *benchmarkCluster) storeDay(b *testing.B) {
 func (c *benchmarkCluster) measurePhase(
 	b *testing.B, name string, itemCount int, flush func(context.Context) error, send func(number int) error,
 ) {
-	meter := c.StartUsageMeter(b.Context())
+	meter := usage.StartMeter(b.Context(), c.Access)
 	defer meter.Stop()
 	for number := range itemCount {
 		if err := send(number); err != nil {
@@ -252,7 +253,7 @@ func (c *benchmarkCluster) listLookups(ctx context.Context) []lookup {
 func BenchmarkCloseDay(b *testing.B) {
 	c, ctx := startStoredDay(b), b.Context()
 	measure := func(name string, run func() error) {
-		meter := c.StartUsageMeter(ctx)
+		meter := usage.StartMeter(ctx, c.Access)
 		defer meter.Stop()
 		if err := run(); err != nil {
 			b.Fatal(err)

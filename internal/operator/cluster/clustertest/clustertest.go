@@ -19,6 +19,7 @@ import (
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/operator/supervisor"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/node"
 	"github.com/cervane/cervane/test/longtest"
@@ -152,7 +153,7 @@ func (c *Cluster) checkLogs() {
 		content, err := os.ReadFile(c.GetLogPath(member.ID))
 		if err != nil {
 			c.t.Error(err)
-		} else if report, found := cluster.FindRuntimeFailure(string(content)); found {
+		} else if report, found := supervisor.FindRuntimeFailure(string(content)); found {
 			c.t.Errorf("node %s failed:\n%s", member.ID, report)
 		}
 	}

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package cluster
+package supervisor
 
 // waitUntilStopped does not wait, because it needs Linux's waitid.
 func waitUntilStopped(int) {}

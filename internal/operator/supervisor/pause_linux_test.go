@@ -1,4 +1,4 @@
-package cluster
+package supervisor
 
 import (
 	"fmt"
@@ -14,9 +14,9 @@ func TestPauseReturnsAfterTheChildHasStopped(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = command.Wait() }) // The end of the context kills the child.
-	child := &process{running: command.Process}
+	child := &Process{running: command.Process}
 	for round := range 200 {
-		release := child.pauseChild()
+		release := child.PauseChild()
 		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", command.Process.Pid))
 		if !strings.Contains(string(status), "(stopped)") {
 			t.Fatalf("round=%d has status=%.60q and error=%v, expected a stopped process", round, status, err)

@@ -1,4 +1,5 @@
-package cluster
+// Package usage measures the CPU time and memory of a cluster's nodes.
+package usage
 
 import (
 	"context"
@@ -7,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/server/config"
 )
 
@@ -20,18 +22,18 @@ type Usage struct {
 	PeakMemoryBytes int64 `json:"peak_memory_bytes"`
 }
 
-// UsageReport is the usage of a whole cluster.
-type UsageReport struct {
+// Report is the usage of a whole cluster.
+type Report struct {
 	Usage
 	ByRole  map[config.Role]Usage `json:"by_role"`
 	Elapsed time.Duration         `json:"-"`
 }
 
-// UsageMeter accounts for the CPU time and memory of every node, across
+// Meter accounts for the CPU time and memory of every node, across
 // restarts, by asking each node once a second. A killed process loses the CPU
 // time since its last sample.
-type UsageMeter struct {
-	access    *Access
+type Meter struct {
+	access    *cluster.Access
 	startTime time.Time
 	cancel    context.CancelFunc
 	sampler   sync.WaitGroup
@@ -47,10 +49,10 @@ type cpuSample struct {
 	cpuSeconds  float64
 }
 
-// StartUsageMeter counts from now until the meter is stopped or ctx ends.
-func (a *Access) StartUsageMeter(ctx context.Context) *UsageMeter {
-	meter := &UsageMeter{
-		access:      a,
+// StartMeter counts from now until the meter is stopped or ctx ends.
+func StartMeter(ctx context.Context, access *cluster.Access) *Meter {
+	meter := &Meter{
+		access:      access,
 		startTime:   time.Now(),
 		lastSamples: map[config.NodeID]cpuSample{},
 		byRole:      map[config.Role]Usage{},
@@ -66,21 +68,21 @@ func (a *Access) StartUsageMeter(ctx context.Context) *UsageMeter {
 }
 
 // GetUsage takes a sample and returns the usage so far.
-func (m *UsageMeter) GetUsage(ctx context.Context) UsageReport {
+func (m *Meter) GetUsage(ctx context.Context) Report {
 	elapsed := time.Since(m.startTime)
 	m.takeSample(ctx)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return UsageReport{Usage: m.total, ByRole: maps.Clone(m.byRole), Elapsed: elapsed}
+	return Report{Usage: m.total, ByRole: maps.Clone(m.byRole), Elapsed: elapsed}
 }
 
 // Stop ends the periodic sampling.
-func (m *UsageMeter) Stop() {
+func (m *Meter) Stop() {
 	m.cancel()
 	m.sampler.Wait()
 }
 
-func (m *UsageMeter) takeSample(ctx context.Context) {
+func (m *Meter) takeSample(ctx context.Context) {
 	statuses := m.access.GetNodeStatuses(ctx, m.access.Config.Settings.ListNodeIDs())
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -96,7 +98,7 @@ func (m *UsageMeter) takeSample(ctx context.Context) {
 }
 
 // advanceCPUSample returns the CPU time that sample adds to what is known of a node.
-func (m *UsageMeter) advanceCPUSample(id config.NodeID, sample cpuSample) float64 {
+func (m *Meter) advanceCPUSample(id config.NodeID, sample cpuSample) float64 {
 	previous, isKnown := m.lastSamples[id]
 	switch {
 	case !isKnown && sample.startedAtMS < m.startTime.UnixMilli():

@@ -1,4 +1,4 @@
-package cluster
+package supervisor
 
 import (
 	"errors"
@@ -10,32 +10,32 @@ import (
 
 var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
-// portReservations keeps ports for as long as a local cluster runs.
+// PortReservations keeps ports for as long as a local cluster runs.
 //
 // A reservation is a socket that is bound with SO_REUSEADDR and never listens.
 // The kernel then gives the port to no automatic bind or connect, while the
 // node can listen on it, also after each restart. Connections to a node that is
 // down are refused, as they would be on its own machine.
-type portReservations struct {
+type PortReservations struct {
 	descriptors []int
 }
 
-// reserveAddress returns a loopback address: previousAddress if its port is
+// ReserveAddress returns a loopback address: previousAddress if its port is
 // still free, or else one with any free port.
 //
 // Closed connections hold a port for a minute, and a bind cannot tell them from
 // another cluster's reservation. Only for an address that clients know is it
 // worth taking such a port, which isPublic allows unless a process listens on it.
-func (r *portReservations) reserveAddress(previousAddress string, isPublic bool) (string, error) {
+func (r *PortReservations) ReserveAddress(previousAddress string, isPublic bool) (string, error) {
 	if previous, err := netip.ParseAddrPort(previousAddress); err == nil {
-		if address, err := r.reservePort(int(previous.Port()), isPublic); err == nil {
+		if address, err := r.ReservePort(int(previous.Port()), isPublic); err == nil {
 			return address, nil
 		}
 	}
-	return r.reservePort(0, false)
+	return r.ReservePort(0, false)
 }
 
-func (r *portReservations) reservePort(port int, mayShare bool) (string, error) {
+func (r *PortReservations) ReservePort(port int, mayShare bool) (string, error) {
 	syscall.ForkLock.RLock()
 	descriptor, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
 	if err == nil {
@@ -82,7 +82,7 @@ func bindSocket(descriptor, port int, mayShare bool) (boundPort int, err error) 
 	return bound.(*syscall.SockaddrInet4).Port, nil
 }
 
-func (r *portReservations) releaseAll() {
+func (r *PortReservations) ReleaseAll() {
 	for _, descriptor := range r.descriptors {
 		// The socket holds no data that a failed close could lose.
 		_ = syscall.Close(descriptor)

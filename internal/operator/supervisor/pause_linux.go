@@ -1,4 +1,4 @@
-package cluster
+package supervisor
 
 import "golang.org/x/sys/unix"
 

@@ -1,4 +1,5 @@
-package cluster
+// Package supervisor keeps the child processes of a local cluster running, and reserves their ports.
+package supervisor
 
 import (
 	"os"
@@ -22,8 +23,8 @@ const (
 	stopTimeout = 15 * time.Second
 )
 
-// process keeps one node running, except while a fault holds it down.
-type process struct {
+// Process keeps one node running, except while a fault holds it down.
+type Process struct {
 	arguments []string
 	logPath   string
 	// onCrash reports a failure that nobody asked for.
@@ -39,14 +40,15 @@ type process struct {
 	faultState *pb.FaultState
 }
 
-func newProcess(arguments []string, logPath string, onCrash func(error, string)) *process {
-	p := &process{arguments: arguments, logPath: logPath, onCrash: onCrash}
+// NewProcess starts nothing until SuperviseChild. The child's output is appended to logPath.
+func NewProcess(arguments []string, logPath string, onCrash func(error, string)) *Process {
+	p := &Process{arguments: arguments, logPath: logPath, onCrash: onCrash}
 	p.changed.L = &p.mutex
 	return p
 }
 
-// superviseChild returns after endSupervision.
-func (p *process) superviseChild() {
+// SuperviseChild returns after EndSupervision.
+func (p *Process) SuperviseChild() {
 	// Linux sends Pdeathsig when the thread that started the child exits.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -69,7 +71,7 @@ func (p *process) superviseChild() {
 }
 
 // runOnceLocked releases the mutex while the child runs.
-func (p *process) runOnceLocked() error {
+func (p *Process) runOnceLocked() error {
 	logFile, err := os.OpenFile(p.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -100,15 +102,15 @@ func (p *process) runOnceLocked() error {
 	return err
 }
 
-func (p *process) signalLocked(signal syscall.Signal) {
+func (p *Process) signalLocked(signal syscall.Signal) {
 	if p.running != nil {
 		// The only possible error is that the child has just exited.
 		_ = p.running.Signal(signal)
 	}
 }
 
-// stopChild ends the child and keeps it down until release is called.
-func (p *process) stopChild(graceful bool) (release func()) {
+// StopChild ends the child and keeps it down until release is called.
+func (p *Process) StopChild(graceful bool) (release func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.holdCount++
@@ -129,7 +131,8 @@ func (p *process) stopChild(graceful bool) (release func()) {
 	}
 }
 
-func (p *process) pauseChild() (release func()) {
+// PauseChild suspends the child, and any successor, until release is called.
+func (p *Process) PauseChild() (release func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.pauseCount++
@@ -147,31 +150,31 @@ func (p *process) pauseChild() (release func()) {
 	}
 }
 
-// endSupervision ends the child for good.
-func (p *process) endSupervision(graceful bool) {
-	p.stopChild(graceful)
+// EndSupervision ends the child for good.
+func (p *Process) EndSupervision(graceful bool) {
+	p.StopChild(graceful)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isClosed = true
 	p.changed.Broadcast()
 }
 
-// setFaultState stores the state with which later children start.
-func (p *process) setFaultState(state *pb.FaultState) {
+// SetFaultState stores the state with which later children start.
+func (p *Process) SetFaultState(state *pb.FaultState) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.faultState = state
 }
 
-// hasFaultState reports whether a fault has ever been injected into the node.
-func (p *process) hasFaultState() bool {
+// HasFaultState reports whether a fault has ever been injected into the node.
+func (p *Process) HasFaultState() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.faultState != nil
 }
 
-// needsFaultState reports whether state is current and a child may lack it.
-func (p *process) needsFaultState(state *pb.FaultState) bool {
+// NeedsFaultState reports whether state is current and a child may lack it.
+func (p *Process) NeedsFaultState(state *pb.FaultState) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.faultState == state && p.running != nil
