@@ -17,7 +17,7 @@ terms and, in its journal, the secret. Nobody knows the lost deposits, transfers
 
 **Rules.**
 
-- From the first entry after an accepted loss, the ledger moves no money and closes no day. The finder would otherwise net the reopened debts within a second,
+- From the first entry after an accepted loss, the ledger makes no payment (deposits go on) and closes no day. The finder would otherwise net the reopened debts within a second,
   and a closer would fence the days of the lost legs. `accept-loss` runs the completion at once, and that ends the state. So does `ledger resume`.
 - Meanwhile the ledger reports its loss time as unknown. The shard therefore leaves a revealed cycle in flight, instead of logging `PARTIAL` a second after
   the ledger's return, and it logs `SETTLED` once the leg is completed.

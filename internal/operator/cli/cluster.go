@@ -15,5 +15,6 @@ func newClusterCommand(extension Extension) *cobra.Command {
 		newClusterBackupCommand(),
 		newClusterRestoreCommand(),
 		newClusterAcceptLossCommand(),
+		newClusterCompleteLegsCommand(),
 	)
 }

@@ -24,9 +24,9 @@ replica must be running, except those in --without. Without GROUP, it concerns
 each group that awaits one of those.
 
 The group logs the decision, and "cluster status" and "cervane audit" report it.
-Any lost write is undone on its group only: balances fall back, a repeated
-request applies again, and a cycle can be split. Prefer to start the awaited
-replicas. No other group is rolled back.`,
+Any lost write is undone on its group only: balances fall back, and a repeated
+request applies again. Prefer to start the awaited replicas. No other group is
+rolled back. For a ledger, the command then runs "cluster complete-legs".`,
 		Example: `  cervane cluster accept-loss ledger-3 --cluster production
   cervane cluster accept-loss --without a.example.com --cluster production`,
 		Args: cobra.MaximumNArgs(1),
@@ -59,13 +59,17 @@ replicas. No other group is rolled back.`,
 		if err != nil && len(decisions) == 0 {
 			return err
 		}
-		var result any = decisions
+		completed, completionErr := completeLostLegs(command.Context(), command.ErrOrStderr(), access, decisions)
+		var result any = completed
 		if len(groupNames) > 0 {
-			result = decisions[0]
+			result = completed[0]
 		}
-		return errors.Join(err, printResult(command, result, func(writer io.Writer) {
-			for _, decision := range decisions {
+		return errors.Join(err, completionErr, printResult(command, result, func(writer io.Writer) {
+			for _, decision := range completed {
 				fmt.Fprintf(writer, "%s continues, although %s.\n", decision.Group, decision.Evidence)
+				if decision.Completion != nil {
+					writeCompletionReport(writer, access, decision.Completion)
+				}
 			}
 			if len(decisions) == 0 {
 				fmt.Fprintln(writer, "No group awaits these replicas, so nothing has changed.")

@@ -5,6 +5,7 @@ package completion
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -22,6 +23,12 @@ const (
 	callTimeout = 20 * time.Second
 	// maxRequestBytes keeps a request far below a replica's payload limit, and its entry short.
 	maxRequestBytes = 256 << 10
+)
+
+// ErrNoLoss and ErrOldVersion concern a ledger that awaits no completion.
+var (
+	ErrNoLoss     = errors.New("has no accepted loss of data, and so lacks no leg")
+	ErrOldVersion = errors.New(`completes no legs before the end of the upgrade; run "cervane cluster finish-upgrade"`)
 )
 
 // completer is one run for one ledger.
@@ -73,8 +80,7 @@ func (c *completer) readLossInterval(ctx context.Context) (startMS, endMS int64,
 		return 0, 0, err
 	}
 	if result.Version < machine.VersionLegCompletion {
-		return 0, 0, fmt.Errorf(`%s logs version=%d, which completes no legs; run "cervane cluster finish-upgrade" first`,
-			c.target.Name, result.Version)
+		return 0, 0, fmt.Errorf("%s %w", c.target.Name, ErrOldVersion)
 	}
 	for _, status := range c.target.Client.GetStatus(ctx) {
 		for _, loss := range status.GetAcceptedLosses() {
@@ -85,7 +91,7 @@ func (c *completer) readLossInterval(ctx context.Context) (startMS, endMS int64,
 		}
 	}
 	if endMS == 0 {
-		return 0, 0, fmt.Errorf("%s has no accepted loss of data, and so lacks no leg", c.target.Name)
+		return 0, 0, fmt.Errorf("%s %w", c.target.Name, ErrNoLoss)
 	}
 	return startMS, endMS, nil
 }

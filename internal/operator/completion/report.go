@@ -44,6 +44,8 @@ type Member struct {
 	// UnpaidAmount is what the member has not paid, and UnreceivedAmount what it has not been paid.
 	UnpaidAmount     int64 `json:"unpaid_amount"`
 	UnreceivedAmount int64 `json:"unreceived_amount"`
+	// Causes has each cause of those legs once.
+	Causes []Cause `json:"causes"`
 }
 
 // MissingLeg is a lost leg that could not be completed.
@@ -60,9 +62,11 @@ type MissingLeg struct {
 
 func buildReport(ledger uint32, lost []*lostCycle) *Report {
 	report, members := &Report{Ledger: ledger, Members: []Member{}, MissingLegs: []MissingLeg{}}, map[string]*Member{}
-	addLeg := func(name string) *Member {
+	addLeg := func(name string, cause Cause) *Member {
 		members[name] = cmp.Or(members[name], &Member{Name: name})
-		members[name].LegCount++
+		if members[name].LegCount++; !slices.Contains(members[name].Causes, cause) {
+			members[name].Causes = append(members[name].Causes, cause)
+		}
 		return members[name]
 	}
 	for _, cycle := range lost {
@@ -79,8 +83,8 @@ func buildReport(ledger uint32, lost []*lostCycle) *Report {
 				missing.ObligationIDs = append(missing.ObligationIDs, allocation.ObligationId)
 			}
 			report.MissingLegs = append(report.MissingLegs, missing)
-			addLeg(leg.Payer).UnpaidAmount += cycle.Amount
-			addLeg(leg.Payee).UnreceivedAmount += cycle.Amount
+			addLeg(leg.Payer, missing.Cause).UnpaidAmount += cycle.Amount
+			addLeg(leg.Payee, missing.Cause).UnreceivedAmount += cycle.Amount
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(members)) {

@@ -28,6 +28,8 @@ type lossGroup struct {
 	history *memory.History
 	index   uint64
 	lossMS  int64
+	// followsLoss is that of the next entry.
+	followsLoss bool
 }
 
 // lossCluster has the shard in groups[0], and a cycle with a leg on each of ledgers 1 and 2.
@@ -94,8 +96,9 @@ func (c *lossCluster) applyRequest(id uint32, caller machine.Role, payload []byt
 	group.index++
 	entry := &machine.Entry{
 		Version: machine.NewestVersion, Index: group.index, TimeMS: c.nowMS, LossAcceptedBeforeMS: group.lossMS,
-		NeedsResponses: true, Entropy: [32]byte{byte(c.nowMS), byte(c.nowMS >> 8)},
+		NeedsResponses: true, Entropy: [32]byte{byte(c.nowMS), byte(c.nowMS >> 8)}, FollowsLoss: group.followsLoss,
 	}
+	group.followsLoss = false
 	if payload != nil {
 		entry.Requests = []machine.Request{{Caller: caller, Payload: payload}}
 	}
@@ -219,6 +222,36 @@ func TestClaimedCycleEndsAfterALedgerLostItsEscrow(t *testing.T) {
 	c.restoreCalls()
 	c.runFor(35 * time.Second)
 	c.requireOutcome(pb.CycleStatus_CYCLE_STATUS_PARTIAL)
+}
+
+func TestClaimedCycleAwaitsTheCompletionOfItsLostLeg(t *testing.T) {
+	t.Parallel()
+	for expected, isCompleted := range map[pb.CycleStatus]bool{pb.CycleStatus_CYCLE_STATUS_SETTLED: true, pb.CycleStatus_CYCLE_STATUS_PARTIAL: false} {
+		c := newLossCluster(t)
+		secret := c.revealCycle(2)
+		c.resetLedger(2, c.nowMS)
+		c.fundLeg(lossSubmission.Legs[0])
+		c.groups[2].followsLoss = true
+		c.restoreCalls()
+		c.runFor(2 * time.Minute)
+		if logged, derived := c.getLoggedCycle().Status, c.deriveCycle().GetStatus(); logged.IsFinal() || derived.IsFinal() {
+			t.Fatalf("logged_status=%s and derived_status=%s before the completion, expected no outcome", logged, derived)
+		}
+		commands := []*pb.CompletionCommand{{Kind: &pb.CompletionCommand_Finish{Finish: true}}}
+		if isCompleted {
+			var result pb.LedgerQueryResult
+			query := &pb.LedgerQuery_Submissions{Submissions: &pb.SubmissionsQuery{SubmissionIds: []string{"cycle"}}}
+			require.NoError(t, result.UnmarshalVT(c.runQuery(1, machine.RoleGateway, pb.Encode(&pb.LedgerQuery{Kind: query}))))
+			record := result.Submissions[0]
+			lost := &pb.LostLegs{Terms: record.Swaps[0].Terms, Digest: record.SubmissionDigest, Secret: secret[:], Legs: lossSubmission.Legs}
+			commands = slices.Insert(commands, 0, &pb.CompletionCommand{Kind: &pb.CompletionCommand_CompleteLegs{CompleteLegs: lost}})
+		}
+		for _, command := range commands {
+			c.executeCommand(2, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Completion{Completion: command}})
+		}
+		c.runFor(5 * time.Second)
+		c.requireOutcome(expected)
+	}
 }
 
 func TestReportedSettlementSurvivesALostClaim(t *testing.T) {

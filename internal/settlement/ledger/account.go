@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/ledger/accounts"
@@ -59,7 +61,7 @@ func (l *Ledger) moveFunds(source transfer) {
 }
 
 func (l *Ledger) transferFunds(command *pb.TransferCommand) *pb.LedgerResult {
-	if rejection := l.checkPaymentsAllowed(); rejection != nil {
+	if rejection := cmp.Or(l.checkPaymentsAllowed(), l.checkCompleted(command.Payer)); rejection != nil {
 		return rejection
 	}
 	if err := swap.ValidateTransfer(command.Payer, command.Payee, command.Amount); err != nil {

@@ -15,19 +15,19 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// After an accepted loss, the ledger may lack its legs of cycles that the other ledgers have claimed. It moves no money
+// After an accepted loss, the ledger may lack its legs of cycles that the other ledgers have claimed. It makes no payment
 // until those legs are completed, because a new payment could take their funds or pay their debts a second time.
 // See journal/decisions/completion-of-lost-legs.md.
 
 const causeCompletion = pb.ReleaseCause_RELEASE_CAUSE_COMPLETION
 
-// checkCompleted returns a rejection while the ledger awaits its lost legs. That is retryable.
-func (l *Ledger) checkCompleted() *pb.LedgerResult {
-	if !l.awaitsCompletion {
+// checkCompleted returns a rejection while the ledger awaits its lost legs. That is retryable. A deposit takes no leg's funds.
+func (l *Ledger) checkCompleted(payer string) *pb.LedgerResult {
+	if !l.awaitsCompletion || payer == swap.Issuer {
 		return nil
 	}
 	return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
-		"ledger=%d has lost data, and moves no money until an operator has completed its lost legs", l.config.ID)
+		"ledger=%d has lost data, and makes no payment until an operator has completed its lost legs", l.config.ID)
 }
 
 // getReportedLossTimeMS returns pb.LedgerQueryResult.loss_accepted_before_ms. While a missing leg may

@@ -50,6 +50,8 @@ func wrapCommand(message any) (*pb.LedgerCommand, machine.Role) {
 		command.Kind = &pb.LedgerCommand_RevokeToken{RevokeToken: typed}
 	case *pb.AbandonCommand:
 		command.Kind = &pb.LedgerCommand_Abandon{Abandon: typed}
+	case *pb.CompletionCommand:
+		command.Kind = &pb.LedgerCommand_Completion{Completion: typed}
 	case *reserveCommand, *cancelCommand:
 		role = machine.RoleCoordinator
 	case *pb.LockCommand:

@@ -151,6 +151,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 	if followsBackup {
 		l.suspendPayments()
 	}
+	l.awaitsCompletion = l.awaitsCompletion || entry.FollowsLoss
 	l.revocations.AdvanceTime(l.version, l.timeMS, entry.TimeMS)
 	l.recordTimeGap(entry.TimeMS)
 	l.advanceTime(entry.TimeMS)

@@ -22,7 +22,7 @@ func markRestoredDays(days *pb.DayState) {
 // is retryable, so it does not consume the request's ID.
 func (l *Ledger) checkPaymentsAllowed() *pb.LedgerResult {
 	if !l.paymentsSuspended {
-		return l.checkCompleted()
+		return nil
 	}
 	return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
 		"ledger=%d was restored from a backup, and moves no money until an operator resumes it", l.config.ID)

@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cervane/cervane/internal/base/money"
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/operator/completion"
+)
+
+func newClusterCompleteLegsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "complete-legs LEDGER",
+		Short: "Complete the legs of settled cycles that a ledger has lost",
+		Long: `After "cluster accept-loss", a ledger may lack its legs of cycles that the other
+ledgers have paid. This command pays each such leg where the funds allow, at most
+once, and lists the rest by member; --json lists each leg. It needs every shard
+and the other ledgers of those cycles.
+
+"cluster accept-loss" runs it. Repeat it if that has failed, or after repeating
+lost deposits. Until one run succeeds, or until "ledger resume", the ledger makes
+no payment and closes no day.`,
+		Example: `  cervane cluster complete-legs ledger-3 --cluster production`,
+		Args:    cobra.ExactArgs(1),
+	}
+	command.RunE = addClusterFlag(command).withAccess(func(command *cobra.Command, groupNames []string, access *cluster.Access) error {
+		ledger, isLedger := parseLedgerGroup(groupNames[0])
+		if !isLedger {
+			return fmt.Errorf("group %q: expected a ledger-N of this cluster", groupNames[0])
+		}
+		report, err := completion.CompleteLegs(command.Context(), access, ledger)
+		if err != nil {
+			return err
+		}
+		return printResult(command, report, func(writer io.Writer) { writeCompletionReport(writer, access, report) })
+	})
+	return command
+}
+
+func parseLedgerGroup(group string) (ledger uint32, isLedger bool) {
+	suffix, isLedger := strings.CutPrefix(group, "ledger-")
+	number, err := strconv.ParseUint(suffix, 10, 32)
+	return uint32(number), isLedger && err == nil
+}
+
+// completedDecision has a completion if its group is a ledger whose lost legs were searched.
+type completedDecision struct {
+	cluster.LossDecision
+	Completion *completion.Report `json:"completion,omitempty"`
+}
+
+// completeLostLegs runs the completion of each ledger in decisions. The results are valid even after an error.
+func completeLostLegs(ctx context.Context, warnings io.Writer, access *cluster.Access, decisions []cluster.LossDecision) ([]completedDecision, error) {
+	results, failures := make([]completedDecision, len(decisions)), []error{}
+	for index, decision := range decisions {
+		results[index].LossDecision = decision
+		ledger, isLedger := parseLedgerGroup(decision.Group)
+		if !isLedger {
+			continue
+		}
+		var err error
+		switch results[index].Completion, err = completion.CompleteLegs(ctx, access, ledger); {
+		case errors.Is(err, completion.ErrOldVersion):
+			fmt.Fprintf(warnings, "%v, and then \"cervane cluster complete-legs %s\".\n", err, decision.Group)
+		case err != nil && !errors.Is(err, completion.ErrNoLoss):
+			failures = append(failures, fmt.Errorf(`%[1]s makes no payment until "cervane cluster complete-legs %[1]s" succeeds, `+
+				`or until "cervane ledger resume %[2]d" skips it: %[3]w`, decision.Group, ledger, err))
+		}
+	}
+	return results, errors.Join(failures...)
+}
+
+func writeCompletionReport(writer io.Writer, access *cluster.Access, report *completion.Report) {
+	fmt.Fprintf(writer, "ledger-%d: %d lost legs completed, %d still missing.\n", report.Ledger, report.CompletedLegCount, len(report.MissingLegs))
+	if len(report.MissingLegs) == 0 {
+		return
+	}
+	settings := access.Config.Settings.GetLedger(report.Ledger)
+	fmt.Fprintf(writer, "MEMBER\tLEGS\tNOT PAID (%[1]s)\tNOT RECEIVED (%[1]s)\tCAUSES\n", settings.Currency)
+	for _, member := range report.Members {
+		fmt.Fprintf(writer, "%s\t%d\t%s\t%s\t%s\n", member.Name, member.LegCount, money.Format(member.UnpaidAmount, settings.Decimals),
+			money.Format(member.UnreceivedAmount, settings.Decimals), strings.Trim(fmt.Sprint(member.Causes), "[]"))
+	}
+}

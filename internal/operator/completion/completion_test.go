@@ -1,0 +1,157 @@
+package completion_test
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/operator/audit"
+	"github.com/cervane/cervane/internal/operator/audit/live"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/operator/completion"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const amount = 100
+
+type fixture struct {
+	*clustertest.Cluster
+	t   *testing.T
+	api *client.Client
+}
+
+func (f *fixture) depositFunds(ledger uint32, participant string, amount int64) {
+	f.t.Helper()
+	request := &pb.FundsRequest{Ledger: ledger, Participant: participant, Amount: amount, RequestId: "deposit-" + participant}
+	_, err := f.api.Deposit(f.t.Context(), request)
+	require.NoError(f.t, err)
+}
+
+// postRing posts a debt of each of payers to the next one, and returns the submission of that cycle.
+func (f *fixture) postRing(id string, ledgers []uint32, payers ...string) *pb.CycleSubmission {
+	f.t.Helper()
+	submission := &pb.CycleSubmission{SubmissionId: id, Amount: amount}
+	for index, payer := range payers {
+		leg := &pb.Leg{Ledger: ledgers[index], Payer: payer, Payee: payers[(index+1)%len(payers)]}
+		leg.Allocations = []*pb.Allocation{{ObligationId: id, Amount: amount}}
+		post := &pb.PostObligationRequest{Ledger: leg.Ledger, Debtor: payer, Id: id, Creditor: leg.Payee, Amount: amount}
+		_, err := f.api.PostObligation(f.t.Context(), post)
+		require.NoError(f.t, err)
+		submission.Legs = append(submission.Legs, leg)
+	}
+	return submission
+}
+
+// settleCycle retries under another ID, because a shard refuses cycles until it has heard every ledger.
+func (f *fixture) settleCycle(submission *pb.CycleSubmission) {
+	f.t.Helper()
+	clustertest.WaitUntil(f.t, func() error {
+		submission.SubmissionId += "+"
+		if cycle, err := f.api.SubmitCycle(f.t.Context(), submission); cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+			return fmt.Errorf("cycle={%v}, expected SETTLED: %w", cycle, err)
+		}
+		return nil
+	})
+}
+
+// loseWrites lets ledger 1 continue from the copy that precedes write.
+func (f *fixture) loseWrites(write func()) {
+	f.t.Helper()
+	require.NoError(f.t, f.WaitUntilAttached(f.t.Context()))
+	startArchive := f.StopProcess(config.NodeID{Role: config.RoleArchive, Member: 1}, false)
+	write()
+	_, restart := f.InjectFault(fault.Fault{Action: fault.ActionWipe, Target: "ledger/1"})
+	restart()
+	startArchive()
+	clustertest.WaitUntil(f.t, func() error {
+		_, err := f.AcceptLoss(f.t.Context(), []string{"ledger-1"}, nil)
+		return err
+	})
+}
+
+func (f *fixture) completeLegs(completedLegCount int, members ...completion.Member) {
+	f.t.Helper()
+	report, err := completion.CompleteLegs(f.t.Context(), f.Access, 1)
+	require.NoError(f.t, err)
+	if report.CompletedLegCount != completedLegCount || !reflect.DeepEqual(report.Members, append([]completion.Member{}, members...)) {
+		f.t.Fatalf("report=%+v, expected completed_leg_count=%d and members=%+v", report, completedLegCount, members)
+	}
+}
+
+func (f *fixture) expectBalances(expected map[string]int64) {
+	f.t.Helper()
+	for participant, balance := range expected {
+		account, err := f.api.GetAccount(f.t.Context(), &pb.GetAccountRequest{Ledger: 1, Participant: participant})
+		if err != nil || account.Balance != balance {
+			f.t.Errorf("%s has account={%v} and err=%v, expected balance=%d", participant, account, err, balance)
+		}
+	}
+}
+
+// runAudit omits from violations the one that reports the accepted loss.
+func (f *fixture) runAudit() (report *audit.Report, violations []string) {
+	f.t.Helper()
+	auditor := audit.New(audit.Config{LedgerCount: 2, Detached: true})
+	result, err := live.Follow(f.t.Context(), f.api, auditor, live.Options{}).Finish(f.t.Context())
+	require.NoError(f.t, err)
+	for _, verdict := range result.Report.Promises {
+		for _, violation := range verdict.Violations {
+			violations = append(violations, violation.Message)
+		}
+	}
+	return result.Report, slices.DeleteFunc(violations, func(message string) bool { return strings.Contains(message, "reconcile that interval") })
+}
+
+func TestLostLegsAreCompletedOnceAndTheOthersListed(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "first_timeout=5s")
+	f := &fixture{Cluster: started, t: t, api: started.NewOperatorClient()}
+	if _, err := completion.CompleteLegs(t.Context(), f.Access, 1); !errors.Is(err, completion.ErrNoLoss) {
+		t.Fatalf("err=%v before any loss, expected ErrNoLoss", err)
+	}
+	f.depositFunds(1, "alice", 10*amount)
+	for _, participant := range []string{"bob", "carol", "erin"} {
+		f.depositFunds(2, participant, 10*amount)
+	}
+	both := []uint32{1, 2}
+	f.settleCycle(f.postRing("copied", both, "alice", "bob"))
+	copiedDebts, unfunded := f.postRing("copied-debts", both, "alice", "bob"), (*pb.CycleSubmission)(nil)
+	f.loseWrites(func() {
+		f.settleCycle(copiedDebts)
+		f.settleCycle(f.postRing("lost-debts", both, "alice", "bob"))
+		f.settleCycle(f.postRing("set-off", []uint32{1, 1, 2}, "alice", "frank", "carol"))
+		f.depositFunds(1, "dave", amount)
+		unfunded = f.postRing("lost-deposit", both, "dave", "erin")
+		f.settleCycle(unfunded)
+	})
+
+	causes := []completion.Cause{completion.CauseFunds}
+	missing := []completion.Member{
+		{Name: "dave", LegCount: 1, UnpaidAmount: amount, Causes: causes}, {Name: "erin", LegCount: 1, UnreceivedAmount: amount, Causes: causes},
+	}
+	f.completeLegs(4, missing...)
+	f.completeLegs(0, missing...)
+	f.expectBalances(map[string]int64{"alice": 6 * amount, "bob": 3 * amount, "frank": 0, "carol": amount, "erin": 0})
+	report, _ := f.runAudit()
+	if unpaid := report.UnpaidLegs; len(unpaid) != 1 || unpaid[0].Payee != "erin" || unpaid[0].Ledger != 1 || unpaid[0].Amount != amount {
+		t.Errorf("unpaid_legs=%+v, expected one of erin on ledger=1", unpaid)
+	}
+
+	f.depositFunds(1, "dave", amount)
+	f.completeLegs(1)
+	if cycle, err := f.api.SubmitCycle(t.Context(), unfunded); cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+		t.Errorf("the repetition has cycle={%v} and err=%v, expected SETTLED", cycle, err)
+	}
+	f.settleCycle(f.postRing("later", both, "alice", "bob"))
+	f.expectBalances(map[string]int64{"alice": 5 * amount, "bob": 4 * amount, "dave": 0, "erin": amount})
+	if report, violations := f.runAudit(); len(violations) > 0 || report.Counts.CompletedLegs != 5 {
+		t.Errorf("violations=%q and completed_legs=%d, expected none and 5", violations, report.Counts.CompletedLegs)
+	}
+}
