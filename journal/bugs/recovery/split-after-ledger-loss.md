@@ -21,9 +21,9 @@ marker or an unlocked leg on an intact ledger, or every leg released. A claim ex
 timeout, and needs all its ledgers. For 10 minutes after the loss, timeouts of that ledger's cycles take an inquiry, 3 to 5 s, and a gateway
 without the shard refuses them later.
 
-**What is left.** The lost leg stays lost.
+**What is left.** The lost leg stayed lost. Since version 7, `accept-loss` [completes it](../../decisions/completion-of-lost-legs.md).
 
-**Tests.** `lost_data_test.go` in `internal/settlement/ledger`, `swap`, `outcome` and `coordinator`.
+**Tests.** `lost_data_test.go` in `internal/settlement/ledger`, `swap`, `outcome` and `driver`.
 
 ## The shard's cancellations
 

@@ -11,7 +11,7 @@ const MESSAGES = {
   ERROR_CODE_OBLIGATION_CLOSED: 'The debt is already settled or cancelled.',
   ERROR_CODE_DISPUTED: 'The creditor holds this debt, so only the operator can postpone it.',
   ERROR_CODE_SUSPENDED: 'An account is suspended. Ask the operator.',
-  ERROR_CODE_PAYMENTS_SUSPENDED: 'This ledger was restored, and moves no money until the operator resumes it.',
+  ERROR_CODE_PAYMENTS_SUSPENDED: 'This ledger was restored or has lost data, and makes no payment until the operator resumes it.',
   ERROR_CODE_CURSOR_EXPIRED: 'That period has expired from the history.',
   ERROR_CODE_UNKNOWN_LEDGER: 'This network has no such ledger.',
   ERROR_CODE_UNAVAILABLE: 'A part of the network does not answer.',
