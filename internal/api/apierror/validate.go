@@ -8,6 +8,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+// ValidateOptionalID is swap.ValidateID for a field that may be empty.
 func ValidateOptionalID(field, value string) *pb.Error {
 	if value == "" {
 		return nil
@@ -15,6 +16,7 @@ func ValidateOptionalID(field, value string) *pb.Error {
 	return swap.ValidateID(field, value)
 }
 
+// ValidateEnum refuses a number that is no value of its enum.
 func ValidateEnum(field string, value protoreflect.Enum) *pb.Error {
 	if value.Descriptor().Values().ByNumber(value.Number()) == nil {
 		return pb.NewError(InvalidArgument, "%s=%d is not a value of %s",
@@ -23,6 +25,7 @@ func ValidateEnum(field string, value protoreflect.Enum) *pb.Error {
 	return nil
 }
 
+// ValidateBatchSize refuses a count above contract.MaxBatchItems.
 func ValidateBatchSize(field string, count int) *pb.Error {
 	if count > contract.MaxBatchItems {
 		return pb.NewError(BatchTooLarge, "%s has %d items, expected at most %d",
@@ -31,6 +34,7 @@ func ValidateBatchSize(field string, count int) *pb.Error {
 	return nil
 }
 
+// ParseRequiredDate is swap.ParseDate for a field that must not be empty.
 func ParseRequiredDate(field, text string) (uint32, *pb.Error) {
 	if text == "" {
 		return 0, pb.NewError(InvalidArgument, "%s is empty, expected a date as YYYY-MM-DD", field)

@@ -19,6 +19,7 @@ type semaphoreEntry struct {
 	userCount int
 }
 
+// NewKeyedSemaphore returns a semaphore whose slots are all free.
 func NewKeyedSemaphore(slotCount int) *KeyedSemaphore {
 	return &KeyedSemaphore{slotCount: slotCount, entries: map[string]*semaphoreEntry{}}
 }

@@ -23,21 +23,25 @@ import (
 // SingleProcessGroups suits tests without faults. With no finder, only submitted cycles settle.
 var SingleProcessGroups = []string{"replica_count=1", "finder_count=0"}
 
+// Fixture is a running cluster with an operator's client.
 type Fixture struct {
 	*clustertest.Cluster
 	Operator *client.Client
 }
 
+// StartFixture is clustertest.Start.
 func StartFixture(t *testing.T, overrides ...string) *Fixture {
 	t.Helper()
 	cluster := clustertest.Start(t, overrides...)
 	return &Fixture{Cluster: cluster, Operator: cluster.NewOperatorClient()}
 }
 
+// NewParticipantClient returns a client with a new token of participant, in epoch 0.
 func (f *Fixture) NewParticipantClient(participant string) *client.Client {
 	return f.Operator.WithToken(f.IssueParticipantToken(participant))
 }
 
+// NewClient returns an operator's client whose settings configure has changed.
 func (f *Fixture) NewClient(t *testing.T, configure func(*client.Config)) *client.Client {
 	t.Helper()
 	config, err := f.NewClientConfig()
@@ -55,6 +59,7 @@ func (f *Fixture) NewGatewayClient(t *testing.T, index int) *client.Client {
 	return f.NewClient(t, func(config *client.Config) { config.Addresses = config.Addresses[index : index+1] })
 }
 
+// NewClientWithoutRetries returns an operator's client that makes one attempt of each call.
 func (f *Fixture) NewClientWithoutRetries(t *testing.T) *client.Client {
 	return f.NewClient(t, func(config *client.Config) { config.RetryTimeout = -1 })
 }
@@ -65,6 +70,7 @@ func (f *Fixture) KillNodes(target string) (restart func()) {
 	return restart
 }
 
+// RestartNodes kills and restarts the nodes of a fault target, and waits until the cluster is ready.
 func (f *Fixture) RestartNodes(t *testing.T, target string) {
 	t.Helper()
 	f.KillNodes(target)()
@@ -141,6 +147,7 @@ func (f *Fixture) PrepareCycle(t *testing.T, id string, amount int64, ledgers ..
 	return submission
 }
 
+// ApplyWrites sends writes in one batch, and fails the test unless each is accepted.
 func (f *Fixture) ApplyWrites(t *testing.T, writes ...*pb.Write) {
 	t.Helper()
 	response, err := f.Operator.WriteBatch(NewTestContext(t), &pb.WriteBatchRequest{Writes: writes})
@@ -152,6 +159,7 @@ func (f *Fixture) ApplyWrites(t *testing.T, writes ...*pb.Write) {
 	}
 }
 
+// SubmitAndExpect returns the outcome of submission, and fails the test unless it has expectedStatus.
 func (f *Fixture) SubmitAndExpect(
 	t *testing.T, submission *pb.CycleSubmission, expectedStatus pb.CycleStatus,
 ) *pb.Cycle {
@@ -164,6 +172,7 @@ func (f *Fixture) SubmitAndExpect(
 	return cycle
 }
 
+// WithdrawMandate makes participant lock its own legs.
 func (f *Fixture) WithdrawMandate(t *testing.T, participant string) {
 	t.Helper()
 	request := &pb.ConfigureParticipantRequest{RequestId: "no-mandate", SelfLocking: new(true)}
@@ -289,6 +298,7 @@ func (f *Fixture) AddMembers(t *testing.T, names ...string) {
 	}
 }
 
+// ExpectRevoked fails the test unless the gateway of api refuses token as revoked.
 func ExpectRevoked(t *testing.T, api *client.Client, token string) {
 	t.Helper()
 	ExpectError(t, GetError(api.WithToken(token).GetIdentity(t.Context(), &pb.GetIdentityRequest{})),

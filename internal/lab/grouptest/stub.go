@@ -29,6 +29,7 @@ func (l SlowLink) NewStream(
 	return &SlowStream{link: l, Ctx: ctx, headerAt: time.Now().Add(l.RoundTrip)}, nil
 }
 
+// SlowStream is a call on a SlowLink.
 type SlowStream struct {
 	grpc.ClientStream
 	link       SlowLink
@@ -67,6 +68,7 @@ func (s *SlowStream) RecvMsg(message any) error {
 	return s.Ctx.Err()
 }
 
+// NewTestCluster returns the typed clients of ledgers and shards, with the standard settings.
 func NewTestCluster(ledgers []*replica.Client, shards ...*replica.Client) *groupclient.Cluster {
 	return groupclient.NewCluster(groupclient.Config{
 		Ledgers: ledgers, Shards: shards, ReadLedgerCount: func() int { return len(ledgers) },
@@ -74,7 +76,7 @@ func NewTestCluster(ledgers []*replica.Client, shards ...*replica.Client) *group
 	})
 }
 
-// StubbedGroup is a connection to a leader that answers each query with the result of answerQuery.
+// StubbedGroup is a connection to a leader that answers each query with the result of AnswerQuery.
 type StubbedGroup struct {
 	SlowLink
 	AnswerQuery func(payload []byte) pb.Marshaler

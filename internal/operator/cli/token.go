@@ -215,10 +215,12 @@ func registerToken(command *cobra.Command, api *client.Client, token string, cla
 	if err == nil || client.GetError(err).GetCode() == apierror.InvalidArgument {
 		return err
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "%s=%q is registered at the token's first use, not now: %v\n", claims.Scope, claims.Subject, err)
+	fmt.Fprintf(command.ErrOrStderr(), "%s=%q is registered at the token's first use, not now: %v\n",
+		claims.Scope, claims.Subject, err)
 	if isParticipant && !command.Flags().Changed("epoch") {
 		fmt.Fprintln(command.ErrOrStderr(),
-			"The token has epoch 0. If the member's tokens were ever revoked, repeat the command with --epoch, or once the cluster answers.")
+			"The token has epoch 0. If the member's tokens were ever revoked, "+
+				"repeat the command with --epoch, or once the cluster answers.")
 	}
 	return nil
 }
@@ -330,7 +332,8 @@ func printRevocation(s *session, request *pb.RevokeTokenRequest, response *pb.Re
 			fmt.Fprintf(writer, "Its new tokens have epoch %d.\n", response.Epoch)
 		}
 		if len(response.UnreachableLedgers) > 0 {
-			fmt.Fprintf(writer, "Ledgers %v have not recorded it yet; the gateways copy it to them.\n", response.UnreachableLedgers)
+			fmt.Fprintf(writer, "Ledgers %v have not recorded it yet; the gateways copy it to them.\n",
+				response.UnreachableLedgers)
 		}
 	})
 }

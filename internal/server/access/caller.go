@@ -52,11 +52,6 @@ func GetCaller(ctx context.Context) *Caller {
 	return client
 }
 
-// SeesEverything is true for an operator and an auditor. An auditor is admitted to no method that writes.
-func (c *Caller) SeesEverything() bool { return c.IsOperator() || c.Claims.Scope == auth.ScopeAuditor }
-
-func (c *Caller) IsOperator() bool { return c.Claims.Scope == auth.ScopeOperator }
-
 // GetShareKey names the holder of a share of reads. Further tokens of one subject add nothing to its share.
 func (c *Caller) GetShareKey() string { return string(c.Claims.Scope) + "/" + c.Claims.Subject }
 

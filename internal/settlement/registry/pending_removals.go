@@ -56,7 +56,8 @@ func confirmRemoval(history machine.History, name string, knownSequence uint64, 
 		keys = append(keys, unfinishedKeyPrefix+name)
 	}
 	for _, key := range keys {
-		if sequence := decodeRemovalSequence(history.Get([]byte(key)), entry.TimeMS); sequence != 0 && sequence <= knownSequence {
+		sequence := decodeRemovalSequence(history.Get([]byte(key)), entry.TimeMS)
+		if sequence != 0 && sequence <= knownSequence {
 			putRemoval(history, key, 0, sequence)
 		}
 	}

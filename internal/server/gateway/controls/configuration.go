@@ -83,8 +83,8 @@ func validateConfiguration(client *access.Caller, request *pb.ConfigureParticipa
 	if err := client.ResolveOwner("participant", &request.Participant); err != nil {
 		return err
 	}
-	if !client.IsOperator() && (request.Suspended != nil || request.EscrowCap != nil) {
-		return pb.NewError(apierror.PermissionDenied, "suspended and escrow_cap need an operator's token")
+	if err := client.AuthorizeControls(request); err != nil {
+		return err
 	}
 	if escrowCap := request.GetEscrowCap(); escrowCap != 0 {
 		if err := swap.ValidateAmount("escrow_cap", escrowCap); err != nil {

@@ -50,7 +50,7 @@ func (c binaryCodec) Unmarshal(data []byte, message any) error {
 		}
 	}
 	if request, isSubmissions := message.(*pb.SubmitCyclesRequest); isSubmissions {
-		// submissionPlan.addRequest decodes them one at a time, which keeps its message in the cache.
+		// The handler decodes them one at a time, which keeps its message in the cache.
 		AttachEncodedFields(request, bytes.Clone(data))
 		return nil
 	}

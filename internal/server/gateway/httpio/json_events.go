@@ -8,7 +8,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// hiddenJSONFields lists, by the JSON value of hidden_party, the fields that redactEvent clears.
+// hiddenJSONFields lists, by the JSON value of hidden_party, the fields that a participant's stream clears.
 var hiddenJSONFields = map[any][]string{
 	pb.HiddenParty_HIDDEN_PARTY_PAYER.String(): {"payerBalance", "payerReserved"},
 	pb.HiddenParty_HIDDEN_PARTY_PAYEE.String(): {"payeeBalance", "credited"},

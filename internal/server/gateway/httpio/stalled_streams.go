@@ -75,7 +75,8 @@ func LimitStalledStreams(handler http.Handler) http.Handler {
 		stream.writer = newStallDetectingWriter(writer, streamStallTimeout, func() {
 			if stream.isStalled() && !shared.admitStall(stream) {
 				cancel(pb.NewError(apierror.Unavailable,
-					"the client has read no results of this stream and another one on its connection for %s", streamStallTimeout))
+					"the client has read no results of this stream and another one on its connection for %s",
+					streamStallTimeout))
 			}
 		})
 		request = request.WithContext(ctx)

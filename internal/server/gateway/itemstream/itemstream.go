@@ -36,10 +36,12 @@ type Queue[Result any] struct {
 	results []Result
 }
 
+// NewQueue returns an empty queue.
 func NewQueue[Result any]() *Queue[Result] {
 	return &Queue[Result]{added: make(chan struct{}, 1), taken: make(chan struct{}, 1)}
 }
 
+// AddResults never blocks.
 func (q *Queue[Result]) AddResults(results ...Result) {
 	q.mutex.Lock()
 	wasEmpty := len(q.results) == 0

@@ -171,6 +171,7 @@ func (d *Directory) ResolveMembers(
 	}
 }
 
+// MayRegister reports whether the use of reference makes its name a member.
 func (d *Directory) MayRegister(reference Reference) bool {
 	return reference.MayRegister || reference.IsOperatorPost && d.postsAddMembers
 }
@@ -365,6 +366,7 @@ func (d *Directory) runSharedCall(ctx context.Context, key string, call func(con
 	}
 }
 
+// ExecuteCommand sends command to the registry, and waits for its result until ctx ends.
 func (d *Directory) ExecuteCommand(
 	ctx context.Context, command *pb.RegistryCommand,
 ) (*pb.RegistryResult, *pb.Error) {
@@ -379,6 +381,7 @@ func (d *Directory) ExecuteCommand(
 	return d.decodeResult(reply, err)
 }
 
+// ExecuteQuery performs a linearizable read of the registry within RegistryTimeout.
 func (d *Directory) ExecuteQuery(ctx context.Context, query *pb.RegistryQuery) (*pb.RegistryResult, *pb.Error) {
 	ctx, cancel := context.WithTimeout(ctx, RegistryTimeout)
 	defer cancel()

@@ -19,12 +19,13 @@ import (
 )
 
 func TestImportOfNamesAboveTheCommandLimitFinishes(t *testing.T) {
+	t.Parallel()
 	directory := &Directory{Host: grouptest.StartRegistryGroup(t)}
-	var names []string
-	for byteCount := 0; byteCount <= replica.MaxPayloadBytes; {
-		// NFKD expands U+FDFA from 3 bytes to 33.
-		names = append(names, fmt.Sprint(len(names), strings.Repeat("\ufdfa", 40)))
-		byteCount += newMemberName(names[len(names)-1]).SizeVT()
+	// NFKD expands U+FDFA from 3 bytes to 33. No later name has smaller keys than the first.
+	newName := func(index int) string { return fmt.Sprint(index, strings.Repeat("\ufdfa", 40)) }
+	names := make([]string, replica.MaxPayloadBytes/newMemberName(newName(0)).SizeVT()+1)
+	for index := range names {
+		names[index] = newName(index)
 	}
 	if err := directory.importNames(t.Context(), new(Cache), names); err != nil {
 		t.Fatal(err)

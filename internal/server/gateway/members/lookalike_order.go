@@ -133,7 +133,8 @@ func (d *Directory) markRemovedPayees(
 	var names []string
 	for _, reference := range references {
 		_, isNew := additions[reference.Name]
-		if match := matches[reference.Name]; isNew && reference.NeedsAccount && match.Member != reference.Name && !match.isRemoved {
+		match := matches[reference.Name]
+		if isNew && reference.NeedsAccount && match.Member != reference.Name && !match.isRemoved {
 			names = append(names, reference.Name)
 		}
 	}

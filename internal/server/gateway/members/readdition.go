@@ -48,8 +48,8 @@ func (d *Directory) undoRemoval(ctx context.Context, name string, removalSequenc
 	case err != nil || match.Member == name:
 		return err
 	case match.Member != "":
-		return pb.NewError(apierror.Unavailable, "participant=%+q is in use, but stays removed while its look-alike %+q is a member",
-			name, match.Member)
+		return pb.NewError(apierror.Unavailable,
+			"participant=%+q is in use, but stays removed while its look-alike %+q is a member", name, match.Member)
 	}
 	return pb.NewError(apierror.Unavailable, "another call is removing participant=%+q", name)
 }

@@ -110,7 +110,8 @@ func (r *removal) removeMember(ctx context.Context, knownSequence uint64) (isDup
 		return isDuplicate, apierror.EnsureRetryable(err)
 	}
 	directory.confirmRemoval(ctx, r.name, r.sequence)
-	return false, directory.finishMemberCall(ctx, registry.CallSubject{CallKey: r.callKey, Kind: registry.RemoveMemberKind, Name: r.name})
+	subject := registry.CallSubject{CallKey: r.callKey, Kind: registry.RemoveMemberKind, Name: r.name}
+	return false, directory.finishMemberCall(ctx, subject)
 }
 
 // undoRemoval adds the name again after cause, and returns the call's error. A name that was removed before this attempt

@@ -15,7 +15,7 @@ type Source[Item pb.Sizer] struct {
 	Group uint32
 	// IsCostly keeps the later sources of a page from being read before this one has answered.
 	IsCostly bool
-	// isRechecked is true if read runs one query and then RecheckReader, each with its own QueryTimeout.
+	// isRechecked is true if read runs one query and then rechecks the token, each with its own QueryTimeout.
 	isRechecked bool
 	// Read returns the items from token on, and the token of the rest, if any.
 	Read func(ctx context.Context, token []byte) (items []Item, nextToken []byte, err *pb.Error)
@@ -27,6 +27,7 @@ type Position struct {
 	Token       []byte
 }
 
+// Page is one page of a list.
 type Page[Item pb.Sizer] struct {
 	Items []Item
 	// Next is nil on the last page.

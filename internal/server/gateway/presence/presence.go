@@ -9,7 +9,6 @@ import (
 
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/server/access"
-	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -67,7 +66,7 @@ func (r *Reporter) ReportInBackground(ctx context.Context, ledgers []*groupclien
 func StartReports(
 	ctx context.Context, ledger *groupclient.Ledger, participant string,
 ) (observe func(*pb.LedgerEventBatch)) {
-	if access.GetCaller(ctx).Claims.Scope == auth.ScopeAuditor {
+	if !access.GetCaller(ctx).MayLockLegs() {
 		return func(*pb.LedgerEventBatch) {}
 	}
 	delays := make(chan time.Duration, 1)

@@ -22,6 +22,7 @@ func (s *Service) GetAccount(ctx context.Context, request *pb.GetAccountRequest)
 	return account, nil
 }
 
+// ReadAccount returns the account of request if the caller may see it, and the cursor of the read.
 func (s *Service) ReadAccount(ctx context.Context, request *pb.GetAccountRequest) (*pb.Account, uint64, *pb.Error) {
 	ledger, err := s.groups.GetLedger(request.Ledger)
 	if err := apierror.GetFirst(access.GetCaller(ctx).ResolveOwner("participant", &request.Participant), err); err != nil {

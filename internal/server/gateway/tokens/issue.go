@@ -89,7 +89,8 @@ func (s *Service) IssueToken(ctx context.Context, request *pb.IssueTokenRequest)
 	if err := s.recordIssue(ctx, claims); err != nil {
 		return nil, err
 	}
-	access.LogAction(ctx, s.config.Logger, "token issued", "token_id", claims.TokenID, "scope", scope, "subject", claims.Subject)
+	access.LogAction(ctx, s.config.Logger, "token issued",
+		"token_id", claims.TokenID, "scope", scope, "subject", claims.Subject)
 	return &pb.IssueTokenResponse{Token: token, Identity: describeClaims(claims)}, nil
 }
 
@@ -128,7 +129,8 @@ func (s *Service) readStableEpoch(ctx context.Context, participant string) (epoc
 		return 0, false, err
 	}
 	epoch = s.revocations.getEpoch(participant)
-	if err := s.members.ResolveMember(ctx, members.Reference{Field: "subject", Name: participant, MayRegister: true}); err != nil {
+	reference := members.Reference{Field: "subject", Name: participant, MayRegister: true}
+	if err := s.members.ResolveMember(ctx, reference); err != nil {
 		return 0, false, err
 	}
 	if hasRemoval, err := s.members.HasActiveRemoval(ctx, participant); hasRemoval || err != nil {

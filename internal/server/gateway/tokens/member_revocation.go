@@ -62,7 +62,8 @@ func (r *memberRevocation) buildEntries(isFinal bool) (entries []*pb.RevokedToke
 		return append(entries, call), true
 	case isDuplicate:
 	case r.datedEntries != nil && isFinal:
-		return append(r.datedEntries, &pb.RevokedToken{TokenId: callPrefix + r.callKey, ExpiresAtMs: r.datedEntries[0].ExpiresAtMs}), false
+		call = &pb.RevokedToken{TokenId: callPrefix + r.callKey, ExpiresAtMs: r.datedEntries[0].ExpiresAtMs}
+		return append(r.datedEntries, call), false
 	case r.datedEntries != nil:
 		return r.datedEntries, false
 	case isFinal:

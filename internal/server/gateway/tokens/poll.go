@@ -136,8 +136,8 @@ func (r *replicator) pollLedgers(ctx context.Context, ledgers []*groupclient.Led
 // copyMissingEntries sends one batch without blocking. The next poll shows whether it has applied.
 func (r *replicator) copyMissingEntries(ledger *groupclient.Ledger) {
 	hasEpochs := ledger.Client.GetVersion() >= machine.VersionTokenEpochs
-	entries := r.revocations.listMissing(ledger.Number, func(entry *pb.RevokedToken) bool { return hasEpochs || entry.Epoch == 0 })
-	if len(entries) > 0 {
+	isSupported := func(entry *pb.RevokedToken) bool { return hasEpochs || entry.Epoch == 0 }
+	if entries := r.revocations.listMissing(ledger.Number, isSupported); len(entries) > 0 {
 		commands := buildCommands(entries[:min(len(entries), maxBatchEntries)])
 		ledger.SubmitCommands(commands, replica.PriorityNormal, func(*pb.LedgerResponse) {})
 	}

@@ -145,12 +145,14 @@ func storeOnLedger(ledger *groupclient.Ledger, entries []*pb.RevokedToken) *pb.E
 		if version, err := ledger.Client.WaitForVersion(ctx); err != nil {
 			return ledger.ConvertError(err)
 		} else if version < machine.VersionTokenEpochs {
-			return pb.NewError(apierror.Unavailable, `%s logs version %d until "cervane cluster finish-upgrade"`, ledger.Name, version)
+			return pb.NewError(apierror.Unavailable, `%s logs version %d until "cervane cluster finish-upgrade"`,
+				ledger.Name, version)
 		}
 	}
 	for batch := range slices.Chunk(entries, maxBatchEntries) {
 		responses := make(chan *pb.LedgerResponse, 1)
-		ledger.SubmitCommands(buildCommands(batch), replica.PriorityHigh, func(response *pb.LedgerResponse) { responses <- response })
+		ledger.SubmitCommands(buildCommands(batch), replica.PriorityHigh,
+			func(response *pb.LedgerResponse) { responses <- response })
 		for _, result := range (<-responses).Results {
 			if result.Error != nil {
 				return result.Error

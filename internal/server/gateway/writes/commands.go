@@ -23,6 +23,9 @@ type routedCommand struct {
 
 // routeWrite authorises and validates write, and returns its ledger command.
 func (s *Service) routeWrite(client *access.Caller, write *pb.Write) (routed routedCommand, err *pb.Error) {
+	if err := client.AuthorizeWrite(write); err != nil {
+		return routed, err
+	}
 	switch kind := write.GetKind().(type) {
 	case *pb.Write_Post:
 		routed, err = routePost(client, kind.Post)
@@ -111,9 +114,6 @@ func routeTransfer(client *access.Caller, request *pb.TransferRequest) (routedCo
 }
 
 func routeFunds(client *access.Caller, request *pb.FundsRequest, isDeposit bool) (routedCommand, *pb.Error) {
-	if isDeposit && !client.IsOperator() {
-		return routedCommand{}, pb.NewError(apierror.PermissionDenied, "a deposit needs an operator's token")
-	}
 	participant := request.Participant
 	err := client.ResolveOwner("participant", &participant)
 	command := &pb.TransferCommand{

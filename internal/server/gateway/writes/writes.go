@@ -163,7 +163,10 @@ type writePart struct {
 }
 
 func (s *Service) newWritePlan(ctx context.Context) *writePlan {
-	plan := &writePlan{service: s, client: access.GetCaller(ctx), usage: quota.GetUsage(ctx), parts: make([]writePart, len(s.groups.Ledgers))}
+	plan := &writePlan{
+		service: s, client: access.GetCaller(ctx), usage: quota.GetUsage(ctx),
+		parts: make([]writePart, len(s.groups.Ledgers)),
+	}
 	for index, ledger := range s.groups.Ledgers {
 		plan.parts[index].revocationSequence = plan.client.Session.GetRevocationSequence(ledger.Number)
 	}

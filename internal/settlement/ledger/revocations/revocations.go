@@ -91,8 +91,8 @@ func (t *Table) AddEntry(entry *pb.RevokedToken, version uint8, timeMS int64) (i
 	hasEpochs := version >= machine.VersionTokenEpochs
 	if entry.Epoch != 0 && !hasEpochs {
 		// No gateway of release 0.4.0 sends an epoch, and a later one sends it only to a ledger that has announced version 7.
-		return false, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "epoch=%d needs version %d, but the ledger logs version %d",
-			entry.Epoch, machine.VersionTokenEpochs, version)
+		return false, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"epoch=%d needs version %d, but the ledger logs version %d", entry.Epoch, machine.VersionTokenEpochs, version)
 	}
 	if previous := t.index.latestEntries[entry.TokenId]; previous != nil && Compare(previous, entry) >= 0 {
 		return false, nil
@@ -123,7 +123,8 @@ func (t *Table) addUnnumberedEntry(entry *pb.RevokedToken, timeMS int64) (isAdde
 	}) {
 		return false, nil
 	}
-	retained := slices.DeleteFunc(slices.Clone(t.entries), func(other *pb.RevokedToken) bool { return isExpired(other, timeMS) })
+	retained := slices.DeleteFunc(slices.Clone(t.entries),
+		func(other *pb.RevokedToken) bool { return isExpired(other, timeMS) })
 	if len(retained) >= maxUnnumberedEntries {
 		return false, pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"the ledger holds its maximum of %d unexpired revocations", maxUnnumberedEntries)

@@ -1,0 +1,41 @@
+package access
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/cervane/cervane/internal/server/auth"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func TestEveryListedMethodExistsAndReadsOrWritesAsListed(t *testing.T) {
+	t.Parallel()
+	methods := pb.File_cervane_v1_api_proto.Services().Get(0).Methods()
+	for name, permissions := range participantMethods {
+		if methods.ByName(protoreflect.Name(name)) == nil || IsReadOnly(name) != (permissions == permissionRead) {
+			t.Errorf("method=%s is unknown, or has permissions=%b with is_read_only=%t", name, permissions, IsReadOnly(name))
+		}
+	}
+	for name := range selfCheckedReads {
+		if methods.ByName(protoreflect.Name(name)) == nil || !IsReadOnly(name) {
+			t.Errorf("method=%s is unknown or writes, expected a read-only method", name)
+		}
+	}
+}
+
+func TestUnlistedMethodIsForOperatorsAndIfReadOnlyForAuditors(t *testing.T) {
+	t.Parallel()
+	for scope, expected := range map[auth.Scope][2]bool{
+		auth.ScopeParticipant: {false, false}, auth.ScopeAuditor: {true, false}, auth.ScopeOperator: {true, true}, "other": {},
+	} {
+		client := &Caller{Claims: auth.Claims{Scope: scope}}
+		actual := [2]bool{client.AuthorizeMethod("ListFutureItems") == nil, client.AuthorizeMethod("ChangeFutureItem") == nil}
+		if actual != expected {
+			t.Errorf("scope=%s may read and write: %v, expected %v", scope, actual, expected)
+		}
+	}
+	if !NeedsResponseCheck("ListFutureItems") {
+		t.Error("NeedsResponseCheck = false for an unlisted read-only method, expected true")
+	}
+}
