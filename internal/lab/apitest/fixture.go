@@ -159,6 +159,23 @@ func (f *Fixture) ApplyWrites(t *testing.T, writes ...*pb.Write) {
 	}
 }
 
+// LoadWrites is ApplyWrites for a large batch, which a busy machine may not commit within the gateway's timeout. It repeats
+// the batch while a result is retryable.
+func (f *Fixture) LoadWrites(t *testing.T, writes ...*pb.Write) {
+	t.Helper()
+	clustertest.WaitUntil(t, func() error {
+		response, err := f.Operator.WriteBatch(NewTestContext(t), &pb.WriteBatchRequest{Writes: writes})
+		for index, result := range response.GetResults() {
+			if result.Error.GetRetryable() {
+				return result.Error
+			} else if result.Error != nil {
+				t.Fatalf("write {%v} failed: %v", writes[index], result.Error)
+			}
+		}
+		return err
+	})
+}
+
 // SubmitAndExpect returns the outcome of submission, and fails the test unless it has expectedStatus.
 func (f *Fixture) SubmitAndExpect(
 	t *testing.T, submission *pb.CycleSubmission, expectedStatus pb.CycleStatus,

@@ -27,16 +27,6 @@ func isCallFinished(history machine.History, callKey string) bool {
 	return callKey != "" && history.Get([]byte(finishedCallKeyPrefix+callKey)) != nil
 }
 
-// listFinishedCalls returns one page of the call keys that are greater than afterKey.
-func listFinishedCalls(history machine.HistoryReader, afterKey string) (callKeys []string, err error) {
-	start, end := []byte(finishedCallKeyPrefix+afterKey+"\x00"), []byte(finishedCallKeyPrefix+"\xff")
-	err = history.Scan(start, end, func(key, _ []byte) bool {
-		callKeys = append(callKeys, string(key[len(finishedCallKeyPrefix):]))
-		return len(callKeys) < pageSize
-	})
-	return callKeys, err
-}
-
 // registerMember adds the answer for member to result.
 func (s *state) registerMember(
 	recorder changeRecorder, member *pb.MemberName, entry *machine.Entry, result *pb.RegistryResult,

@@ -110,9 +110,6 @@ func (s *state) prepareQuery(request machine.Request) machine.Continuation {
 		if result.Error == nil && query.GetActions() != nil {
 			err = listActions(history, query.GetActions(), result)
 		}
-		if kind, isListing := query.Kind.(*pb.RegistryQuery_FinishedCallsAfter); isListing && result.Error == nil {
-			result.CallKeys, err = listFinishedCalls(history, kind.FinishedCallsAfter)
-		}
 		if err == nil && result.Error == nil && query.CallKey != "" {
 			var value []byte
 			value, err = history.Get([]byte(finishedCallKeyPrefix + query.CallKey))
@@ -130,7 +127,7 @@ func (s *state) prepareQuery(request machine.Request) machine.Continuation {
 func (s *state) executeQuery(query *pb.RegistryQuery) *pb.RegistryResult {
 	result := s.addTotals(&pb.RegistryResult{})
 	switch kind := query.Kind.(type) {
-	case *pb.RegistryQuery_Actions, *pb.RegistryQuery_FinishedCallsAfter:
+	case *pb.RegistryQuery_Actions:
 		// The results are in the history.
 	case *pb.RegistryQuery_MembersFromIndex:
 		for index := kind.MembersFromIndex; index < result.MemberCount && len(result.Members) < pageSize; index++ {

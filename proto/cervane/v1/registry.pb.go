@@ -792,7 +792,6 @@ type RegistryQuery struct {
 	//
 	//	*RegistryQuery_MembersFromIndex
 	//	*RegistryQuery_FindMembers
-	//	*RegistryQuery_FinishedCallsAfter
 	//	*RegistryQuery_Tokens
 	//	*RegistryQuery_Actions
 	Kind isRegistryQuery_Kind `protobuf_oneof:"kind"`
@@ -859,15 +858,6 @@ func (x *RegistryQuery) GetFindMembers() *MemberNames {
 	return nil
 }
 
-func (x *RegistryQuery) GetFinishedCallsAfter() string {
-	if x != nil {
-		if x, ok := x.Kind.(*RegistryQuery_FinishedCallsAfter); ok {
-			return x.FinishedCallsAfter
-		}
-	}
-	return ""
-}
-
 func (x *RegistryQuery) GetTokens() *TokensQuery {
 	if x != nil {
 		if x, ok := x.Kind.(*RegistryQuery_Tokens); ok {
@@ -914,11 +904,6 @@ type RegistryQuery_FindMembers struct {
 	FindMembers *MemberNames `protobuf:"bytes,2,opt,name=find_members,json=findMembers,proto3,oneof"`
 }
 
-type RegistryQuery_FinishedCallsAfter struct {
-	// Answered with one page of call_keys, which are greater than this one.
-	FinishedCallsAfter string `protobuf:"bytes,3,opt,name=finished_calls_after,json=finishedCallsAfter,proto3,oneof"`
-}
-
 type RegistryQuery_Tokens struct {
 	// Answered with tokens.
 	Tokens *TokensQuery `protobuf:"bytes,20,opt,name=tokens,proto3,oneof"`
@@ -932,8 +917,6 @@ type RegistryQuery_Actions struct {
 func (*RegistryQuery_MembersFromIndex) isRegistryQuery_Kind() {}
 
 func (*RegistryQuery_FindMembers) isRegistryQuery_Kind() {}
-
-func (*RegistryQuery_FinishedCallsAfter) isRegistryQuery_Kind() {}
 
 func (*RegistryQuery_Tokens) isRegistryQuery_Kind() {}
 
@@ -960,8 +943,6 @@ type RegistryResult struct {
 	ContendedNames []string `protobuf:"bytes,9,rep,name=contended_names,json=contendedNames,proto3" json:"contended_names,omitempty"`
 	// See RegistryCommand.call_key. A command's result then has no other field.
 	IsCallFinished bool `protobuf:"varint,10,opt,name=is_call_finished,json=isCallFinished,proto3" json:"is_call_finished,omitempty"`
-	// Arguments of finish_call, in ascending order.
-	CallKeys []string `protobuf:"bytes,11,rep,name=call_keys,json=callKeys,proto3" json:"call_keys,omitempty"`
 	// From version 7: the removal_sequence of the name's latest remove_member, even a repeated one, until its
 	// confirm_removal and for at most 2 minutes. Else 0.
 	UnfinishedRemovalSequence uint64 `protobuf:"varint,12,opt,name=unfinished_removal_sequence,json=unfinishedRemovalSequence,proto3" json:"unfinished_removal_sequence,omitempty"`
@@ -1065,13 +1046,6 @@ func (x *RegistryResult) GetIsCallFinished() bool {
 		return x.IsCallFinished
 	}
 	return false
-}
-
-func (x *RegistryResult) GetCallKeys() []string {
-	if x != nil {
-		return x.CallKeys
-	}
-	return nil
 }
 
 func (x *RegistryResult) GetUnfinishedRemovalSequence() uint64 {
@@ -1290,16 +1264,15 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\vvalid_at_ms\x18\x04 \x01(\x03R\tvalidAtMs\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vancestor_id\x18\x06 \x01(\tR\n" +
-	"ancestorId\"\xfd\x02\n" +
+	"ancestorId\"\xcf\x02\n" +
 	"\rRegistryQuery\x12.\n" +
 	"\x12members_from_index\x18\x01 \x01(\rH\x00R\x10membersFromIndex\x12<\n" +
-	"\ffind_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\vfindMembers\x122\n" +
-	"\x14finished_calls_after\x18\x03 \x01(\tH\x00R\x12finishedCallsAfter\x121\n" +
+	"\ffind_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\vfindMembers\x121\n" +
 	"\x06tokens\x18\x14 \x01(\v2\x17.cervane.v1.TokensQueryH\x00R\x06tokens\x12<\n" +
 	"\aactions\x18\x15 \x01(\v2 .cervane.v1.OperatorActionsQueryH\x00R\aactions\x12\x19\n" +
 	"\bcall_key\x18\x1e \x01(\tR\acallKey\x126\n" +
 	"\x17unfinished_removal_name\x18\x1f \x01(\tR\x15unfinishedRemovalNameB\x06\n" +
-	"\x04kind\"\xf4\x04\n" +
+	"\x04kindJ\x04\b\x03\x10\x04\"\xdd\x04\n" +
 	"\x0eRegistryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x18\n" +
 	"\amatches\x18\x02 \x03(\tR\amatches\x12\x18\n" +
@@ -1310,13 +1283,12 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\rremoved_names\x18\b \x03(\tR\fremovedNames\x12'\n" +
 	"\x0fcontended_names\x18\t \x03(\tR\x0econtendedNames\x12(\n" +
 	"\x10is_call_finished\x18\n" +
-	" \x01(\bR\x0eisCallFinished\x12\x1b\n" +
-	"\tcall_keys\x18\v \x03(\tR\bcallKeys\x12>\n" +
+	" \x01(\bR\x0eisCallFinished\x12>\n" +
 	"\x1bunfinished_removal_sequence\x18\f \x01(\x04R\x19unfinishedRemovalSequence\x12.\n" +
 	"\x13imported_cluster_id\x18\x05 \x01(\tR\x11importedClusterId\x12/\n" +
 	"\x06tokens\x18\x14 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\x124\n" +
 	"\aactions\x18\x15 \x03(\v2\x1a.cervane.v1.OperatorActionR\aactions\x12&\n" +
-	"\x0fnext_page_token\x18\x16 \x01(\fR\rnextPageToken\"\xa1\x03\n" +
+	"\x0fnext_page_token\x18\x16 \x01(\fR\rnextPageTokenJ\x04\b\v\x10\f\"\xa1\x03\n" +
 	"\x10RegistrySnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x13imported_cluster_id\x18\x02 \x01(\tR\x11importedClusterId\x120\n" +
@@ -1410,7 +1382,6 @@ func file_cervane_v1_registry_proto_init() {
 	file_cervane_v1_registry_proto_msgTypes[8].OneofWrappers = []any{
 		(*RegistryQuery_MembersFromIndex)(nil),
 		(*RegistryQuery_FindMembers)(nil),
-		(*RegistryQuery_FinishedCallsAfter)(nil),
 		(*RegistryQuery_Tokens)(nil),
 		(*RegistryQuery_Actions)(nil),
 	}

@@ -802,20 +802,6 @@ func (m *RegistryQuery_FindMembers) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	}
 	return len(dAtA) - i, nil
 }
-func (m *RegistryQuery_FinishedCallsAfter) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *RegistryQuery_FinishedCallsAfter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i -= len(m.FinishedCallsAfter)
-	copy(dAtA[i:], m.FinishedCallsAfter)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FinishedCallsAfter)))
-	i--
-	dAtA[i] = 0x1a
-	return len(dAtA) - i, nil
-}
 func (m *RegistryQuery_Tokens) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -929,15 +915,6 @@ func (m *RegistryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnfinishedRemovalSequence))
 		i--
 		dAtA[i] = 0x60
-	}
-	if len(m.CallKeys) > 0 {
-		for iNdEx := len(m.CallKeys) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.CallKeys[iNdEx])
-			copy(dAtA[i:], m.CallKeys[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CallKeys[iNdEx])))
-			i--
-			dAtA[i] = 0x5a
-		}
 	}
 	if m.IsCallFinished {
 		i--
@@ -1481,16 +1458,6 @@ func (m *RegistryQuery_FindMembers) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *RegistryQuery_FinishedCallsAfter) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.FinishedCallsAfter)
-	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	return n
-}
 func (m *RegistryQuery_Tokens) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1564,12 +1531,6 @@ func (m *RegistryResult) SizeVT() (n int) {
 	}
 	if m.IsCallFinished {
 		n += 2
-	}
-	if len(m.CallKeys) > 0 {
-		for _, s := range m.CallKeys {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	if m.UnfinishedRemovalSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnfinishedRemovalSequence))
@@ -3400,38 +3361,6 @@ func (m *RegistryQuery) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &RegistryQuery_FindMembers{FindMembers: v}
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FinishedCallsAfter", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Kind = &RegistryQuery_FinishedCallsAfter{FinishedCallsAfter: string(dAtA[iNdEx:postIndex])}
-			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tokens", wireType)
@@ -3902,38 +3831,6 @@ func (m *RegistryResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCallFinished = bool(v != 0)
-		case 11:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CallKeys", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.CallKeys = append(m.CallKeys, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		case 12:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnfinishedRemovalSequence", wireType)

@@ -92,7 +92,7 @@ func TestDayStatementIsWholeInEveryFormat(t *testing.T) {
 	for index := range depositCount {
 		writes = append(writes, apitest.NewDeposit(2, name, fmt.Sprintf("<%0120d>", index), 1))
 	}
-	f.ApplyWrites(t, writes...)
+	f.LoadWrites(t, writes...)
 	f.CloseDay(t, "2026-03-02", false)
 	longID := strings.Repeat("&", 128)
 	debt := apitest.NewPost(2, name, longID, "~peer", 50)

@@ -25,8 +25,8 @@ func startTestServer(t *testing.T, handler http.Handler, usesHTTP2 bool) *httpte
 }
 
 // readLimitedBody returns how much the server read of a body that send writes and never closes, and why it stopped.
-func readLimitedBody(t *testing.T, isStream, usesHTTP2 bool, send func(io.Writer)) (count int64, err error) {
-	limits, done := BodyLimits{MaxBytes: 1000, IsStream: isStream, StallTimeout: testStallTimeout}, make(chan struct{})
+func readLimitedBody(t *testing.T, limits BodyLimits, usesHTTP2 bool, send func(io.Writer)) (count int64, err error) {
+	done := make(chan struct{})
 	server := startTestServer(t, LimitBody(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		defer close(done)
 		count, err = io.Copy(io.Discard, request.Body)
@@ -65,7 +65,11 @@ func TestBodyIsBoundedInSizeAndTime(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		for _, usesHTTP2 := range []bool{true, false} {
-			count, err := readLimitedBody(t, testCase.isStream, usesHTTP2, func(writer io.Writer) {
+			limits := BodyLimits{MaxBytes: 1000, IsStream: testCase.isStream, StallTimeout: time.Minute}
+			if testCase.isTimeout {
+				limits.StallTimeout = testStallTimeout
+			}
+			count, err := readLimitedBody(t, limits, usesHTTP2, func(writer io.Writer) {
 				for _, part := range testCase.parts {
 					_, _ = writer.Write(part)
 					time.Sleep(2 * testStallTimeout)

@@ -6,8 +6,6 @@ import (
 	"fmt"
 
 	"github.com/cervane/cervane/internal/api/apierror"
-	"github.com/cervane/cervane/internal/server/groupclient"
-	"github.com/cervane/cervane/internal/settlement/registry"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -38,32 +36,8 @@ func (d *Directory) finishCall(ctx context.Context, callKey string) *pb.Error {
 	return nil
 }
 
-// finishMemberCall is finishCall for a call that changes one member. With subject, "cluster reapply" can omit the
-// call's key if it cannot repeat that change.
-func (d *Directory) finishMemberCall(ctx context.Context, subject registry.CallSubject) *pb.Error {
-	if subject.CallKey == "" {
-		return nil
-	}
-	if err := d.finishCall(ctx, subject.EncodeKey()); err != nil {
-		return err
-	}
-	return d.finishCall(ctx, subject.CallKey)
-}
-
 // readCallState is readTotals that also sets IsCallFinished for callKey.
 func (d *Directory) readCallState(ctx context.Context, callKey string) (*pb.RegistryResult, *pb.Error) {
 	kind := &pb.RegistryQuery_FindMembers{FindMembers: &pb.MemberNames{}}
 	return d.ExecuteQuery(ctx, &pb.RegistryQuery{Kind: kind, CallKey: callKey})
-}
-
-// IsReappliedCall reports whether "cluster reapply" has stored the key of a revocation in the registry. It returns false
-// without a quick answer, because a revocation must work without the registry.
-func (d *Directory) IsReappliedCall(ctx context.Context, callKey string) bool {
-	if callKey == "" {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, groupclient.ProbeTimeout)
-	defer cancel()
-	state, _ := d.readCallState(ctx, callKey)
-	return state.GetIsCallFinished()
 }

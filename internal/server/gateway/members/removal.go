@@ -10,7 +10,6 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/groupclient"
-	"github.com/cervane/cervane/internal/settlement/registry"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -110,8 +109,7 @@ func (r *removal) removeMember(ctx context.Context, knownSequence uint64) (isDup
 		return isDuplicate, apierror.EnsureRetryable(err)
 	}
 	directory.confirmRemoval(ctx, r.name, r.sequence)
-	subject := registry.CallSubject{CallKey: r.callKey, Kind: registry.RemoveMemberKind, Name: r.name}
-	return false, directory.finishMemberCall(ctx, subject)
+	return false, directory.finishCall(ctx, r.callKey)
 }
 
 // undoRemoval adds the name again after cause, and returns the call's error. A name that was removed before this attempt

@@ -13,7 +13,6 @@ import (
 	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/groupclient"
-	"github.com/cervane/cervane/internal/settlement/registry"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -122,8 +121,7 @@ func (s *Service) AddMember(ctx context.Context, request *pb.AddMemberRequest) (
 	if err := s.members.ResolveMember(ctx, addition); err != nil {
 		return nil, err
 	}
-	subject := registry.CallSubject{CallKey: callKey, Kind: registry.AddMemberKind, Name: request.Participant}
-	if err := s.members.finishMemberCall(ctx, subject); err != nil {
+	if err := s.members.finishCall(ctx, callKey); err != nil {
 		return nil, err
 	}
 	access.LogAction(ctx, s.logger, "member added", "participant", request.Participant)

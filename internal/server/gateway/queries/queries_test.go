@@ -318,7 +318,7 @@ func TestReadPassesAnotherCallersBacklog(t *testing.T) {
 		writes = append(writes, apitest.NewPost(1, "hub", fmt.Sprint(index), fmt.Sprint("creditor-", index%20_000), 1))
 	}
 	for batch := range slices.Chunk(append(writes, apitest.NewPost(1, "small", "0", "hub", 1)), client.MaxBatchItems) {
-		f.ApplyWrites(t, batch...)
+		f.LoadWrites(t, batch...)
 	}
 	issued := f.IssueThroughGateway(t, &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_AUDITOR, Subject: "auditor"})
 	// Each has a connection of its own.

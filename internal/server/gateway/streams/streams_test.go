@@ -109,11 +109,11 @@ func TestStreamIsCompressedOnlyOnRequest(t *testing.T) {
 	const postCount = 1000
 	f := apitest.StartFixture(t, apitest.SingleProcessGroups...)
 	writes := []*pb.Write{apitest.NewDeposit(1, "alice", "alice", 1), apitest.NewDeposit(1, "bob", "bob", 1)}
-	f.ApplyWrites(t, writes...)
+	f.LoadWrites(t, writes...)
 	for writes = nil; len(writes) < postCount; {
 		writes = append(writes, apitest.NewPost(1, "alice", fmt.Sprint(len(writes)), "bob", 5))
 	}
-	f.ApplyWrites(t, writes...)
+	f.LoadWrites(t, writes...)
 	var batches []*pb.LedgerEventBatch
 	for _, expectedEncoding := range []string{"gzip", "snappy"} {
 		api := f.NewClient(t, func(config *client.Config) { config.CompressStreams = expectedEncoding == "snappy" })

@@ -84,9 +84,6 @@ func (s *Service) revokeMember(ctx context.Context, participant, callKey string)
 	if err := swap.ValidateParticipant("participant", participant); err != nil {
 		return nil, err
 	}
-	if s.members.IsReappliedCall(ctx, callKey) {
-		return &pb.RevokeTokenResponse{Duplicate: true, Epoch: s.revocations.getEpoch(participant)}, nil
-	}
 	revocation := s.beginMemberRevocation(ctx, participant, callKey)
 	admissionError := access.GetCaller(ctx).Session.AdmitWrites(ctx)
 	quorumError := admissionError
