@@ -44,6 +44,12 @@ gateway stores a dated revocation, and revokes by ID the postdated tokens that t
 simpler, but would leave no remedy for a leak. Stored dated revocations apply until they expire. Stored cut-offs are ignored: a gateway of
 0.4.0 turns each into revocations by ID within a second of shard 1's answer.
 
+## The removal's sleep
+
+A removal slept for 1.5 s, for gateways of release 0.3.0. Deleting the sleep showed that it had also hidden the poll interval: the ledger refused the
+gateway's next write for the name, and `CheckObligations` on another gateway still accepted it. The removal now reads each ledger after it has
+written, and that check reads one. Another gateway's write for the name can be `UNAVAILABLE` for up to half a second.
+
 ## Cost
 
 Revoking a member and issuing its token need a quorum, where one ledger was enough. A token that is signed while the cluster is stopped needs

@@ -23,6 +23,8 @@ type Session interface {
 	RecheckRecord(ctx context.Context, ledger uint32, cursor uint64) *pb.Error
 	// RecheckResponse returns nil if the call may get data that has already arrived from a shard, a finder or a cache.
 	RecheckResponse(ctx context.Context) *pb.Error
+	// ReadRemovals returns nil once the member cache reflects every removal that ledger had stored before the call.
+	ReadRemovals(ledger uint32) *pb.Error
 	// GetRevocationSequence returns wire.BatchHeader.RevocationSequence for a batch of writes to ledger. It must be
 	// read before the checks of those writes.
 	GetRevocationSequence(ledger uint32) uint64

@@ -136,6 +136,10 @@ func (s *Service) PrepareRevocation(ctx context.Context, participant string) (re
 func (s *Service) PublishRemoval(participant string, removalSequence uint64) *pb.Error {
 	entries := []*pb.RevokedToken{newRemovalEntry(participant, removalSequence)}
 	return apierror.GetFirst(concurrent.MapItems(s.replicator.groups.ListLedgers(), func(ledger *groupclient.Ledger) *pb.Error {
-		return storeOnLedger(ledger, entries)
+		if err := storeOnLedger(ledger, entries); err != nil {
+			return err
+		}
+		// Otherwise the ledger would refuse this gateway's writes that name participant until the next poll.
+		return s.replicator.readLedger(context.Background(), ledger, groupclient.QueryTimeout)
 	})...)
 }

@@ -348,3 +348,17 @@ func storeDatedRevocation(t *testing.T, f *apitest.Fixture, participant string, 
 		return nil
 	})
 }
+
+func TestRemovalIsVisibleOnEveryGatewayWhenItReturns(t *testing.T) {
+	t.Parallel()
+	ctx, p := startGatewayPair(t)
+	require.NoError(t, apitest.GetError(p.operators[1].AddMember(ctx, &pb.AddMemberRequest{Participant: "bob"})))
+	require.NoError(t, p.revokeAlice(ctx, 0, true))
+	posts := []*pb.PostObligationRequest{apitest.NewPost(1, "bob", "1", "alice", 5).GetPost()}
+	checked, err := p.operators[1].CheckObligations(ctx, &pb.PostObligationsRequest{Obligations: posts})
+	if err != nil || checked.Results[0].Error.GetCode() != apierror.NotFound {
+		t.Errorf("CheckObligations = {%v}, %v for a removed creditor, expected NOT_FOUND", checked, err)
+	}
+	// The ledger accepts this addition only from a gateway that has read the removal.
+	p.depositFunds(ctx, t, "addition")
+}

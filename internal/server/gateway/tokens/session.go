@@ -140,6 +140,14 @@ func (s *session) GetRevocationSequence(ledger uint32) uint64 {
 	return s.replicator.positions[ledger-1].sequence.Load()
 }
 
+func (s *session) ReadRemovals(number uint32) *pb.Error {
+	ledger, err := s.replicator.groups.GetLedger(number)
+	if err != nil {
+		return err
+	}
+	return s.replicator.readLedger(context.Background(), ledger, groupclient.QueryTimeout)
+}
+
 // recheckRead is access.Caller.RecheckRead.
 func (s *session) recheckRead(ctx context.Context, number uint32, timeout time.Duration) *pb.Error {
 	if s.replicator.lastAnswer.isRecent() {

@@ -26,6 +26,12 @@ func (s *Service) CheckObligations(
 		}
 		writes[index] = deferredWrite{routedCommand: routed, references: getMemberReferences(client, &routed)}
 	}
+	// A ledger checks a write against its removals, but not a query. Every ledger stores each removal.
+	if postCount > 0 {
+		if err := client.Session.ReadRemovals(writes[0].ledger); err != nil {
+			return nil, err
+		}
+	}
 	checkMember := s.members.PreviewMembers(ctx, listReferences(writes))
 	results := make([]*pb.WriteResult, postCount)
 	queries, ledgerResults := make([]pb.PostsQuery, len(s.groups.Ledgers)), make([][]*pb.WriteResult, len(s.groups.Ledgers))
