@@ -132,7 +132,11 @@ func (f *fixture) restartCopier() {
 	}
 	f.copier = backup.NewCopier(backup.CopierConfig{
 		Repository: f.repository, Retention: 3 * time.Hour, GetSettings: func() config.Settings { return f.settings },
-		GetConnection: func(id config.NodeID) grpc.ClientConnInterface { return f.connections[id.Member-1] },
+		GetConnection: func(id config.NodeID) grpc.ClientConnInterface {
+			// The load continues between the seals of two archives, unless a barrier stops it.
+			time.Sleep(time.Duration(id.Member-1) * 20 * time.Millisecond)
+			return f.connections[id.Member-1]
+		},
 	})
 }
 
