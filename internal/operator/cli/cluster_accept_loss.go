@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/recovery"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/config"
 )
 
 func newClusterAcceptLossCommand() *cobra.Command {
@@ -35,25 +37,25 @@ rolled back. For a ledger, the command then runs "cluster complete-legs".`,
 	command.Flags().StringSliceVar(&absentNames, "without", nil,
 		"continue without these `replicas or hosts`, which do not answer")
 	backupFlags := addBackupFlags(command, flag)
-	backupAddress := command.Flags().String("backup", "", "`location` of the backup with GROUP's latest copy (default: the continuous backup)")
+	backupAddress := command.Flags().String("backup", "", "`location` of the backup with the groups' latest copies (default: the continuous backup)")
 	ignoresBackup := command.Flags().Bool("no-backup", false, "continue without the copy in the continuous backup")
 	command.MarkFlagsMutuallyExclusive("backup", "no-backup")
 	command.RunE = flag.withAccess(func(command *cobra.Command, groupNames []string, access *cluster.Access) error {
 		if len(groupNames)+len(absentNames) == 0 {
 			return errors.New("expected a GROUP or --without")
 		}
-		if len(groupNames) == 0 && *backupAddress != "" {
-			return errors.New("--backup needs a GROUP")
-		}
 		isLoaded := false
-		if len(groupNames) > 0 && !*ignoresBackup {
-			var err error
-			if isLoaded, err = loadGroupFromBackup(command, access, groupNames[0], backupFlags, *backupAddress); err != nil {
+		if !*ignoresBackup {
+			groups, err := access.ListLossGroups(groupNames, absentNames)
+			if err == nil {
+				isLoaded, err = loadGroupsFromBackup(command, access, groups, backupFlags, *backupAddress)
+			}
+			if err != nil {
 				return err
 			}
 		}
 		decisions, err := access.AcceptLoss(command.Context(), groupNames, absentNames)
-		if isLoaded && errors.Is(err, replica.ErrNoLoss) {
+		if isLoaded && len(groupNames) > 0 && errors.Is(err, replica.ErrNoLoss) {
 			decisions, err = []cluster.LossDecision{{Group: groupNames[0], Evidence: "it had lost its disks; no witness knows a write after its copy"}}, nil
 		}
 		if err != nil && len(decisions) == 0 {
@@ -79,24 +81,23 @@ rolled back. For a ledger, the command then runs "cluster complete-legs".`,
 	return command
 }
 
-// loadGroupFromBackup does nothing if address is empty and the cluster has no continuous backup.
-func loadGroupFromBackup(command *cobra.Command, access *cluster.Access, group string, flags *backupFlags, address string) (isLoaded bool, err error) {
+// loadGroupsFromBackup reports whether any group has loaded a copy. It does nothing if address is empty and the cluster
+// has no continuous backup.
+func loadGroupsFromBackup(
+	command *cobra.Command, access *cluster.Access, groups []config.NodeID, flags *backupFlags, address string,
+) (isLoaded bool, err error) {
 	source, err := flags.findSource(address)
 	if errors.Is(err, errNoBackupLocation) {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
-	copyTime, err := recovery.LoadGroup(command.Context(), access, group, func() (*recovery.Backup, error) {
-		opened, err := recovery.Open(command.Context(), source)
-		if err != nil {
-			return nil, fmt.Errorf("%w; name a readable copy with --backup, or continue without one with --no-backup", err)
-		}
-		return opened, nil
+	err = recovery.LoadGroups(command.Context(), access, groups, source, func(group string, copyTime time.Time) {
+		isLoaded = true
+		fmt.Fprintf(command.ErrOrStderr(), "%s has loaded its copy of %s from the backup.\n", group, formatStateTime(copyTime))
 	})
-	if err != nil || copyTime.IsZero() {
-		return false, err
+	if err != nil {
+		return false, fmt.Errorf("%w. Nothing was accepted. --backup names another backup, and --no-backup continues without one", err)
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "%s has loaded its copy of %s from the backup.\n", group, formatStateTime(copyTime))
-	return true, nil
+	return isLoaded, nil
 }

@@ -49,6 +49,15 @@ func (a *Access) AcceptLoss(ctx context.Context, groupNames, absentNames []strin
 	return slices.DeleteFunc(decisions, func(decision LossDecision) bool { return decision.Group == "" }), errors.Join(groupErrors...)
 }
 
+// ListLossGroups returns the groups that AcceptLoss concerns with the same arguments.
+func (a *Access) ListLossGroups(groupNames, absentNames []string) ([]config.NodeID, error) {
+	absentIDs, err := a.resolveReplicas(absentNames)
+	if err != nil {
+		return nil, err
+	}
+	return a.resolveGroups(groupNames, absentIDs)
+}
+
 func (a *Access) acceptGroupLoss(ctx context.Context, group config.NodeID, absentIDs []config.NodeID) (evidence string, err error) {
 	var memberIDs []uint64
 	for _, id := range absentIDs {

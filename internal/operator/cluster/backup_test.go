@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -192,4 +193,48 @@ func TestBackupWithASnapshotOfAnotherIsRefused(t *testing.T) {
 	requireNoError(t, os.Rename(filepath.Join(location.Address, "ledger-2.snapshot"), filepath.Join(location.Address, "ledger-1.snapshot")))
 	_, err := recovery.Open(t.Context(), recovery.Source{Location: location, WorkDirectory: t.TempDir()})
 	requireErrorContaining(t, err, "ledger-1.snapshot has sha256=")
+}
+
+func TestGroupsWithoutAnArchiveContinueFromTheBackup(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "snapshot_bytes=8192")
+	api := started.NewOperatorClient()
+	source := enableBackup(t, started.Access, objectstore.Location{Address: t.TempDir()})
+	for index := range 100 {
+		depositFunds(t, api, "alice", fmt.Sprint(index))
+	}
+	waitForCut(t, started.Access)
+	requireNoError(t, recovery.DisableBackup(started.Access))
+	clustertest.WaitUntil(t, func() error {
+		if status, err := recovery.WaitForBackup(t.Context(), started.Access, 0); status == nil || status.Location != "" {
+			return errors.Join(errors.New("the backup still runs"), err)
+		}
+		return nil
+	})
+	depositFunds(t, api, "alice", "lost")
+	intactDeposit := &pb.FundsRequest{Ledger: 2, Participant: "alice", RequestId: "kept", Amount: 7}
+	requireNoError(t, dropResult(api.Deposit(t.Context(), intactDeposit)))
+	var restarts []func()
+	for _, target := range []string{"archive-1", "ledger/1", "coordinator"} {
+		_, restart := started.InjectFault(fault.Fault{Action: fault.ActionWipe, Target: target})
+		restarts = append(restarts, restart)
+	}
+	for _, restart := range restarts {
+		restart()
+	}
+	requireNoError(t, started.WaitUntilReady(t.Context(), config.BackupArchiveID))
+
+	var loaded []string
+	requireNoError(t, recovery.LoadGroups(t.Context(), started.Access, started.Config.Settings.ListGroups(), source,
+		func(group string, _ time.Time) { loaded = append(loaded, group) }))
+	if expected := []string{"ledger-1", "coordinator-1"}; !slices.Equal(loaded, expected) {
+		t.Fatalf("loaded groups=%v, expected %v", loaded, expected)
+	}
+	requireNoError(t, dropResult(started.AcceptLoss(t.Context(), loaded, nil)))
+	if result, err := api.Deposit(t.Context(), newFundsRequest("alice", "lost", 1000)); result.GetDuplicate() || result.GetAccount().GetBalance() != 101_000 {
+		t.Errorf("Deposit = %v, %v; expected a new one after the 100 in the backup", result, err)
+	}
+	if result, err := api.Deposit(t.Context(), intactDeposit); !result.GetDuplicate() {
+		t.Errorf("Deposit on the intact ledger = %v, %v; expected a duplicate", result, err)
+	}
 }

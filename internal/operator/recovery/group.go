@@ -17,44 +17,49 @@ import (
 // loadStartTimeout bounds the time in which no replica loads an imported copy. It covers their detection of the loss.
 const loadStartTimeout = 30 * time.Second
 
-// LoadGroup gives a fenced group its latest copy in the backup, if that is more recent than every log of the group and
-// than its log archive's copy. It returns the copy's time once the replicas have loaded it, or zero if it has changed
-// nothing. It calls openBackup only if the group is fenced. No other group changes.
-func LoadGroup(ctx context.Context, access *cluster.Access, name string, openBackup func() (*Backup, error)) (copyTime time.Time, err error) {
-	ids := access.Config.Settings.ListGroups()
-	index := slices.IndexFunc(ids, func(id config.NodeID) bool { return id.GetGroupName() == name })
-	if index < 0 {
-		return copyTime, fmt.Errorf("group %q: expected a ledger-N or coordinator-N of this cluster", name)
+// LoadGroups gives each of groups that does not serve its latest copy in the backup, if that is more recent than every
+// log of the group. It calls onLoaded once the replicas have that copy, or a later one from their log archive.
+// It opens the backup only if a group does not serve. No other group changes.
+func LoadGroups(
+	ctx context.Context, access *cluster.Access, groups []config.NodeID, source Source, onLoaded func(group string, copyTime time.Time),
+) (err error) {
+	var opened *Backup
+	for _, id := range groups {
+		group := access.NewGroupClient(id.Role, id.Group)
+		defer group.Close()
+		statuses := group.GetStatus(ctx)
+		if slices.ContainsFunc(statuses, isServing) {
+			continue
+		}
+		if opened == nil {
+			if opened, err = Open(ctx, source); err != nil {
+				return err
+			}
+			defer opened.Close()
+		}
+		if opened.ClusterID != access.Config.ID {
+			return fmt.Errorf("the backup has cluster_id=%s, expected %s", opened.ClusterID, access.Config.ID)
+		}
+		latest, isFound := opened.FindLatestCopy(id.GetGroupName())
+		if !isFound {
+			return fmt.Errorf("the backup has no copy of %s", id.GetGroupName())
+		}
+		if hasLog(statuses, latest.Last) {
+			continue
+		}
+		archive, hasArchive := access.Config.Settings.GetArchiveID(id)
+		if !hasArchive {
+			return errNoArchive
+		}
+		if _, err := latest.ImportIntoArchive(ctx, access.GetConnection(archive)); err != nil {
+			return fmt.Errorf("%w; start or replace %s", err, archive)
+		}
+		if err := waitUntilLoaded(ctx, group, latest.Last); err != nil {
+			return fmt.Errorf("%s: %w", latest.Group, err)
+		}
+		onLoaded(latest.Group, latest.Time)
 	}
-	group := access.NewGroupClient(ids[index].Role, ids[index].Group)
-	defer group.Close()
-	statuses := group.GetStatus(ctx)
-	if slices.ContainsFunc(statuses, isServing) {
-		return copyTime, nil
-	}
-	opened, err := openBackup()
-	if err != nil {
-		return copyTime, err
-	}
-	defer opened.Close()
-	if opened.ClusterID != access.Config.ID {
-		return copyTime, fmt.Errorf("the backup has cluster_id=%s, expected %s", opened.ClusterID, access.Config.ID)
-	}
-	latest, isFound := opened.FindLatestCopy(name)
-	if !isFound {
-		return copyTime, fmt.Errorf("the backup has no copy of %s", name)
-	}
-	if hasLog(statuses, latest.Last) {
-		return copyTime, nil
-	}
-	archive, hasArchive := access.Config.Settings.GetArchiveID(ids[index])
-	if !hasArchive {
-		return copyTime, errNoArchive
-	}
-	if _, err := latest.ImportIntoArchive(ctx, access.GetConnection(archive)); err != nil {
-		return copyTime, fmt.Errorf("%w; start or replace %s", err, archive)
-	}
-	return latest.Time, waitUntilLoaded(ctx, group, latest.Last)
+	return nil
 }
 
 func isServing(status *pb.MemberStatus) bool {
