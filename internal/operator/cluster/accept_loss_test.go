@@ -39,7 +39,6 @@ type awaitedHostFixture struct {
 }
 
 func createAwaitedHostFixture(t *testing.T, hasArchive bool) *awaitedHostFixture {
-	t.Parallel()
 	longtest.AcquireClusterSlot(t)
 	f := &awaitedHostFixture{t: t, directory: t.TempDir(), dataDirectory: t.TempDir(), network: drawLoopbackNetwork(t)}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*clustertest.WaitTimeout)

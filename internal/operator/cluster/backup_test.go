@@ -16,6 +16,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/operator/recovery"
+	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -230,7 +231,12 @@ func TestGroupsWithoutAnArchiveContinueFromTheBackup(t *testing.T) {
 	if expected := []string{"ledger-1", "coordinator-1"}; !slices.Equal(loaded, expected) {
 		t.Fatalf("loaded groups=%v, expected %v", loaded, expected)
 	}
-	requireNoError(t, dropResult(started.AcceptLoss(t.Context(), loaded, nil)))
+	// The idle shard resumes by itself, unless a witness knows a later entry than its copy.
+	for _, group := range loaded {
+		if _, err := started.AcceptLoss(t.Context(), []string{group}, nil); group == "ledger-1" || !errors.Is(err, replica.ErrNoLoss) {
+			requireNoError(t, err)
+		}
+	}
 	if result, err := api.Deposit(t.Context(), newFundsRequest("alice", "lost", 1000)); result.GetDuplicate() || result.GetAccount().GetBalance() != 101_000 {
 		t.Errorf("Deposit = %v, %v; expected a new one after the 100 in the backup", result, err)
 	}
