@@ -6,6 +6,7 @@ func newClusterCommand(extension Extension) *cobra.Command {
 	return newGroupCommand("cluster", "Create, run and administer a cluster",
 		newClusterUpCommand(extension),
 		newClusterInitCommand(),
+		newClusterBootstrapCommand(),
 		newClusterStatusCommand(),
 		newClusterSetCommand(),
 		newClusterAddCommand(),

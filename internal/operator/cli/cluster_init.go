@@ -36,7 +36,8 @@ Each ledger simulates a chain's commit delay of 20 to 250 ms, unless you pass
 		}
 		return printPlacement(command, created,
 			fmt.Sprintf("The ledgers simulate commit delays from min_commit_delay=%s to max_commit_delay=%s.\n"+
-				"Copy each %s/hosts/HOST to /etc/cervane on its machine, and enable cervane.target there.",
+				"Copy each %s/hosts/HOST to /etc/cervane on its machine, and enable cervane.target there.\n"+
+				`Then run "cervane cluster bootstrap".`,
 				created.Settings.MinCommitDelay, created.Settings.MaxCommitDelay, arguments[0]))
 	}
 	return command

@@ -68,8 +68,8 @@ func writeRestoreReport(writer io.Writer, report backupReport, isArchived bool) 
 	if report.Directory == "" {
 		return
 	}
-	fmt.Fprintf(writer, "Restored into %s, with every ledger paused. Stop the previous cluster, start this one,\n"+
-		"issue new tokens, and run \"cervane ledger resume all\".\n", report.Directory)
+	fmt.Fprintf(writer, "Restored into %s, with every ledger paused. Stop the previous cluster, start this one\n"+
+		"(on separate machines, with \"cervane cluster bootstrap\"), issue new tokens, and run \"cervane ledger resume all\".\n", report.Directory)
 	if !isArchived {
 		fmt.Fprintln(writer, `It has no log archive: run "cervane cluster finish-upgrade" and "cervane cluster add archive".`)
 	}

@@ -17,7 +17,6 @@ import (
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/server/config"
-	"github.com/cervane/cervane/internal/server/node"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/longtest"
 )
@@ -83,12 +82,7 @@ func createAwaitedHostFixture(t *testing.T, hasArchive bool) *awaitedHostFixture
 		require.NoError(t, os.RemoveAll(filepath.Join(f.dataDirectory, id.String())))
 	}
 	require.NoError(t, os.CopyFS(f.dataDirectory, os.DirFS(oldDisks)))
-	for _, member := range f.access.Config.Nodes {
-		for _, prefix := range []string{"", "witness"} {
-			// Not every node has both files.
-			_ = os.Remove(node.GetRecordPath(prefix+f.access.Config.ID, member.ID, 0))
-		}
-	}
+	removeMemoryFiles(f.access.Config)
 	return f
 }
 
@@ -129,13 +123,8 @@ func (f *awaitedHostFixture) expectLostCursorIsRefused() {
 	}
 }
 
-func (f *awaitedHostFixture) listNodeIDs(suffix string) (ids []config.NodeID) {
-	for _, member := range f.access.Config.Nodes {
-		if member.GetHost() == f.network+suffix {
-			ids = append(ids, member.ID)
-		}
-	}
-	return ids
+func (f *awaitedHostFixture) listNodeIDs(suffix string) []config.NodeID {
+	return listHostNodeIDs(f.access.Config, f.network+suffix)
 }
 
 // waitForReason returns when the replicas of the first two hosts are fenced for a reason that contains expected.

@@ -175,7 +175,7 @@ func (a *Access) SetFaultState(ctx context.Context, id config.NodeID, state *pb.
 	return nil
 }
 
-// GetNodeStatuses returns the status of each of the nodes that answers, and removes their used permits.
+// GetNodeStatuses returns the status of each of the nodes that answers.
 func (a *Access) GetNodeStatuses(ctx context.Context, ids []config.NodeID) map[config.NodeID]*pb.NodeStatus {
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
@@ -196,7 +196,6 @@ func (a *Access) GetNodeStatuses(ctx context.Context, ids []config.NodeID) map[c
 		})
 	}
 	group.Wait()
-	a.removeUsedPermits(statuses)
 	return statuses
 }
 

@@ -164,19 +164,12 @@ func TestPeerWithAnOldClusterFileJoinsTheSuccessor(t *testing.T) {
 	deployment.DataDirectory = t.TempDir()
 	_, err := cluster.Initialize(directory, deployment, []string{"finder_count=0", "ledger_count=1"})
 	require.NoError(t, err)
-	permitPattern := filepath.Join(directory, "hosts/*/nodes/*/credentials/permits/*")
-	if permits, _ := filepath.Glob(permitPattern); len(permits) != 6 {
-		t.Errorf("permits = %v, expected one among the credentials of each of the 6 replicas", permits)
-	}
 	killFirstHost := startHost(t, directory, network+"1")
 	killSecondHost := startHost(t, directory, network+"2")
 	killThirdHost := startHost(t, directory, network+"3")
 	ctx, cancel := context.WithTimeout(t.Context(), 2*clustertest.WaitTimeout)
 	defer cancel()
 	access, _ := connectWhenReady(ctx, t, directory)
-	if permits, _ := filepath.Glob(permitPattern); len(permits) > 0 {
-		t.Errorf("permits = %v, expected none once every node is ready", permits)
-	}
 	oldDirectory := t.TempDir()
 	require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(directory)))
 

@@ -14,6 +14,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/supervisor"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // Addition describes one more ledger, shard, finder, gateway or log archive.
@@ -138,7 +139,11 @@ func (a *Access) writeLocalAddition(
 			return err
 		}
 	}
-	if err := a.layout.writeAddedPermits(added); err != nil {
+	firstIndex, err := a.layout.chooseAddedFirstIndex()
+	if err != nil {
+		return err
+	}
+	if err := a.layout.writeLocalPermits(added, &pb.StoredPermit{FirstIndex: firstIndex}); err != nil {
 		return err
 	}
 	return a.layout.saveCluster(grown)
@@ -167,9 +172,6 @@ func (a *Access) writeHostAddition(grown *config.Cluster, added []config.Node, h
 		if err := a.writeAddedNode(*node, file); err != nil {
 			return err
 		}
-	}
-	if err := a.layout.writeAddedPermits(added); err != nil {
-		return err
 	}
 	return a.layout.savePlacement(grown, dataDirectory)
 }
@@ -260,11 +262,12 @@ func (a *Access) waitForControls(ctx context.Context, ledger uint32, timeout tim
 	}
 }
 
-// waitForAddedNodes returns when every node has loaded the operator's cluster file, and the nodes of ids are ready.
+// waitForAddedNodes starts an added group. It returns when every node has loaded the operator's cluster file, and the
+// nodes of ids are ready.
 func (a *Access) waitForAddedNodes(ctx context.Context, ids []config.NodeID, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if err := a.WaitUntilReady(ctx, ids...); err != nil {
+	if err := a.bootstrapNodes(ctx, ids); err != nil {
 		return err
 	}
 	for err := a.compareClusterFiles(ctx); err != nil; err = a.compareClusterFiles(ctx) {

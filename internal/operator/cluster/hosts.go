@@ -55,11 +55,7 @@ func Initialize(directory string, deployment Deployment, overrides []string) (*c
 	}
 	cluster := newCluster(settings)
 	return cluster, atomicfile.CreateDirectory(directory, config.ClusterFileName, func(staging string) error {
-		layout := newLayout(staging)
-		if err := deployment.writeFiles(layout, cluster); err != nil {
-			return err
-		}
-		return layout.writePermits(config.GenesisPermitName, cluster.Nodes...)
+		return deployment.writeFiles(newLayout(staging), cluster)
 	})
 }
 

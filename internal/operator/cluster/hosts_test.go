@@ -120,7 +120,7 @@ func connectWhenReady(ctx context.Context, t *testing.T, directory string) (*clu
 	t.Cleanup(access.Close)
 	clientConfig, configErr := access.NewClientConfig()
 	api, clientErr := client.New(clientConfig)
-	if err := errors.Join(configErr, clientErr, access.WaitUntilReady(ctx)); err != nil {
+	if err := errors.Join(configErr, clientErr, access.Bootstrap(ctx)); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(api.Close)

@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"crypto/rand"
+	"errors"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -26,7 +28,7 @@ const (
 //	cluster.toml
 //	credentials/             the authority, the token keys and the admin's certificate
 //	nodes/NAME/node.toml
-//	nodes/NAME/credentials/  with a replica's permits/, until its group has served
+//	nodes/NAME/credentials/
 //	nodes/NAME/data/         in a local cluster
 //	nodes/NAME/node.log      in a local cluster
 //
@@ -75,6 +77,13 @@ func (l layout) getNodePath(id config.NodeID, name string) string {
 func (l layout) hasHosts() bool {
 	_, err := os.Stat(filepath.Join(l.getDirectory(), hostsDirectoryName))
 	return err == nil
+}
+
+// hasNoLocalNodes reports whether no node has ever been set up or run from this directory.
+func (l layout) hasNoLocalNodes() bool {
+	_, nodesErr := os.Stat(filepath.Join(l.getDirectory(), "nodes"))
+	_, lockErr := os.Stat(filepath.Join(l.getDirectory(), lockFileName))
+	return errors.Is(nodesErr, fs.ErrNotExist) && errors.Is(lockErr, fs.ErrNotExist)
 }
 
 // getHostLayout returns the layout that holds a node's files.

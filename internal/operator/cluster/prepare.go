@@ -13,6 +13,7 @@ import (
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/backup"
 	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const lockFileName = "supervisor.lock"
@@ -36,7 +37,7 @@ func (l *Local) prepareDirectory(layout layout) error {
 		return err
 	}
 	if needsPermits {
-		if err := layout.writePermits(config.GenesisPermitName, cluster.Nodes...); err != nil {
+		if err := layout.writeLocalPermits(cluster.Nodes, &pb.StoredPermit{}); err != nil {
 			return err
 		}
 	}

@@ -34,7 +34,7 @@ func (a *Access) ReplaceNodes(ctx context.Context, ids []config.NodeID, host str
 			return err
 		}
 	}
-	if err := a.changeClusterFile(func() error { return a.writeSuccessors(ctx, &cluster) }); err != nil {
+	if err := a.changeClusterFile(func() error { return a.writeSuccessors(&cluster) }); err != nil {
 		return err
 	}
 	a.Config = &cluster
@@ -66,7 +66,7 @@ func planSuccessor(cluster *config.Cluster, id config.NodeID, host string) error
 
 // writeSuccessors removes the predecessors' files last, so that an interrupted
 // replacement can be repeated.
-func (a *Access) writeSuccessors(ctx context.Context, cluster *config.Cluster) error {
+func (a *Access) writeSuccessors(cluster *config.Cluster) error {
 	authority, err := auth.LoadAuthority(a.layout.getOperatorCredentials())
 	if err != nil {
 		return err
@@ -75,7 +75,6 @@ func (a *Access) writeSuccessors(ctx context.Context, cluster *config.Cluster) e
 		dataDirectory       string
 		obsoleteDirectories []string
 	)
-	statuses := a.GetNodeStatuses(ctx, a.Config.Settings.ListNodeIDs())
 	for index, successor := range cluster.Nodes {
 		predecessor := a.Config.Nodes[index]
 		if successor.Generation == predecessor.Generation {
@@ -86,8 +85,7 @@ func (a *Access) writeSuccessors(ctx context.Context, cluster *config.Cluster) e
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(a.layout.passOnPermit(statuses, predecessor, successor),
-			a.layout.writeNodeFile(successor, *file), a.layout.issueNodeCredentials(authority, successor)); err != nil {
+		if err := errors.Join(a.layout.writeNodeFile(successor, *file), a.layout.issueNodeCredentials(authority, successor)); err != nil {
 			return err
 		}
 		dataDirectory = filepath.Dir(file.DataDirectory)

@@ -14,6 +14,7 @@ import (
 	"github.com/cervane/cervane/internal/base/atomicfile"
 	"github.com/cervane/cervane/internal/replication/storage"
 	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // UsedIndexFileName holds a UsedIndexRecord, in a backup that has been restored and in a restored cluster's directory.
@@ -86,7 +87,7 @@ func (r Restoration) WriteFiles(directory string) (_ *config.Cluster, replicaDir
 			replicaDirectories[node.ID] = config.GetReplicaDirectory(layout.getRestoredData(node))
 		}
 	}
-	return cluster, replicaDirectories, errors.Join(layout.writePermits(config.RestorePermitName, cluster.Nodes...),
+	return cluster, replicaDirectories, errors.Join(layout.writeLocalPermits(cluster.Nodes, &pb.StoredPermit{IsRestore: true}),
 		atomicfile.Write(filepath.Join(directory, UsedIndexFileName), UsedIndexRecord{UsedIndex: r.FirstIndex}.Encode()))
 }
 

@@ -35,7 +35,6 @@ PrivateDevices=yes
 %s
 ProtectSystem=strict
 ReadWritePaths=%s
-ReadWritePaths=-/etc/cervane/nodes/%%i/credentials/permits
 `
 
 // targetTemplate takes one Wants line for each node.

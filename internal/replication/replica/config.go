@@ -126,7 +126,7 @@ type Config struct {
 	Hooks     Hooks
 	// Identify authenticates the sender of an incoming RPC.
 	Identify func(ctx context.Context) (Caller, error)
-	// Permit is ignored once the member has served.
+	// Permit is ignored once the member has served. The file of WritePermit or Node.Bootstrap replaces it and FirstIndex.
 	Permit Permit
 	// FirstIndex, with PermitGenesis, is the index at which the log starts, or 0. It is equal on every member.
 	FirstIndex uint64

@@ -12,6 +12,10 @@ import (
 
 // queryWitnesses answers core.Output.NeedsWitnessReport.
 func (n *Node) queryWitnesses() {
+	// Without a report, a restored replica waits for its permit or for a majority that serves.
+	if n.isUnpermitted && n.store.History.IsRestorePending() {
+		return
+	}
 	report, silent := n.config.QueryWitnesses(n.ctx)
 	if n.config.Permit == PermitRestore {
 		// The groups of a backup capture their snapshots at different times.

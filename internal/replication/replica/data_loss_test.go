@@ -173,7 +173,7 @@ func TestMarkerRequiresTheTermOfAnAcceptance(t *testing.T) {
 	earlier := g.members[0].node.GetStatus()
 	_, err := g.newClient(Caller{Role: machine.RoleAdmin}).AcceptDataLoss(t.Context())
 	requireNoError(t, err)
-	if term := g.members[0].node.readMarker().CommittedTerm; !core.HasAcceptedLossSince(term, earlier.Term, earlier.TimeMs) {
+	if term := g.members[0].node.readMarker().CommittedTerm; term <= earlier.Term || term < uint64(earlier.TimeMs) {
 		t.Errorf("the marker has committed_term=%d, expected a later loss epoch than that of term=%d", term, earlier.Term)
 	}
 }

@@ -62,7 +62,8 @@ func (n *Node) replaceMarker(report *pb.WitnessReport) {
 			"path", directory.GetPath(name), "error", err)
 		return
 	}
-	// The file is usually absent, and is ignored beside a marker.
+	// These files are usually absent, and are ignored beside a marker.
+	_ = directory.FS.Remove(filepath.Clean(n.config.Directory) + permitSuffix)
 	_ = directory.FS.Remove(directory.GetPath(name + genesisGapsSuffix))
 }
 

@@ -67,6 +67,8 @@ type Node struct {
 	archive *archiveLink
 	rebuild rebuildState
 
+	// isUnpermitted is the result of isStartUnpermitted at the start.
+	isUnpermitted bool
 	// markerMutex serializes the writes of the marker.
 	markerMutex   sync.Mutex
 	appliedTimeMS atomic.Int64
@@ -103,8 +105,8 @@ func Start(config Config) (*Node, error) {
 		snapshotDue:       make(chan struct{}, 1),
 		newGapChecks:      newQueue[*gapCheck](),
 	}
-	if n.hasMarker() {
-		n.config.Permit = PermitNone
+	if err := n.loadPermit(); err != nil {
+		return nil, err
 	}
 	n.records = n.config.openRecordFile()
 	err := n.openStorage()
@@ -115,6 +117,7 @@ func Start(config Config) (*Node, error) {
 		err = errors.Join(err, n.records.closeFile())
 		return nil, fmt.Errorf("start member %d of %s in %s: %w", config.MemberID, config.Group, config.Directory, err)
 	}
+	n.isUnpermitted = n.isStartUnpermitted()
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	for index, connection := range config.Members {
 		if id := uint64(index + 1); id != config.MemberID {
@@ -351,6 +354,7 @@ func (n *Node) GetStatus() *pb.MemberStatus {
 	defer n.coreMutex.Unlock()
 	status := n.core.GetStatus(n.readClocks())
 	n.addRebuildStatus(status)
+	status.AwaitsBootstrap = n.awaitsBootstrap()
 	return status
 }
 

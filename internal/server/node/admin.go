@@ -45,9 +45,6 @@ func (e *Environment) getReadiness() error {
 			expiry.UTC().Format(time.RFC3339))
 	}
 	if e.replica != nil {
-		if err := e.permit.getRemovalError(); err != nil {
-			return err
-		}
 		status := e.replica.GetStatus()
 		if err := checkFence(e.ID, status); err != nil {
 			return err
@@ -99,6 +96,7 @@ func (s *adminServer) GetNodeStatus(ctx context.Context, _ *pb.GetNodeStatusRequ
 		status.AppliedVersion = member.Version
 		status.Term, status.CommitIndex, status.AppliedIndex = member.Term, member.CommitIndex, member.AppliedIndex
 		status.AwaitedMemberIds, status.AcceptedLosses = member.AwaitedMemberIds, member.AcceptedLosses
+		status.AwaitsBootstrap = member.AwaitsBootstrap
 	}
 	var usage syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {

@@ -46,7 +46,6 @@ type Environment struct {
 	ctx          context.Context
 	cancel       context.CancelCauseFunc
 	tasks        sync.WaitGroup
-	permit       *permitFiles
 	witness      *witness.Server
 	successors   *successorTracker
 	// entryTimes is empty unless the node is a ledger's replica, whose state lock guards it.
@@ -83,7 +82,6 @@ func newEnvironment(ctx context.Context, options Options) (*Environment, error) 
 	e.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", e.ID.String())
 	e.createNetwork()
 	e.successors = newSuccessorTracker(e)
-	e.permit = &permitFiles{directory: config.GetPermitDirectory(e.CredentialsDirectory)}
 	e.witness = e.newWitnessServer()
 	e.ctx, e.cancel = context.WithCancelCause(ctx)
 	return e, nil

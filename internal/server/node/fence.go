@@ -1,11 +1,16 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -13,8 +18,13 @@ import (
 // checkFence returns why the replica id is fenced, and what the operator can do about it, or nil.
 func checkFence(id config.NodeID, status *pb.MemberStatus) error {
 	switch {
+	case status.AwaitsBootstrap && status.LastIndex > 0:
+		return errors.New(`restored, and fenced until "cervane cluster bootstrap"`)
 	case status.IsRebuilding:
 		return errors.New("fenced while it rebuilds its data from the log archive")
+	case status.AwaitsBootstrap:
+		return fmt.Errorf(`fenced because no replica has a log; run "cervane cluster bootstrap" if the cluster is new. `+
+			`Otherwise restore a backup, or run "cervane cluster accept-loss %s"`, id.GetGroupName())
 	case status.DataLoss != "":
 		return fmt.Errorf(`fenced because the group has lost data (%s); restore a backup, `+
 			`or run "cervane cluster accept-loss %s"`, status.DataLoss, id.GetGroupName())
@@ -32,4 +42,19 @@ func checkFence(id config.NodeID, status *pb.MemberStatus) error {
 	default:
 		return nil
 	}
+}
+
+// Bootstrap implements the admin service.
+func (s *adminServer) Bootstrap(ctx context.Context, request *pb.BootstrapRequest) (*pb.BootstrapResponse, error) {
+	if err := auth.RequireRole(ctx, config.RoleAdmin); err != nil {
+		return nil, err
+	}
+	e := s.environment
+	if e.replica == nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "%s is no replica", e.ID)
+	}
+	if err := e.replica.Bootstrap(request.FirstIndex); err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return &pb.BootstrapResponse{}, nil
 }

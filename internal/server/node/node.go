@@ -17,7 +17,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/cervane/cervane/internal/base/version"
-	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
 )
 
@@ -66,8 +65,8 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	for {
-		// A rebuilt replica starts again in the same process, so that it needs no service manager.
-		if err := runEnvironment(ctx, options); !errors.Is(err, replica.ErrRebuilt) {
+		// A rebuilt or bootstrapped replica starts again in the same process, so that it needs no service manager.
+		if err := runEnvironment(ctx, options); !needsRestart(err) {
 			return err
 		} else if ctx.Err() != nil {
 			return nil

@@ -25,7 +25,6 @@ func (e *Environment) reloadPeriodically(ctx context.Context) error {
 	var previousFingerprint, previousFailure string
 	for wait.SleepUntilMultiple(ctx, reloadInterval) {
 		e.witness.UpdateClock()
-		e.permit.removeIfUsed()
 		fingerprint := e.getFileFingerprint()
 		// A failure is retried, because its cure may be a change of owner or the passing of time.
 		if fingerprint == previousFingerprint && previousFailure == "" {

@@ -43,7 +43,6 @@ func (e *Environment) StartReplica(
 	e.witness.Watermarks, _ = stateMachine.(witness.WatermarkReader)
 	onApplied := hooks.OnApplied
 	hooks.OnApplied = func(entry *machine.Entry) {
-		e.permit.observeEntry()
 		e.witness.ObserveEntry(entry.TimeMS)
 		if e.ID.Role == config.RoleLedger {
 			e.entryTimes.addTime(entry.TimeMS)
@@ -53,11 +52,7 @@ func (e *Environment) StartReplica(
 		}
 	}
 	replicaConfig := e.buildReplicaConfig(stateMachine, hooks)
-	firstIndex, err := e.permit.readFirstIndex()
-	if err != nil {
-		return nil, err
-	}
-	replicaConfig.Migration, replicaConfig.FirstIndex = migration, firstIndex
+	replicaConfig.Migration = migration
 	member, err := replica.Start(replicaConfig)
 	if err != nil {
 		return nil, err
@@ -74,7 +69,7 @@ func (e *Environment) StartReplica(
 	e.Go("replica", func(ctx context.Context) error {
 		select {
 		case <-member.Done():
-			if err := member.Stop(); errors.Is(err, replica.ErrRebuilt) {
+			if err := member.Stop(); needsRestart(err) {
 				return err
 			}
 			return errors.New("stopped by a storage failure")
@@ -83,6 +78,11 @@ func (e *Environment) StartReplica(
 		}
 	})
 	return member, nil
+}
+
+// needsRestart reports whether err has stopped a replica that has replaced its own files.
+func needsRestart(err error) bool {
+	return errors.Is(err, replica.ErrRebuilt) || errors.Is(err, replica.ErrBootstrapped)
 }
 
 // GetLedgerClient returns the shared client of a ledger, numbered from 1.
@@ -171,7 +171,6 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 		Logger:        e.Logger,
 		Registerer:    e.Metrics,
 
-		Permit:         e.permit.readKind(),
 		Successors:     e.successors,
 		RecordPath:     selectRecordPath(GetRecordPath(e.Cluster.ID, e.ID, e.node.Generation), e.Logger),
 		Archive:        e.connectToArchive(e.Cluster.Settings),

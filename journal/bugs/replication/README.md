@@ -1,7 +1,7 @@
 # bugs/replication
 
 - [The instructions after a refused acceptance were wrong](accept-loss-instructions.md)
-- [An acceptance in a group of mixed builds started no loss epoch](acceptance-without-epoch.md) (known issue)
+- [An acceptance in a group of mixed builds started no loss epoch](acceptance-without-epoch.md)
 - [An accepted loss discarded the most complete log](accepted-loss-elects-prefix.md)
 - [An accepted loss joined two logs, or discarded one](accepted-loss-joins-logs.md)
 - [An old disk acknowledged entries that it lacked](acknowledgement-during-replay.md)
@@ -21,7 +21,7 @@
 - [A group that restarted from genesis ignored late witnesses](late-witness-empty-group.md)
 - [A late witness was ignored after a start with slow clocks](late-witness-slow-clock.md)
 - [A leader whose reads hung kept the leadership](leader-read-hang.md)
-- [An accepted loss was guessed from the increase of the term](loss-guessed-from-terms.md) (known issue)
+- [An accepted loss was guessed from the increase of the term](loss-guessed-from-terms.md)
 - [A majority that had lost a commit quarantined its holder](lost-commit-holder-quarantined.md)
 - [A mark outlived the move of its data directory](mark-of-moved-directory.md) (known issue)
 - [One slow clock stopped a ledger's time](one-slow-clock.md)
@@ -52,4 +52,4 @@
 - [The upgrade from 0.2.0 made a shard's digests diverge](upgrade-digest.md)
 - [The wait for readiness missed a node that stopped meanwhile](wait-skips-ready-nodes.md)
 - [On a slow clock, a restart reports an accepted loss again](watermark-outlasts-acceptance.md) (known issue)
-- [A wiped group started from genesis](wiped-group-starts-again.md) (known issue)
+- [A wiped group started from genesis](wiped-group-starts-again.md)

@@ -22,8 +22,10 @@ confirmation is lost, or if all members are of format 4 and the operator's clock
 **Tests.** `TestAcceptanceWaitsForTheMemberThatStartsALossEpoch`, `TestAcceptanceByFormat4FailsUnlessTheTermRecordsIt`,
 `TestAcceptanceOnFormat4MembersAloneStartsALossEpoch`.
 
-## Still open
+## What was left
 
 Members of format 4 still continue alone if every current member is unfenced and has a leader again when its call arrives.
 Their term is then that of an election, so no rule can recognise it. The current command fails in that case. The expected failure is
 `TestKnownIssueLossThatFormat4AcceptedWithinALossEpochIsRecognised`.
+
+This ended with the loss report, which was the only reader of that estimate, and with the support of peers before release 0.4.0.

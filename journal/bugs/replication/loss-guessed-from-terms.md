@@ -32,8 +32,10 @@ that the clock has not passed.
 `TestAcceptanceIsRecordedDespiteARebootAtAnyStep`, `TestAcceptanceAfterACompleteSurveyStartsALossEpoch`,
 `TestMarkerRequiresTheTermOfAnAcceptance`, `TestLossThatFormat4AcceptedIsRecognised`.
 
-## Still open
+## What was left
 
 A build of format 4 has stored only the seconds, so no rule tells its second acceptance from elections. While a group's last acceptance is such a
 one, a loss report keeps the estimate and its first two symptoms. A late witness's evidence is always kept. The expected failure is
 `TestKnownIssueElectionsAfterALossThatFormat4AcceptedAreNoFurtherLoss`.
+
+This ended with the loss report, which was the only reader of that estimate, and with the support of peers before release 0.4.0.

@@ -131,6 +131,87 @@ func (*StopNodeResponse) Descriptor() ([]byte, []int) {
 	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
+type BootstrapRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index at which a new group's log starts, or 0. It is equal for every replica of the group.
+	FirstIndex    uint64 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BootstrapRequest) Reset() {
+	*x = BootstrapRequest{}
+	mi := &file_cervane_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BootstrapRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BootstrapRequest) ProtoMessage() {}
+
+func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
+func (*BootstrapRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BootstrapRequest) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+type BootstrapResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BootstrapResponse) Reset() {
+	*x = BootstrapResponse{}
+	mi := &file_cervane_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BootstrapResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BootstrapResponse) ProtoMessage() {}
+
+func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BootstrapResponse.ProtoReflect.Descriptor instead.
+func (*BootstrapResponse) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
 type ProposeSettingsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -142,7 +223,7 @@ type ProposeSettingsRequest struct {
 
 func (x *ProposeSettingsRequest) Reset() {
 	*x = ProposeSettingsRequest{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[3]
+	mi := &file_cervane_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -154,7 +235,7 @@ func (x *ProposeSettingsRequest) String() string {
 func (*ProposeSettingsRequest) ProtoMessage() {}
 
 func (x *ProposeSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[3]
+	mi := &file_cervane_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -167,7 +248,7 @@ func (x *ProposeSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeSettingsRequest.ProtoReflect.Descriptor instead.
 func (*ProposeSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProposeSettingsRequest) GetRevision() uint64 {
@@ -192,7 +273,7 @@ type ProposeSettingsResponse struct {
 
 func (x *ProposeSettingsResponse) Reset() {
 	*x = ProposeSettingsResponse{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[4]
+	mi := &file_cervane_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +285,7 @@ func (x *ProposeSettingsResponse) String() string {
 func (*ProposeSettingsResponse) ProtoMessage() {}
 
 func (x *ProposeSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[4]
+	mi := &file_cervane_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +298,7 @@ func (x *ProposeSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeSettingsResponse.ProtoReflect.Descriptor instead.
 func (*ProposeSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 type RaiseVersionRequest struct {
@@ -228,7 +309,7 @@ type RaiseVersionRequest struct {
 
 func (x *RaiseVersionRequest) Reset() {
 	*x = RaiseVersionRequest{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[5]
+	mi := &file_cervane_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +321,7 @@ func (x *RaiseVersionRequest) String() string {
 func (*RaiseVersionRequest) ProtoMessage() {}
 
 func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[5]
+	mi := &file_cervane_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +334,7 @@ func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 type RaiseVersionResponse struct {
@@ -264,7 +345,7 @@ type RaiseVersionResponse struct {
 
 func (x *RaiseVersionResponse) Reset() {
 	*x = RaiseVersionResponse{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[6]
+	mi := &file_cervane_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +357,7 @@ func (x *RaiseVersionResponse) String() string {
 func (*RaiseVersionResponse) ProtoMessage() {}
 
 func (x *RaiseVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[6]
+	mi := &file_cervane_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +370,7 @@ func (x *RaiseVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionResponse.ProtoReflect.Descriptor instead.
 func (*RaiseVersionResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 type NodeStatus struct {
@@ -314,6 +395,7 @@ type NodeStatus struct {
 	// Those of the node's MemberStatus.
 	AwaitedMemberIds []uint64        `protobuf:"varint,18,rep,packed,name=awaited_member_ids,json=awaitedMemberIds,proto3" json:"awaited_member_ids,omitempty"`
 	AcceptedLosses   []*AcceptedLoss `protobuf:"bytes,19,rep,name=accepted_losses,json=acceptedLosses,proto3" json:"accepted_losses,omitempty"`
+	AwaitsBootstrap  bool            `protobuf:"varint,16,opt,name=awaits_bootstrap,json=awaitsBootstrap,proto3" json:"awaits_bootstrap,omitempty"`
 	// The KEY=VALUE pairs that the node's cluster file has for the stored settings.
 	FileSettings []string `protobuf:"bytes,20,rep,name=file_settings,json=fileSettings,proto3" json:"file_settings,omitempty"`
 	// The newest state-machine version of the node's build. Release 0.4.0, whose newest is 6, omits it and applied_version.
@@ -328,7 +410,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[7]
+	mi := &file_cervane_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +422,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[7]
+	mi := &file_cervane_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +435,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -454,6 +536,13 @@ func (x *NodeStatus) GetAcceptedLosses() []*AcceptedLoss {
 	return nil
 }
 
+func (x *NodeStatus) GetAwaitsBootstrap() bool {
+	if x != nil {
+		return x.AwaitsBootstrap
+	}
+	return false
+}
+
 func (x *NodeStatus) GetFileSettings() []string {
 	if x != nil {
 		return x.FileSettings
@@ -501,7 +590,7 @@ type FaultState struct {
 
 func (x *FaultState) Reset() {
 	*x = FaultState{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[8]
+	mi := &file_cervane_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +602,7 @@ func (x *FaultState) String() string {
 func (*FaultState) ProtoMessage() {}
 
 func (x *FaultState) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[8]
+	mi := &file_cervane_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +615,7 @@ func (x *FaultState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultState.ProtoReflect.Descriptor instead.
 func (*FaultState) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FaultState) GetLinkBlocks() []*LinkBlock {
@@ -597,7 +686,7 @@ type LinkBlock struct {
 
 func (x *LinkBlock) Reset() {
 	*x = LinkBlock{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[9]
+	mi := &file_cervane_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +698,7 @@ func (x *LinkBlock) String() string {
 func (*LinkBlock) ProtoMessage() {}
 
 func (x *LinkBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[9]
+	mi := &file_cervane_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +711,7 @@ func (x *LinkBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkBlock.ProtoReflect.Descriptor instead.
 func (*LinkBlock) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LinkBlock) GetInbound() bool {
@@ -654,7 +743,7 @@ type SetFaultStateResponse struct {
 
 func (x *SetFaultStateResponse) Reset() {
 	*x = SetFaultStateResponse{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[10]
+	mi := &file_cervane_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +755,7 @@ func (x *SetFaultStateResponse) String() string {
 func (*SetFaultStateResponse) ProtoMessage() {}
 
 func (x *SetFaultStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[10]
+	mi := &file_cervane_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +768,7 @@ func (x *SetFaultStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultStateResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultStateResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 // StartFaultRequest has the fields of an element of faults.json.
@@ -699,7 +788,7 @@ type StartFaultRequest struct {
 
 func (x *StartFaultRequest) Reset() {
 	*x = StartFaultRequest{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[11]
+	mi := &file_cervane_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +800,7 @@ func (x *StartFaultRequest) String() string {
 func (*StartFaultRequest) ProtoMessage() {}
 
 func (x *StartFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[11]
+	mi := &file_cervane_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +813,7 @@ func (x *StartFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartFaultRequest.ProtoReflect.Descriptor instead.
 func (*StartFaultRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StartFaultRequest) GetAction() string {
@@ -780,7 +869,7 @@ type StartFaultResponse struct {
 
 func (x *StartFaultResponse) Reset() {
 	*x = StartFaultResponse{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[12]
+	mi := &file_cervane_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +881,7 @@ func (x *StartFaultResponse) String() string {
 func (*StartFaultResponse) ProtoMessage() {}
 
 func (x *StartFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[12]
+	mi := &file_cervane_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +894,7 @@ func (x *StartFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartFaultResponse.ProtoReflect.Descriptor instead.
 func (*StartFaultResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StartFaultResponse) GetFaultId() uint64 {
@@ -831,7 +920,7 @@ type EndFaultRequest struct {
 
 func (x *EndFaultRequest) Reset() {
 	*x = EndFaultRequest{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[13]
+	mi := &file_cervane_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +932,7 @@ func (x *EndFaultRequest) String() string {
 func (*EndFaultRequest) ProtoMessage() {}
 
 func (x *EndFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[13]
+	mi := &file_cervane_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +945,7 @@ func (x *EndFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndFaultRequest.ProtoReflect.Descriptor instead.
 func (*EndFaultRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EndFaultRequest) GetFaultId() uint64 {
@@ -874,7 +963,7 @@ type EndFaultResponse struct {
 
 func (x *EndFaultResponse) Reset() {
 	*x = EndFaultResponse{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[14]
+	mi := &file_cervane_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +975,7 @@ func (x *EndFaultResponse) String() string {
 func (*EndFaultResponse) ProtoMessage() {}
 
 func (x *EndFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[14]
+	mi := &file_cervane_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +988,7 @@ func (x *EndFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndFaultResponse.ProtoReflect.Descriptor instead.
 func (*EndFaultResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 var File_cervane_v1_admin_proto protoreflect.FileDescriptor
@@ -910,13 +999,17 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"cervane.v1\x1a\x18cervane/v1/replica.proto\x1a\x16cervane/v1/types.proto\"\x16\n" +
 	"\x14GetNodeStatusRequest\"\x11\n" +
 	"\x0fStopNodeRequest\"\x12\n" +
-	"\x10StopNodeResponse\"L\n" +
+	"\x10StopNodeResponse\"3\n" +
+	"\x10BootstrapRequest\x12\x1f\n" +
+	"\vfirst_index\x18\x01 \x01(\x04R\n" +
+	"firstIndex\"\x13\n" +
+	"\x11BootstrapResponse\"L\n" +
 	"\x16ProposeSettingsRequest\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\tR\x06values\"\x19\n" +
 	"\x17ProposeSettingsResponse\"\x15\n" +
 	"\x13RaiseVersionRequest\"\x16\n" +
-	"\x14RaiseVersionResponse\"\xc3\x05\n" +
+	"\x14RaiseVersionResponse\"\xee\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -935,7 +1028,8 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\x0eresident_bytes\x18\v \x01(\x03R\rresidentBytes\x127\n" +
 	"\x17credentials_fingerprint\x18\f \x01(\tR\x16credentialsFingerprint\x12,\n" +
 	"\x12awaited_member_ids\x18\x12 \x03(\x04R\x10awaitedMemberIds\x12A\n" +
-	"\x0faccepted_losses\x18\x13 \x03(\v2\x18.cervane.v1.AcceptedLossR\x0eacceptedLosses\x12#\n" +
+	"\x0faccepted_losses\x18\x13 \x03(\v2\x18.cervane.v1.AcceptedLossR\x0eacceptedLosses\x12)\n" +
+	"\x10awaits_bootstrap\x18\x10 \x01(\bR\x0fawaitsBootstrap\x12#\n" +
 	"\rfile_settings\x18\x14 \x03(\tR\ffileSettings\x12+\n" +
 	"\x11supported_version\x18F \x01(\rR\x10supportedVersion\x12'\n" +
 	"\x0fapplied_version\x18G \x01(\rR\x0eappliedVersion\x123\n" +
@@ -971,10 +1065,11 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\",\n" +
 	"\x0fEndFaultRequest\x12\x19\n" +
 	"\bfault_id\x18\x01 \x01(\x04R\afaultId\"\x12\n" +
-	"\x10EndFaultResponse2\xcf\x02\n" +
+	"\x10EndFaultResponse2\x99\x03\n" +
 	"\fAdminService\x12I\n" +
 	"\rGetNodeStatus\x12 .cervane.v1.GetNodeStatusRequest\x1a\x16.cervane.v1.NodeStatus\x12E\n" +
-	"\bStopNode\x12\x1b.cervane.v1.StopNodeRequest\x1a\x1c.cervane.v1.StopNodeResponse\x12Z\n" +
+	"\bStopNode\x12\x1b.cervane.v1.StopNodeRequest\x1a\x1c.cervane.v1.StopNodeResponse\x12H\n" +
+	"\tBootstrap\x12\x1c.cervane.v1.BootstrapRequest\x1a\x1d.cervane.v1.BootstrapResponse\x12Z\n" +
 	"\x0fProposeSettings\x12\".cervane.v1.ProposeSettingsRequest\x1a#.cervane.v1.ProposeSettingsResponse\x12Q\n" +
 	"\fRaiseVersion\x12\x1f.cervane.v1.RaiseVersionRequest\x1a .cervane.v1.RaiseVersionResponse2Z\n" +
 	"\fFaultService\x12J\n" +
@@ -1000,46 +1095,50 @@ func file_cervane_v1_admin_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_admin_proto_rawDescData
 }
 
-var file_cervane_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_cervane_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_cervane_v1_admin_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),    // 0: cervane.v1.GetNodeStatusRequest
 	(*StopNodeRequest)(nil),         // 1: cervane.v1.StopNodeRequest
 	(*StopNodeResponse)(nil),        // 2: cervane.v1.StopNodeResponse
-	(*ProposeSettingsRequest)(nil),  // 3: cervane.v1.ProposeSettingsRequest
-	(*ProposeSettingsResponse)(nil), // 4: cervane.v1.ProposeSettingsResponse
-	(*RaiseVersionRequest)(nil),     // 5: cervane.v1.RaiseVersionRequest
-	(*RaiseVersionResponse)(nil),    // 6: cervane.v1.RaiseVersionResponse
-	(*NodeStatus)(nil),              // 7: cervane.v1.NodeStatus
-	(*FaultState)(nil),              // 8: cervane.v1.FaultState
-	(*LinkBlock)(nil),               // 9: cervane.v1.LinkBlock
-	(*SetFaultStateResponse)(nil),   // 10: cervane.v1.SetFaultStateResponse
-	(*StartFaultRequest)(nil),       // 11: cervane.v1.StartFaultRequest
-	(*StartFaultResponse)(nil),      // 12: cervane.v1.StartFaultResponse
-	(*EndFaultRequest)(nil),         // 13: cervane.v1.EndFaultRequest
-	(*EndFaultResponse)(nil),        // 14: cervane.v1.EndFaultResponse
-	(*AcceptedLoss)(nil),            // 15: cervane.v1.AcceptedLoss
-	(*ArchiveStatus)(nil),           // 16: cervane.v1.ArchiveStatus
+	(*BootstrapRequest)(nil),        // 3: cervane.v1.BootstrapRequest
+	(*BootstrapResponse)(nil),       // 4: cervane.v1.BootstrapResponse
+	(*ProposeSettingsRequest)(nil),  // 5: cervane.v1.ProposeSettingsRequest
+	(*ProposeSettingsResponse)(nil), // 6: cervane.v1.ProposeSettingsResponse
+	(*RaiseVersionRequest)(nil),     // 7: cervane.v1.RaiseVersionRequest
+	(*RaiseVersionResponse)(nil),    // 8: cervane.v1.RaiseVersionResponse
+	(*NodeStatus)(nil),              // 9: cervane.v1.NodeStatus
+	(*FaultState)(nil),              // 10: cervane.v1.FaultState
+	(*LinkBlock)(nil),               // 11: cervane.v1.LinkBlock
+	(*SetFaultStateResponse)(nil),   // 12: cervane.v1.SetFaultStateResponse
+	(*StartFaultRequest)(nil),       // 13: cervane.v1.StartFaultRequest
+	(*StartFaultResponse)(nil),      // 14: cervane.v1.StartFaultResponse
+	(*EndFaultRequest)(nil),         // 15: cervane.v1.EndFaultRequest
+	(*EndFaultResponse)(nil),        // 16: cervane.v1.EndFaultResponse
+	(*AcceptedLoss)(nil),            // 17: cervane.v1.AcceptedLoss
+	(*ArchiveStatus)(nil),           // 18: cervane.v1.ArchiveStatus
 }
 var file_cervane_v1_admin_proto_depIdxs = []int32{
-	15, // 0: cervane.v1.NodeStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
-	16, // 1: cervane.v1.NodeStatus.archive:type_name -> cervane.v1.ArchiveStatus
-	9,  // 2: cervane.v1.FaultState.link_blocks:type_name -> cervane.v1.LinkBlock
+	17, // 0: cervane.v1.NodeStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
+	18, // 1: cervane.v1.NodeStatus.archive:type_name -> cervane.v1.ArchiveStatus
+	11, // 2: cervane.v1.FaultState.link_blocks:type_name -> cervane.v1.LinkBlock
 	0,  // 3: cervane.v1.AdminService.GetNodeStatus:input_type -> cervane.v1.GetNodeStatusRequest
 	1,  // 4: cervane.v1.AdminService.StopNode:input_type -> cervane.v1.StopNodeRequest
-	3,  // 5: cervane.v1.AdminService.ProposeSettings:input_type -> cervane.v1.ProposeSettingsRequest
-	5,  // 6: cervane.v1.AdminService.RaiseVersion:input_type -> cervane.v1.RaiseVersionRequest
-	8,  // 7: cervane.v1.FaultService.SetFaultState:input_type -> cervane.v1.FaultState
-	11, // 8: cervane.v1.SupervisorService.StartFault:input_type -> cervane.v1.StartFaultRequest
-	13, // 9: cervane.v1.SupervisorService.EndFault:input_type -> cervane.v1.EndFaultRequest
-	7,  // 10: cervane.v1.AdminService.GetNodeStatus:output_type -> cervane.v1.NodeStatus
-	2,  // 11: cervane.v1.AdminService.StopNode:output_type -> cervane.v1.StopNodeResponse
-	4,  // 12: cervane.v1.AdminService.ProposeSettings:output_type -> cervane.v1.ProposeSettingsResponse
-	6,  // 13: cervane.v1.AdminService.RaiseVersion:output_type -> cervane.v1.RaiseVersionResponse
-	10, // 14: cervane.v1.FaultService.SetFaultState:output_type -> cervane.v1.SetFaultStateResponse
-	12, // 15: cervane.v1.SupervisorService.StartFault:output_type -> cervane.v1.StartFaultResponse
-	14, // 16: cervane.v1.SupervisorService.EndFault:output_type -> cervane.v1.EndFaultResponse
-	10, // [10:17] is the sub-list for method output_type
-	3,  // [3:10] is the sub-list for method input_type
+	3,  // 5: cervane.v1.AdminService.Bootstrap:input_type -> cervane.v1.BootstrapRequest
+	5,  // 6: cervane.v1.AdminService.ProposeSettings:input_type -> cervane.v1.ProposeSettingsRequest
+	7,  // 7: cervane.v1.AdminService.RaiseVersion:input_type -> cervane.v1.RaiseVersionRequest
+	10, // 8: cervane.v1.FaultService.SetFaultState:input_type -> cervane.v1.FaultState
+	13, // 9: cervane.v1.SupervisorService.StartFault:input_type -> cervane.v1.StartFaultRequest
+	15, // 10: cervane.v1.SupervisorService.EndFault:input_type -> cervane.v1.EndFaultRequest
+	9,  // 11: cervane.v1.AdminService.GetNodeStatus:output_type -> cervane.v1.NodeStatus
+	2,  // 12: cervane.v1.AdminService.StopNode:output_type -> cervane.v1.StopNodeResponse
+	4,  // 13: cervane.v1.AdminService.Bootstrap:output_type -> cervane.v1.BootstrapResponse
+	6,  // 14: cervane.v1.AdminService.ProposeSettings:output_type -> cervane.v1.ProposeSettingsResponse
+	8,  // 15: cervane.v1.AdminService.RaiseVersion:output_type -> cervane.v1.RaiseVersionResponse
+	12, // 16: cervane.v1.FaultService.SetFaultState:output_type -> cervane.v1.SetFaultStateResponse
+	14, // 17: cervane.v1.SupervisorService.StartFault:output_type -> cervane.v1.StartFaultResponse
+	16, // 18: cervane.v1.SupervisorService.EndFault:output_type -> cervane.v1.EndFaultResponse
+	11, // [11:19] is the sub-list for method output_type
+	3,  // [3:11] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -1052,14 +1151,14 @@ func file_cervane_v1_admin_proto_init() {
 	}
 	file_cervane_v1_replica_proto_init()
 	file_cervane_v1_types_proto_init()
-	file_cervane_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
+	file_cervane_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_admin_proto_rawDesc), len(file_cervane_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

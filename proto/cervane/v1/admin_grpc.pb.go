@@ -23,6 +23,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	AdminService_GetNodeStatus_FullMethodName   = "/cervane.v1.AdminService/GetNodeStatus"
 	AdminService_StopNode_FullMethodName        = "/cervane.v1.AdminService/StopNode"
+	AdminService_Bootstrap_FullMethodName       = "/cervane.v1.AdminService/Bootstrap"
 	AdminService_ProposeSettings_FullMethodName = "/cervane.v1.AdminService/ProposeSettings"
 	AdminService_RaiseVersion_FullMethodName    = "/cervane.v1.AdminService/RaiseVersion"
 )
@@ -36,6 +37,8 @@ type AdminServiceClient interface {
 	GetNodeStatus(ctx context.Context, in *GetNodeStatusRequest, opts ...grpc.CallOption) (*NodeStatus, error)
 	// StopNode starts a graceful shutdown. The node's service manager then restarts it.
 	StopNode(ctx context.Context, in *StopNodeRequest, opts ...grpc.CallOption) (*StopNodeResponse, error)
+	// Bootstrap permits a replica that reports awaits_bootstrap to start its group.
+	Bootstrap(ctx context.Context, in *BootstrapRequest, opts ...grpc.CallOption) (*BootstrapResponse, error)
 	// ProposeSettings asks a group's leader to log a revision of the stored settings. MemberStatus shows the result.
 	ProposeSettings(ctx context.Context, in *ProposeSettingsRequest, opts ...grpc.CallOption) (*ProposeSettingsResponse, error)
 	// RaiseVersion asks a group's leader to log the newest state-machine version of its build. NodeStatus shows the result.
@@ -64,6 +67,16 @@ func (c *adminServiceClient) StopNode(ctx context.Context, in *StopNodeRequest, 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StopNodeResponse)
 	err := c.cc.Invoke(ctx, AdminService_StopNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) Bootstrap(ctx context.Context, in *BootstrapRequest, opts ...grpc.CallOption) (*BootstrapResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BootstrapResponse)
+	err := c.cc.Invoke(ctx, AdminService_Bootstrap_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -99,6 +112,8 @@ type AdminServiceServer interface {
 	GetNodeStatus(context.Context, *GetNodeStatusRequest) (*NodeStatus, error)
 	// StopNode starts a graceful shutdown. The node's service manager then restarts it.
 	StopNode(context.Context, *StopNodeRequest) (*StopNodeResponse, error)
+	// Bootstrap permits a replica that reports awaits_bootstrap to start its group.
+	Bootstrap(context.Context, *BootstrapRequest) (*BootstrapResponse, error)
 	// ProposeSettings asks a group's leader to log a revision of the stored settings. MemberStatus shows the result.
 	ProposeSettings(context.Context, *ProposeSettingsRequest) (*ProposeSettingsResponse, error)
 	// RaiseVersion asks a group's leader to log the newest state-machine version of its build. NodeStatus shows the result.
@@ -118,6 +133,9 @@ func (UnimplementedAdminServiceServer) GetNodeStatus(context.Context, *GetNodeSt
 }
 func (UnimplementedAdminServiceServer) StopNode(context.Context, *StopNodeRequest) (*StopNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method StopNode not implemented")
+}
+func (UnimplementedAdminServiceServer) Bootstrap(context.Context, *BootstrapRequest) (*BootstrapResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Bootstrap not implemented")
 }
 func (UnimplementedAdminServiceServer) ProposeSettings(context.Context, *ProposeSettingsRequest) (*ProposeSettingsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ProposeSettings not implemented")
@@ -182,6 +200,24 @@ func _AdminService_StopNode_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_Bootstrap_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BootstrapRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).Bootstrap(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_Bootstrap_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).Bootstrap(ctx, req.(*BootstrapRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _AdminService_ProposeSettings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ProposeSettingsRequest)
 	if err := dec(in); err != nil {
@@ -232,6 +268,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "StopNode",
 			Handler:    _AdminService_StopNode_Handler,
+		},
+		{
+			MethodName: "Bootstrap",
+			Handler:    _AdminService_Bootstrap_Handler,
 		},
 		{
 			MethodName: "ProposeSettings",

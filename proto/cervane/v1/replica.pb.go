@@ -590,6 +590,61 @@ func (x *StoredWitnessCommits) GetTerms() map[string]*WitnessedTerms {
 	return nil
 }
 
+// StoredPermit is the content of a replica's permit file.
+type StoredPermit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False for a new group.
+	IsRestore bool `protobuf:"varint,1,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`
+	// The index at which a new group's log starts, or 0.
+	FirstIndex    uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredPermit) Reset() {
+	*x = StoredPermit{}
+	mi := &file_cervane_v1_replica_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredPermit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredPermit) ProtoMessage() {}
+
+func (x *StoredPermit) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_replica_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredPermit.ProtoReflect.Descriptor instead.
+func (*StoredPermit) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StoredPermit) GetIsRestore() bool {
+	if x != nil {
+		return x.IsRestore
+	}
+	return false
+}
+
+func (x *StoredPermit) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
 // RestartGap lies between two consecutive entries of a group's log, of which the second follows a start.
 type RestartGap struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -607,7 +662,7 @@ type RestartGap struct {
 
 func (x *RestartGap) Reset() {
 	*x = RestartGap{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[6]
+	mi := &file_cervane_v1_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +674,7 @@ func (x *RestartGap) String() string {
 func (*RestartGap) ProtoMessage() {}
 
 func (x *RestartGap) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[6]
+	mi := &file_cervane_v1_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +687,7 @@ func (x *RestartGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartGap.ProtoReflect.Descriptor instead.
 func (*RestartGap) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RestartGap) GetStartMs() int64 {
@@ -678,7 +733,7 @@ type GroupEmpty struct {
 
 func (x *GroupEmpty) Reset() {
 	*x = GroupEmpty{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[7]
+	mi := &file_cervane_v1_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +745,7 @@ func (x *GroupEmpty) String() string {
 func (*GroupEmpty) ProtoMessage() {}
 
 func (x *GroupEmpty) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[7]
+	mi := &file_cervane_v1_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +758,7 @@ func (x *GroupEmpty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEmpty.ProtoReflect.Descriptor instead.
 func (*GroupEmpty) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{8}
 }
 
 type GroupChunk struct {
@@ -719,7 +774,7 @@ type GroupChunk struct {
 
 func (x *GroupChunk) Reset() {
 	*x = GroupChunk{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[8]
+	mi := &file_cervane_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +786,7 @@ func (x *GroupChunk) String() string {
 func (*GroupChunk) ProtoMessage() {}
 
 func (x *GroupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[8]
+	mi := &file_cervane_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +799,7 @@ func (x *GroupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChunk.ProtoReflect.Descriptor instead.
 func (*GroupChunk) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupChunk) GetData() []byte {
@@ -780,7 +835,7 @@ type GroupCommand struct {
 
 func (x *GroupCommand) Reset() {
 	*x = GroupCommand{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[9]
+	mi := &file_cervane_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +847,7 @@ func (x *GroupCommand) String() string {
 func (*GroupCommand) ProtoMessage() {}
 
 func (x *GroupCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[9]
+	mi := &file_cervane_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +860,7 @@ func (x *GroupCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCommand.ProtoReflect.Descriptor instead.
 func (*GroupCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GroupCommand) GetId() uint64 {
@@ -847,7 +902,7 @@ type GroupCommandBatch struct {
 
 func (x *GroupCommandBatch) Reset() {
 	*x = GroupCommandBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[10]
+	mi := &file_cervane_v1_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +914,7 @@ func (x *GroupCommandBatch) String() string {
 func (*GroupCommandBatch) ProtoMessage() {}
 
 func (x *GroupCommandBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[10]
+	mi := &file_cervane_v1_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +927,7 @@ func (x *GroupCommandBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCommandBatch.ProtoReflect.Descriptor instead.
 func (*GroupCommandBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupCommandBatch) GetCommands() []*GroupCommand {
@@ -928,7 +983,7 @@ type GroupReply struct {
 
 func (x *GroupReply) Reset() {
 	*x = GroupReply{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[11]
+	mi := &file_cervane_v1_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +995,7 @@ func (x *GroupReply) String() string {
 func (*GroupReply) ProtoMessage() {}
 
 func (x *GroupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[11]
+	mi := &file_cervane_v1_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1008,7 @@ func (x *GroupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReply.ProtoReflect.Descriptor instead.
 func (*GroupReply) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupReply) GetId() uint64 {
@@ -992,7 +1047,7 @@ type GroupReplyBatch struct {
 
 func (x *GroupReplyBatch) Reset() {
 	*x = GroupReplyBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[12]
+	mi := &file_cervane_v1_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1059,7 @@ func (x *GroupReplyBatch) String() string {
 func (*GroupReplyBatch) ProtoMessage() {}
 
 func (x *GroupReplyBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[12]
+	mi := &file_cervane_v1_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1072,7 @@ func (x *GroupReplyBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReplyBatch.ProtoReflect.Descriptor instead.
 func (*GroupReplyBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupReplyBatch) GetReplies() []*GroupReply {
@@ -1065,7 +1120,7 @@ type GroupQuery struct {
 
 func (x *GroupQuery) Reset() {
 	*x = GroupQuery{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[13]
+	mi := &file_cervane_v1_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1132,7 @@ func (x *GroupQuery) String() string {
 func (*GroupQuery) ProtoMessage() {}
 
 func (x *GroupQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[13]
+	mi := &file_cervane_v1_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1145,7 @@ func (x *GroupQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupQuery.ProtoReflect.Descriptor instead.
 func (*GroupQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupQuery) GetPayload() []byte {
@@ -1123,7 +1178,7 @@ type GroupSubscription struct {
 
 func (x *GroupSubscription) Reset() {
 	*x = GroupSubscription{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[14]
+	mi := &file_cervane_v1_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1190,7 @@ func (x *GroupSubscription) String() string {
 func (*GroupSubscription) ProtoMessage() {}
 
 func (x *GroupSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[14]
+	mi := &file_cervane_v1_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1203,7 @@ func (x *GroupSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSubscription.ProtoReflect.Descriptor instead.
 func (*GroupSubscription) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupSubscription) GetStream() uint32 {
@@ -1193,7 +1248,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[15]
+	mi := &file_cervane_v1_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1260,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[15]
+	mi := &file_cervane_v1_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1273,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupRecord) GetCursor() uint64 {
@@ -1258,7 +1313,7 @@ type GroupRecordBatch struct {
 
 func (x *GroupRecordBatch) Reset() {
 	*x = GroupRecordBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[16]
+	mi := &file_cervane_v1_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1325,7 @@ func (x *GroupRecordBatch) String() string {
 func (*GroupRecordBatch) ProtoMessage() {}
 
 func (x *GroupRecordBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[16]
+	mi := &file_cervane_v1_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1338,7 @@ func (x *GroupRecordBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecordBatch.ProtoReflect.Descriptor instead.
 func (*GroupRecordBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupRecordBatch) GetRecords() []*GroupRecord {
@@ -1306,7 +1361,7 @@ type GroupLeadership struct {
 
 func (x *GroupLeadership) Reset() {
 	*x = GroupLeadership{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[17]
+	mi := &file_cervane_v1_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1373,7 @@ func (x *GroupLeadership) String() string {
 func (*GroupLeadership) ProtoMessage() {}
 
 func (x *GroupLeadership) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[17]
+	mi := &file_cervane_v1_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1386,7 @@ func (x *GroupLeadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLeadership.ProtoReflect.Descriptor instead.
 func (*GroupLeadership) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GroupLeadership) GetTerm() uint64 {
@@ -1394,6 +1449,8 @@ type MemberStatus struct {
 	AcceptedLosses []*AcceptedLoss `protobuf:"bytes,42,rep,name=accepted_losses,json=acceptedLosses,proto3" json:"accepted_losses,omitempty"`
 	// The term of the entry at last_index.
 	LastTerm uint64 `protobuf:"varint,43,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	// No replica has logged anything since the group's creation or restore, and this one has no permit to start.
+	AwaitsBootstrap bool `protobuf:"varint,44,opt,name=awaits_bootstrap,json=awaitsBootstrap,proto3" json:"awaits_bootstrap,omitempty"`
 	// Set by the leader of a group that has a log archive.
 	Archive *ArchiveStatus `protobuf:"bytes,80,opt,name=archive,proto3" json:"archive,omitempty"`
 	// The group has lost data, and the replica is loading the log archive's copy. data_loss is empty meanwhile.
@@ -1404,7 +1461,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[18]
+	mi := &file_cervane_v1_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1473,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[18]
+	mi := &file_cervane_v1_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1486,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MemberStatus) GetMemberId() uint64 {
@@ -1579,6 +1636,13 @@ func (x *MemberStatus) GetLastTerm() uint64 {
 	return 0
 }
 
+func (x *MemberStatus) GetAwaitsBootstrap() bool {
+	if x != nil {
+		return x.AwaitsBootstrap
+	}
+	return false
+}
+
 func (x *MemberStatus) GetArchive() *ArchiveStatus {
 	if x != nil {
 		return x.Archive
@@ -1606,7 +1670,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[19]
+	mi := &file_cervane_v1_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1682,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[19]
+	mi := &file_cervane_v1_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1695,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ArchiveStatus) GetDetachmentReason() string {
@@ -1661,7 +1725,7 @@ type AwaitedWrites struct {
 
 func (x *AwaitedWrites) Reset() {
 	*x = AwaitedWrites{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[20]
+	mi := &file_cervane_v1_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1737,7 @@ func (x *AwaitedWrites) String() string {
 func (*AwaitedWrites) ProtoMessage() {}
 
 func (x *AwaitedWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[20]
+	mi := &file_cervane_v1_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1750,7 @@ func (x *AwaitedWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedWrites.ProtoReflect.Descriptor instead.
 func (*AwaitedWrites) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AwaitedWrites) GetAfterMs() int64 {
@@ -1769,7 +1833,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[21]
+	mi := &file_cervane_v1_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1845,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[21]
+	mi := &file_cervane_v1_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1858,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MemberReport) GetIsAnswer() bool {
@@ -2043,7 +2107,7 @@ type RecordedLog struct {
 
 func (x *RecordedLog) Reset() {
 	*x = RecordedLog{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[22]
+	mi := &file_cervane_v1_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2119,7 @@ func (x *RecordedLog) String() string {
 func (*RecordedLog) ProtoMessage() {}
 
 func (x *RecordedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[22]
+	mi := &file_cervane_v1_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2132,7 @@ func (x *RecordedLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedLog.ProtoReflect.Descriptor instead.
 func (*RecordedLog) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecordedLog) GetTerm() uint64 {
@@ -2112,7 +2176,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[23]
+	mi := &file_cervane_v1_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2188,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[23]
+	mi := &file_cervane_v1_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2201,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PeerMessage) GetBody() isPeerMessage_Body {
@@ -2195,7 +2259,7 @@ type PeerMessageBatch struct {
 
 func (x *PeerMessageBatch) Reset() {
 	*x = PeerMessageBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[24]
+	mi := &file_cervane_v1_replica_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2271,7 @@ func (x *PeerMessageBatch) String() string {
 func (*PeerMessageBatch) ProtoMessage() {}
 
 func (x *PeerMessageBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[24]
+	mi := &file_cervane_v1_replica_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2284,7 @@ func (x *PeerMessageBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessageBatch.ProtoReflect.Descriptor instead.
 func (*PeerMessageBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PeerMessageBatch) GetFromMemberId() uint64 {
@@ -2265,7 +2329,7 @@ type MemberSuccessor struct {
 
 func (x *MemberSuccessor) Reset() {
 	*x = MemberSuccessor{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[25]
+	mi := &file_cervane_v1_replica_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2341,7 @@ func (x *MemberSuccessor) String() string {
 func (*MemberSuccessor) ProtoMessage() {}
 
 func (x *MemberSuccessor) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[25]
+	mi := &file_cervane_v1_replica_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2354,7 @@ func (x *MemberSuccessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberSuccessor.ProtoReflect.Descriptor instead.
 func (*MemberSuccessor) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MemberSuccessor) GetMemberId() uint64 {
@@ -2333,7 +2397,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[26]
+	mi := &file_cervane_v1_replica_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2409,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[26]
+	mi := &file_cervane_v1_replica_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2422,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SnapshotChunk) GetFromMemberId() uint64 {
@@ -2393,7 +2457,7 @@ type LoggedRequest struct {
 
 func (x *LoggedRequest) Reset() {
 	*x = LoggedRequest{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[27]
+	mi := &file_cervane_v1_replica_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2469,7 @@ func (x *LoggedRequest) String() string {
 func (*LoggedRequest) ProtoMessage() {}
 
 func (x *LoggedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[27]
+	mi := &file_cervane_v1_replica_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2482,7 @@ func (x *LoggedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoggedRequest.ProtoReflect.Descriptor instead.
 func (*LoggedRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LoggedRequest) GetCaller() uint32 {
@@ -2453,7 +2517,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[28]
+	mi := &file_cervane_v1_replica_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2529,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[28]
+	mi := &file_cervane_v1_replica_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2542,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LogEntry) GetTimeMs() int64 {
@@ -2553,7 +2617,7 @@ type GroupSettings struct {
 
 func (x *GroupSettings) Reset() {
 	*x = GroupSettings{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[29]
+	mi := &file_cervane_v1_replica_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2629,7 @@ func (x *GroupSettings) String() string {
 func (*GroupSettings) ProtoMessage() {}
 
 func (x *GroupSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[29]
+	mi := &file_cervane_v1_replica_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2642,7 @@ func (x *GroupSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSettings.ProtoReflect.Descriptor instead.
 func (*GroupSettings) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GroupSettings) GetRevision() uint64 {
@@ -2707,7 +2771,12 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.cervane.v1.WitnessedTermsR\x05value:\x028\x01\"\xa0\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.cervane.v1.WitnessedTermsR\x05value:\x028\x01\"N\n" +
+	"\fStoredPermit\x12\x1d\n" +
+	"\n" +
+	"is_restore\x18\x01 \x01(\bR\tisRestore\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex\"\xa0\x01\n" +
 	"\n" +
 	"RestartGap\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x15\n" +
@@ -2768,7 +2837,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\aversion\x18\n" +
 	" \x01(\rH\x00R\aversion\x88\x01\x01B\n" +
 	"\n" +
-	"\b_version\"\x80\a\n" +
+	"\b_version\"\xab\a\n" +
 	"\fMemberStatus\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.cervane.v1.MemberRoleR\x04role\x12\x12\n" +
@@ -2792,7 +2861,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\tdata_loss\x18( \x01(\tR\bdataLoss\x12@\n" +
 	"\x0eawaited_writes\x18) \x01(\v2\x19.cervane.v1.AwaitedWritesR\rawaitedWrites\x12A\n" +
 	"\x0faccepted_losses\x18* \x03(\v2\x18.cervane.v1.AcceptedLossR\x0eacceptedLosses\x12\x1b\n" +
-	"\tlast_term\x18+ \x01(\x04R\blastTerm\x123\n" +
+	"\tlast_term\x18+ \x01(\x04R\blastTerm\x12)\n" +
+	"\x10awaits_bootstrap\x18, \x01(\bR\x0fawaitsBootstrap\x123\n" +
 	"\aarchive\x18P \x01(\v2\x19.cervane.v1.ArchiveStatusR\aarchive\x12#\n" +
 	"\ris_rebuilding\x18Q \x01(\bR\fisRebuildingJ\x04\b\x11\x10\x12J\x04\b\x12\x10\x13\"S\n" +
 	"\rArchiveStatus\x12+\n" +
@@ -2940,7 +3010,7 @@ func file_cervane_v1_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_cervane_v1_replica_proto_goTypes = []any{
 	(GroupReplyCode)(0),          // 0: cervane.v1.GroupReplyCode
 	(MemberRole)(0),              // 1: cervane.v1.MemberRole
@@ -2951,80 +3021,81 @@ var file_cervane_v1_replica_proto_goTypes = []any{
 	(*WitnessedTerms)(nil),       // 6: cervane.v1.WitnessedTerms
 	(*SavedCommit)(nil),          // 7: cervane.v1.SavedCommit
 	(*StoredWitnessCommits)(nil), // 8: cervane.v1.StoredWitnessCommits
-	(*RestartGap)(nil),           // 9: cervane.v1.RestartGap
-	(*GroupEmpty)(nil),           // 10: cervane.v1.GroupEmpty
-	(*GroupChunk)(nil),           // 11: cervane.v1.GroupChunk
-	(*GroupCommand)(nil),         // 12: cervane.v1.GroupCommand
-	(*GroupCommandBatch)(nil),    // 13: cervane.v1.GroupCommandBatch
-	(*GroupReply)(nil),           // 14: cervane.v1.GroupReply
-	(*GroupReplyBatch)(nil),      // 15: cervane.v1.GroupReplyBatch
-	(*GroupQuery)(nil),           // 16: cervane.v1.GroupQuery
-	(*GroupSubscription)(nil),    // 17: cervane.v1.GroupSubscription
-	(*GroupRecord)(nil),          // 18: cervane.v1.GroupRecord
-	(*GroupRecordBatch)(nil),     // 19: cervane.v1.GroupRecordBatch
-	(*GroupLeadership)(nil),      // 20: cervane.v1.GroupLeadership
-	(*MemberStatus)(nil),         // 21: cervane.v1.MemberStatus
-	(*ArchiveStatus)(nil),        // 22: cervane.v1.ArchiveStatus
-	(*AwaitedWrites)(nil),        // 23: cervane.v1.AwaitedWrites
-	(*MemberReport)(nil),         // 24: cervane.v1.MemberReport
-	(*RecordedLog)(nil),          // 25: cervane.v1.RecordedLog
-	(*PeerMessage)(nil),          // 26: cervane.v1.PeerMessage
-	(*PeerMessageBatch)(nil),     // 27: cervane.v1.PeerMessageBatch
-	(*MemberSuccessor)(nil),      // 28: cervane.v1.MemberSuccessor
-	(*SnapshotChunk)(nil),        // 29: cervane.v1.SnapshotChunk
-	(*LoggedRequest)(nil),        // 30: cervane.v1.LoggedRequest
-	(*LogEntry)(nil),             // 31: cervane.v1.LogEntry
-	(*GroupSettings)(nil),        // 32: cervane.v1.GroupSettings
-	nil,                          // 33: cervane.v1.StoredWitnessCommits.CommitsEntry
-	nil,                          // 34: cervane.v1.StoredWitnessCommits.TermsEntry
-	(*AcceptedLoss)(nil),         // 35: cervane.v1.AcceptedLoss
+	(*StoredPermit)(nil),         // 9: cervane.v1.StoredPermit
+	(*RestartGap)(nil),           // 10: cervane.v1.RestartGap
+	(*GroupEmpty)(nil),           // 11: cervane.v1.GroupEmpty
+	(*GroupChunk)(nil),           // 12: cervane.v1.GroupChunk
+	(*GroupCommand)(nil),         // 13: cervane.v1.GroupCommand
+	(*GroupCommandBatch)(nil),    // 14: cervane.v1.GroupCommandBatch
+	(*GroupReply)(nil),           // 15: cervane.v1.GroupReply
+	(*GroupReplyBatch)(nil),      // 16: cervane.v1.GroupReplyBatch
+	(*GroupQuery)(nil),           // 17: cervane.v1.GroupQuery
+	(*GroupSubscription)(nil),    // 18: cervane.v1.GroupSubscription
+	(*GroupRecord)(nil),          // 19: cervane.v1.GroupRecord
+	(*GroupRecordBatch)(nil),     // 20: cervane.v1.GroupRecordBatch
+	(*GroupLeadership)(nil),      // 21: cervane.v1.GroupLeadership
+	(*MemberStatus)(nil),         // 22: cervane.v1.MemberStatus
+	(*ArchiveStatus)(nil),        // 23: cervane.v1.ArchiveStatus
+	(*AwaitedWrites)(nil),        // 24: cervane.v1.AwaitedWrites
+	(*MemberReport)(nil),         // 25: cervane.v1.MemberReport
+	(*RecordedLog)(nil),          // 26: cervane.v1.RecordedLog
+	(*PeerMessage)(nil),          // 27: cervane.v1.PeerMessage
+	(*PeerMessageBatch)(nil),     // 28: cervane.v1.PeerMessageBatch
+	(*MemberSuccessor)(nil),      // 29: cervane.v1.MemberSuccessor
+	(*SnapshotChunk)(nil),        // 30: cervane.v1.SnapshotChunk
+	(*LoggedRequest)(nil),        // 31: cervane.v1.LoggedRequest
+	(*LogEntry)(nil),             // 32: cervane.v1.LogEntry
+	(*GroupSettings)(nil),        // 33: cervane.v1.GroupSettings
+	nil,                          // 34: cervane.v1.StoredWitnessCommits.CommitsEntry
+	nil,                          // 35: cervane.v1.StoredWitnessCommits.TermsEntry
+	(*AcceptedLoss)(nil),         // 36: cervane.v1.AcceptedLoss
 }
 var file_cervane_v1_replica_proto_depIdxs = []int32{
-	9,  // 0: cervane.v1.WitnessReport.unchecked_gaps:type_name -> cervane.v1.RestartGap
+	10, // 0: cervane.v1.WitnessReport.unchecked_gaps:type_name -> cervane.v1.RestartGap
 	7,  // 1: cervane.v1.WitnessReport.saved_commit:type_name -> cervane.v1.SavedCommit
 	5,  // 2: cervane.v1.WitnessReport.terms:type_name -> cervane.v1.WitnessedTerm
 	5,  // 3: cervane.v1.WitnessedTerms.terms:type_name -> cervane.v1.WitnessedTerm
-	33, // 4: cervane.v1.StoredWitnessCommits.commits:type_name -> cervane.v1.StoredWitnessCommits.CommitsEntry
-	34, // 5: cervane.v1.StoredWitnessCommits.terms:type_name -> cervane.v1.StoredWitnessCommits.TermsEntry
-	12, // 6: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
+	34, // 4: cervane.v1.StoredWitnessCommits.commits:type_name -> cervane.v1.StoredWitnessCommits.CommitsEntry
+	35, // 5: cervane.v1.StoredWitnessCommits.terms:type_name -> cervane.v1.StoredWitnessCommits.TermsEntry
+	13, // 6: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
 	0,  // 7: cervane.v1.GroupReply.code:type_name -> cervane.v1.GroupReplyCode
-	14, // 8: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
-	18, // 9: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
+	15, // 8: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
+	19, // 9: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
 	1,  // 10: cervane.v1.MemberStatus.role:type_name -> cervane.v1.MemberRole
-	32, // 11: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
-	23, // 12: cervane.v1.MemberStatus.awaited_writes:type_name -> cervane.v1.AwaitedWrites
-	35, // 13: cervane.v1.MemberStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
-	22, // 14: cervane.v1.MemberStatus.archive:type_name -> cervane.v1.ArchiveStatus
-	32, // 15: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
+	33, // 11: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
+	24, // 12: cervane.v1.MemberStatus.awaited_writes:type_name -> cervane.v1.AwaitedWrites
+	36, // 13: cervane.v1.MemberStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
+	23, // 14: cervane.v1.MemberStatus.archive:type_name -> cervane.v1.ArchiveStatus
+	33, // 15: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
 	7,  // 16: cervane.v1.MemberReport.saved_commit:type_name -> cervane.v1.SavedCommit
 	2,  // 17: cervane.v1.MemberReport.log_state:type_name -> cervane.v1.LogState
-	25, // 18: cervane.v1.MemberReport.recorded_log:type_name -> cervane.v1.RecordedLog
-	24, // 19: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
-	26, // 20: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
-	28, // 21: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
-	30, // 22: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
-	32, // 23: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
+	26, // 18: cervane.v1.MemberReport.recorded_log:type_name -> cervane.v1.RecordedLog
+	25, // 19: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
+	27, // 20: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
+	29, // 21: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
+	31, // 22: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
+	33, // 23: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
 	7,  // 24: cervane.v1.StoredWitnessCommits.CommitsEntry.value:type_name -> cervane.v1.SavedCommit
 	6,  // 25: cervane.v1.StoredWitnessCommits.TermsEntry.value:type_name -> cervane.v1.WitnessedTerms
-	13, // 26: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
-	16, // 27: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
-	17, // 28: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
-	10, // 29: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
-	10, // 30: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
-	10, // 31: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
-	10, // 32: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
-	27, // 33: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
-	29, // 34: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
+	14, // 26: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
+	17, // 27: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
+	18, // 28: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
+	11, // 29: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
+	11, // 30: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
+	11, // 31: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
+	11, // 32: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
+	28, // 33: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
+	30, // 34: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
 	3,  // 35: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
-	15, // 36: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
-	11, // 37: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
-	19, // 38: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
-	20, // 39: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
-	21, // 40: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
-	11, // 41: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
-	10, // 42: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
-	10, // 43: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
-	10, // 44: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
+	16, // 36: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
+	12, // 37: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
+	20, // 38: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
+	21, // 39: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
+	22, // 40: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
+	12, // 41: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
+	11, // 42: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
+	11, // 43: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
+	11, // 44: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
 	4,  // 45: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
 	36, // [36:46] is the sub-list for method output_type
 	26, // [26:36] is the sub-list for method input_type
@@ -3039,9 +3110,9 @@ func file_cervane_v1_replica_proto_init() {
 		return
 	}
 	file_cervane_v1_types_proto_init()
-	file_cervane_v1_replica_proto_msgTypes[17].OneofWrappers = []any{}
-	file_cervane_v1_replica_proto_msgTypes[21].OneofWrappers = []any{}
-	file_cervane_v1_replica_proto_msgTypes[23].OneofWrappers = []any{
+	file_cervane_v1_replica_proto_msgTypes[18].OneofWrappers = []any{}
+	file_cervane_v1_replica_proto_msgTypes[22].OneofWrappers = []any{}
+	file_cervane_v1_replica_proto_msgTypes[24].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_Report)(nil),
 	}
@@ -3051,7 +3122,7 @@ func file_cervane_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_replica_proto_rawDesc), len(file_cervane_v1_replica_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -160,7 +160,11 @@ func (c *Core) detectDataLoss() bool {
 		return true
 	default:
 		l.wasReported = true
-		c.config.Logger.Error("the group has lost data, and stays fenced", "evidence", description)
+		if c.IsGroupUnused() {
+			c.config.Logger.Warn("the group is new or has lost all its data, and stays fenced", "evidence", description)
+		} else {
+			c.config.Logger.Error("the group has lost data, and stays fenced", "evidence", description)
+		}
 	}
 	l.description = description
 	return description != ""
@@ -220,7 +224,7 @@ func (c *Core) describeDataLoss() string {
 	}
 	switch {
 	case hasServed && 2*uncoveredCount > c.config.MemberCount:
-		return fmt.Sprintf("%d of %d members have no log, and the group has no permit to start empty",
+		return fmt.Sprintf("%d of %d members have no log",
 			emptyCount, c.config.MemberCount)
 	case committed.TimeMS == LostCommitBound.TimeMS:
 		return ErrLostCommit.Error()
@@ -290,6 +294,16 @@ func (c *Core) observeLeaderPause() {
 	if c.state.RaftState != raft.StateLeader || c.isQuorumWith(confirmed) {
 		l.resumedAt = 0
 	}
+}
+
+// IsGroupUnused reports whether every peer has answered, and none has an entry later than this replica's snapshot. Without
+// a snapshot, no commit may be known either.
+func (c *Core) IsGroupUnused() bool {
+	isUsed := func(other *peer) bool {
+		return other.answer == nil || other.answer.GetLoggedTimeMs() > c.initial.TimeMS
+	}
+	return c.fence.requiredTerm == 0 && c.last.index == c.initial.Index && c.selectPeers(isUsed) == 0 &&
+		(c.HasLog() || c.getRequiredCommit() == CommitBound{})
 }
 
 func (c *Core) getDataLoss() string {

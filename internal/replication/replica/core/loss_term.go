@@ -47,12 +47,3 @@ func getLossAcceptedBeforeMS(term uint64) int64 {
 	}
 	return int64(seconds) * time.Second.Milliseconds()
 }
-
-// HasAcceptedLossSince reports whether a group that has term now has accepted a loss of data since it had earlierTerm,
-// at the wall time earlierTimeMS. That time matters only within format4LossEpoch, where the result is an estimate.
-func HasAcceptedLossSince(term, earlierTerm uint64, earlierTimeMS int64) bool {
-	// maxElectionCount is a day with one election in every second.
-	const maxElectionCount = 100_000
-	return hasLaterLossEpoch(term, earlierTerm) || getLossEpoch(term) == format4LossEpoch && term > earlierTerm &&
-		(getLossAcceptedBeforeMS(term) > earlierTimeMS || term-earlierTerm > maxElectionCount)
-}

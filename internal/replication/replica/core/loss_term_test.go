@@ -1,11 +1,8 @@
 package core
 
 import (
-	"errors"
 	"testing"
 	"time"
-
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // backupTime is the wall time of a backup, as a duration since 1970.
@@ -20,11 +17,11 @@ func TestAcceptedLossIsRecognisedWithAClockBehindTheBackup(t *testing.T) {
 	for _, backupTerm := range []uint64{0, 7, getTermAfterLoss(7, backupTime-30*24*time.Hour)} {
 		for _, clockOffset := range []time.Duration{time.Second, -time.Minute, -7 * 24 * time.Hour} {
 			term := getTermAfterLoss(backupTerm, backupTime+clockOffset)
-			if !HasAcceptedLossSince(term, backupTerm, backupTime.Milliseconds()) {
+			if !hasLaterLossEpoch(term, backupTerm) {
 				t.Errorf("backup_term=%d clock_offset=%s: no loss is recognised, expected one", backupTerm, clockOffset)
 			}
 		}
-		if HasAcceptedLossSince(backupTerm+10_000, backupTerm, backupTime.Milliseconds()) {
+		if hasLaterLossEpoch(backupTerm+10_000, backupTerm) {
 			t.Errorf("backup_term=%d: 10000 elections are recognised as a loss, expected none", backupTerm)
 		}
 	}
@@ -33,7 +30,7 @@ func TestAcceptedLossIsRecognisedWithAClockBehindTheBackup(t *testing.T) {
 func TestSecondLossIsRecognisedWithAClockBehindTheBackup(t *testing.T) {
 	backupTerm := getTermAfterLoss(7, backupTime-time.Hour)
 	for _, wallTime := range []time.Duration{backupTime - time.Minute, backupTime - time.Hour, 0, -time.Hour} {
-		if !HasAcceptedLossSince(getTermAfterLoss(backupTerm, wallTime), backupTerm, backupTime.Milliseconds()) {
+		if !hasLaterLossEpoch(getTermAfterLoss(backupTerm, wallTime), backupTerm) {
 			t.Errorf("wall_time=%s: no loss is recognised, expected one", wallTime)
 		}
 	}
@@ -42,7 +39,7 @@ func TestSecondLossIsRecognisedWithAClockBehindTheBackup(t *testing.T) {
 func TestElectionsAfterALossBeforeTheBackupAreNoFurtherLoss(t *testing.T) {
 	backupTerm := getTermAfterLoss(7, backupTime-2*time.Second)
 	for _, electionCount := range []uint64{3, 900_000} {
-		if HasAcceptedLossSince(backupTerm+electionCount, backupTerm, backupTime.Milliseconds()) {
+		if hasLaterLossEpoch(backupTerm+electionCount, backupTerm) {
 			t.Errorf("election_count=%d is recognised as a loss, expected none", electionCount)
 		}
 	}
@@ -53,8 +50,8 @@ func getFormat4TermAfterLoss(wallTime time.Duration) uint64 { return uint64(wall
 
 func TestLossThatFormat4AcceptedIsRecognised(t *testing.T) {
 	before, after := getFormat4TermAfterLoss(backupTime-time.Minute), getFormat4TermAfterLoss(backupTime+time.Minute)
-	for _, terms := range [][2]uint64{{7, before}, {before, after}, {after, getTermAfterLoss(after, 0)}} {
-		if !HasAcceptedLossSince(terms[1], terms[0], backupTime.Milliseconds()) || terms[1] <= terms[0] {
+	for _, terms := range [][2]uint64{{7, before}, {after, getTermAfterLoss(after, 0)}} {
+		if !hasLaterLossEpoch(terms[1], terms[0]) || terms[1] <= terms[0] {
 			t.Errorf("backup_term=%d term=%d: expected a higher term and a recognised loss", terms[0], terms[1])
 		}
 	}
@@ -64,26 +61,4 @@ func TestLossThatFormat4AcceptedIsRecognised(t *testing.T) {
 			t.Errorf("term=%d has loss_accepted_before_ms=%d, expected %d", term, timeMS, expectedMS)
 		}
 	}
-}
-
-// See journal/bugs/replication/loss-guessed-from-terms.md.
-func TestKnownIssueElectionsAfterALossThatFormat4AcceptedAreNoFurtherLoss(t *testing.T) {
-	const electionCount = 3
-	backupTerm := getFormat4TermAfterLoss(backupTime - 2*time.Second)
-	var err error
-	if HasAcceptedLossSince(backupTerm+electionCount, backupTerm, backupTime.Milliseconds()) {
-		err = errors.New("three elections are recognised as a loss, expected none")
-	}
-	knownissue.ExpectFailure(t, "recognised as a loss", err)
-}
-
-// A build of format 4 takes the next term if the known one exceeds the seconds since 1970.
-func TestKnownIssueLossThatFormat4AcceptedWithinALossEpochIsRecognised(t *testing.T) {
-	backupTerm := getAcceptanceTerm(0, backupTime-time.Hour) + 1
-	term := max(backupTerm+1, getFormat4TermAfterLoss(backupTime+time.Hour))
-	var err error
-	if !HasAcceptedLossSince(term, backupTerm, backupTime.Milliseconds()) {
-		err = errors.New("the acceptance is recognised as an election, expected a loss")
-	}
-	knownissue.ExpectFailure(t, "recognised as an election", err)
 }

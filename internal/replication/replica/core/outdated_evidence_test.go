@@ -8,14 +8,6 @@ import (
 	"github.com/cervane/cervane/test/knownissue"
 )
 
-// The files from before the first start have a genesis permit, so HasServedBefore is false.
-func TestKnownIssueGroupFromFilesBeforeItsFirstStartStaysFenced(t *testing.T) {
-	g := startRecordingGroup(t)
-	g.config.HasServedBefore = false
-	g.rebootOnDisks(createEmptyDisks())
-	knownissue.ExpectFailure(t, "serves with command_count=0", checkFencedOrCurrent(g.members[0], 1))
-}
-
 func TestKnownIssueTwoMembersFromMemoryImagesAwaitTheThird(t *testing.T) {
 	g := startRecordingGroup(t)
 	g.crashMember(g.members[2])

@@ -36,6 +36,13 @@ func (h *History) SkipLostCursors(keptCursor, firstCursor uint64) {
 	h.entry.restores = append(slices.Clone(h.entry.restores), skipped)
 }
 
+// IsRestorePending reports whether no entry with a time has been applied since Rebase.
+func (h *History) IsRestorePending() bool {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return h.applied.restores.isPending()
+}
+
 // CompleteRestore reports whether the current entry is the first since Rebase,
 // and then records its time. It is called after BeginEntry.
 func (h *History) CompleteRestore() bool {
