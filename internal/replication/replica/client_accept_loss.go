@@ -79,16 +79,19 @@ func (c *Client) AcceptDataLoss(ctx context.Context, absentIDs ...uint64) (evide
 func (c *Client) waitForLossReports(ctx context.Context, absentIDs []uint64) (evidence string, err error) {
 	isUndecided := func(member *pb.MemberStatus) bool { return member.Fenced && describeLoss(member, absentIDs) == "" }
 	isAwaiting := func(member *pb.MemberStatus) bool { return len(member.AwaitedMemberIds) > 0 }
+	isServing := func(member *pb.MemberStatus) bool { return !member.Fenced }
 	deadline := time.Now().Add(lossReportTimeout)
 	for isFirstPoll := true; ; isFirstPoll = false {
 		statuses, err := c.fetchPresentStatuses(ctx, absentIDs)
 		evidence = findLossEvidence(statuses, absentIDs)
-		mayReport := evidence != "" || slices.ContainsFunc(statuses, isAwaiting)
+		// A group in which no replica serves may still be waiting for its witnesses.
+		isStarting := err == nil && !slices.ContainsFunc(statuses, isServing)
+		mayReport := evidence != "" || isStarting || slices.ContainsFunc(statuses, isAwaiting)
 		// A replica restarts when it learns of a lost commit from a peer.
 		isPending := err != nil && !isFirstPoll || mayReport && slices.ContainsFunc(statuses, isUndecided)
 		isOverdue := time.Now().After(deadline)
 		if isOverdue && mayReport && evidence == "" {
-			return "", fmt.Errorf("%s awaits replicas or witnesses that are running; see cluster status, and repeat the command", c.config.Group)
+			return "", fmt.Errorf("%s is fenced, but has reported no loss yet; see cluster status, and repeat the command", c.config.Group)
 		}
 		if !isPending || isOverdue {
 			return evidence, err

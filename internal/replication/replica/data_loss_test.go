@@ -207,6 +207,30 @@ func (m *lateLossMember) AcceptDataLoss(
 	return m.GroupServiceClient.AcceptDataLoss(ctx, request, options...)
 }
 
+// surveyingMember has yet to hear its witnesses at its first status.
+type surveyingMember struct {
+	pb.GroupServiceClient
+	hasAnswered bool
+}
+
+func (m *surveyingMember) GetStatus(ctx context.Context, request *pb.GroupEmpty, options ...grpc.CallOption) (*pb.MemberStatus, error) {
+	status, err := m.GroupServiceClient.GetStatus(ctx, request, options...)
+	if err == nil && !m.hasAnswered {
+		m.hasAnswered, status.DataLoss = true, ""
+	}
+	return status, err
+}
+
+func TestAcceptanceWaitsForAGroupThatIsStarting(t *testing.T) {
+	t.Parallel()
+	admin := startGroupWithLostCommit(t).newClient(Caller{Role: machine.RoleAdmin})
+	for index, member := range admin.members {
+		admin.members[index] = &surveyingMember{GroupServiceClient: member}
+	}
+	_, err := admin.AcceptDataLoss(t.Context())
+	requireNoError(t, err)
+}
+
 // concurrentLossMember precedes each acceptance with that of another command.
 type concurrentLossMember struct{ pb.GroupServiceClient }
 
