@@ -134,14 +134,20 @@ func explainColumnError(err error, commandWords []string) error {
 	currencyIndex := slices.IndexFunc(unresolved.Columns, func(column dayfile.UnknownColumn) bool {
 		return column.IsCurrency
 	})
+	dateIndex := slices.IndexFunc(unresolved.Columns, func(column dayfile.UnknownColumn) bool {
+		return column.IsValueDate && unresolved.NeedsValueDate
+	})
 	for index, column := range unresolved.Columns {
-		if index == currencyIndex {
+		switch index {
+		case currencyIndex:
 			commandWords = append(commandWords, "--column", quoteShellWord("currency="+column.Name))
-		} else {
+		case dateIndex:
+			commandWords = append(commandWords, "--column", quoteShellWord("value_date="+column.Name))
+		default:
 			commandWords = append(commandWords, "--ignore", quoteShellWord(column.Name))
 		}
 	}
-	if unresolved.NeedsValueDate {
+	if unresolved.NeedsValueDate && dateIndex < 0 {
 		commandWords = append(commandWords, "--due", dayfile.DueNow)
 	}
 	return fmt.Errorf("%w\nIf its choices are right, run this command; --save-mapping FILE stores them for --mapping FILE:\n  %s",

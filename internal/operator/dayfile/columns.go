@@ -32,7 +32,7 @@ func listStandardNames(column string) []string {
 	return append([]string{column}, columnAliases[column]...)
 }
 
-var nameSeparatorRemover = strings.NewReplacer(" ", "", "\u00a0", "", "_", "", "-", "")
+var nameSeparatorRemover = strings.NewReplacer(" ", "", "\u00a0", "", "_", "", "-", "", "\n", "")
 
 // isSameName ignores letter case and word separators, so "At MS" names at_ms.
 func isSameName(cell, column string) bool {
@@ -185,6 +185,8 @@ type UnknownColumn struct {
 	Sample string
 	// IsCurrency is true if the file lacks a currency column, and Sample is a currency code or symbol.
 	IsCurrency bool
+	// IsValueDate is true if the header is a standard name of value_date, or Sample can be a date after today.
+	IsValueDate bool
 }
 
 // UnresolvedColumnsError reports a file that needs further options before any row is read.
@@ -232,7 +234,8 @@ func (t *table) resolveUnusedColumns() error {
 		}
 		unresolved.Columns = append(unresolved.Columns, UnknownColumn{
 			Name: t.getHeaderName(cellIndex), Sample: sample,
-			IsCurrency: t.lacksColumn("currency") && t.format.isCurrency(sample),
+			IsCurrency:  t.lacksColumn("currency") && t.format.isCurrency(sample),
+			IsValueDate: t.mayHoldValueDates(cellIndex, sample),
 		})
 	}
 	// A recognised value_date without any value says nothing about an unused column.
@@ -249,6 +252,14 @@ func (t *table) resolveUnusedColumns() error {
 		}
 	}
 	return unresolved
+}
+
+// mayHoldValueDates decides only which flag an error proposes. It takes no plain number for a date.
+func (t *table) mayHoldValueDates(cellIndex int, sample string) bool {
+	hasName := func(name string) bool { return t.hasName(cellIndex, name) }
+	isLater := func(reading dateReading) bool { return reading.text > t.today }
+	return slices.ContainsFunc(listStandardNames("value_date"), hasName) ||
+		!serialDate.MatchString(sample) && slices.ContainsFunc(t.parseDate(sample).readings, isLater)
 }
 
 // MissingColumnsError reports a file without a header row.

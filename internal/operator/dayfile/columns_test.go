@@ -52,7 +52,8 @@ func TestUnresolvedColumnsAreListedByAUsableName(t *testing.T) {
 	_, err := mixedFormat.NewReader(ReadOptions{}).LoadObligations(writeFile(t, content))
 	unresolved, _ := errors.AsType[*UnresolvedColumnsError](err)
 	expected := []UnknownColumn{
-		{"#6", "x", false}, {"#7", "y", false}, {"#9", "z", false}, {"Währung", "USD", true}, {"#11", "w", false},
+		{Name: "#6", Sample: "x"}, {Name: "#7", Sample: "y"}, {Name: "#9", Sample: "z"},
+		{Name: "Währung", Sample: "USD", IsCurrency: true}, {Name: "#11", Sample: "w"},
 	}
 	if unresolved == nil || !reflect.DeepEqual(unresolved.Columns, expected) || !unresolved.NeedsValueDate {
 		t.Fatalf("error=%#v, expected the columns %v and the need of a value date", err, expected)
@@ -122,4 +123,34 @@ func TestLinesOfOneInvoiceNeedAPolicy(t *testing.T) {
 	_, err := loadIgnoringUnknownColumns(t, mixedFormat, ReadOptions{},
 		commaHeader+",Department\n7,a,b,1,750,Schools\n7,a,b,1,750,Libraries\n")
 	requireErrorContaining(t, err, "with the same amount")
+}
+
+func TestUnknownColumnOfDueDatesIsMarked(t *testing.T) {
+	for columns, expected := range map[[2]string]bool{
+		{"Due", "2999-01-31"}:                  true,
+		{"value_date,due_date", ",2020-01-31"}: true,
+		{"Booked", "2020-01-31"}:               false,
+		{"Account", "47110"}:                   false,
+	} {
+		path := writeFile(t, fmt.Sprintf("%s,%s\n1,a,b,1,5.00,%s\n", commaHeader, columns[0], columns[1]))
+		_, err := mixedFormat.NewReader(ReadOptions{Now: testNow}).LoadObligations(path)
+		unresolved, isUnresolved := errors.AsType[*UnresolvedColumnsError](err)
+		if !isUnresolved || unresolved.Columns[0].IsValueDate != expected {
+			t.Errorf("columns=%q: error=%#v, expected is_value_date=%t", columns, err, expected)
+		}
+	}
+}
+
+func TestHeaderCellMayHaveALineBreak(t *testing.T) {
+	const content = "id,\"Debtor\nname\",creditor,ledger,amount,\"Posting\r\ntext\"\n1,a,b,1,5.00,x\n"
+	options := ReadOptions{
+		HeaderNames: map[string]string{"debtor": "Debtor name"}, IgnoredHeaders: []string{"Posting text"},
+		DefaultValueDate: DueNow,
+	}
+	book, err := mixedFormat.NewReader(options).LoadObligations(writeFile(t, content))
+	if err != nil || len(book.Obligations) != 1 || book.Obligations[0].Amount != 5_00 {
+		t.Fatalf("book=%+v and error=%v, expected one debt of 5.00", book, err)
+	}
+	_, err = mixedFormat.NewReader(options).LoadObligations(writeFile(t, content+"2,a,b,1,five,x\n"))
+	requireErrorContaining(t, err, "row 5")
 }

@@ -61,7 +61,10 @@ func (r *Reader) checkTotals(path string, obligations []Obligation) error {
 			return fmt.Errorf("--expect-total %s: no ledger has currency=%q", expectation, code)
 		}
 		code, decimalPlaces := r.format.Currencies[index], r.format.DecimalPlaces[index]
-		expected, err := money.ParseWithMark(text, decimalPlaces, r.options.DecimalMark)
+		expected, err := money.Parse(text, decimalPlaces)
+		if r.options.DecimalMark != money.MarkUnknown {
+			expected, err = money.ParseWithMark(text, decimalPlaces, r.options.DecimalMark)
+		}
 		if err != nil {
 			return fmt.Errorf("--expect-total %s: %w", expectation, err)
 		}

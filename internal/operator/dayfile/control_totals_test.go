@@ -61,3 +61,9 @@ func TestControlTotalsCoverEveryCurrencyAndExcludeSkippedRows(t *testing.T) {
 	_, err := mixedFormat.NewReader(ReadOptions{ExpectedRowCount: new(2)}).LoadMembers(writeFile(t, "participant\na\n"))
 	requireErrorContaining(t, err, "differs from --expect-rows 2")
 }
+
+func TestControlTotalWithThreeDecimalsIsReadAsItIsPrinted(t *testing.T) {
+	options := ReadOptions{ExpectedTotals: []string{"KWD=12.345"}}
+	_, err := mixedFormat.NewReader(options).LoadObligations(writeFile(t, commaHeader+"\n1,a,b,3,12.345\n"))
+	require.NoError(t, err)
+}

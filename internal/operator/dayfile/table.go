@@ -101,10 +101,8 @@ func (r *Reader) openTable(path string, layout schema) (*table, error) {
 // findHeader finds the first line that names every required or mapped column.
 func (t *table) findHeader(text []byte) error {
 	fewestMissing := t.matchHeader(nil, ',')
-	headerEnd := 0
-	for line := range bytes.Lines(text[:min(len(text), maxPreambleBytes)]) {
-		t.headerRow++
-		headerEnd += len(line)
+	searched, lineStart := text[:min(len(text), maxPreambleBytes)], 0
+	for line := range bytes.Lines(searched) {
 		if bytes.ContainsRune(bytes.TrimSpace(line), '\r') {
 			return fmt.Errorf(
 				"%s: the line endings mix a bare carriage return with LF; save the file with LF or CRLF line endings",
@@ -112,9 +110,11 @@ func (t *table) findHeader(text []byte) error {
 			)
 		}
 		for _, separator := range separators {
-			missing := t.matchHeader(line, separator)
+			record := extendToRecord(line, searched[lineStart:], separator)
+			missing := t.matchHeader(record, separator)
 			if len(missing) == 0 {
-				t.preamble, t.body, t.separator = text[:headerEnd-len(line)], text[headerEnd:], separator
+				t.preamble, t.body, t.separator = text[:lineStart], text[lineStart+len(record):], separator
+				t.headerRow += 1 + bytes.Count(bytes.TrimSpace(record), []byte{'\n'})
 				t.isHeaderPadded = bytes.Contains(line, []byte{byte(separator), ' '})
 				return errors.Join(t.checkHeader(), t.removeClosingFence())
 			}
@@ -122,8 +122,22 @@ func (t *table) findHeader(text []byte) error {
 				fewestMissing = missing
 			}
 		}
+		t.headerRow++
+		lineStart += len(line)
 	}
 	return &MissingColumnsError{File: t.fileName, Columns: fewestMissing, RequiredColumns: t.schema.requiredColumns}
+}
+
+// extendToRecord returns line, which begins text, with the further lines that a quoted cell of it spans.
+func extendToRecord(line, text []byte, separator rune) []byte {
+	if bytes.Count(line, []byte{'"'})%2 == 0 {
+		return line
+	}
+	reader := newCSVReader(text, separator)
+	if _, err := reader.Read(); err != nil {
+		return line
+	}
+	return text[:reader.InputOffset()]
 }
 
 func newCSVReader(input []byte, separator rune) *csv.Reader {
