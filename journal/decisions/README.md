@@ -46,6 +46,7 @@
 - [The load generator](load-generator.md)
 - [Running and breaking 48 processes without privileges](local-cluster.md)
 - [A window for the cycles that await an agent](lock-window.md)
+- [The log archive](log-archive.md) (known issue)
 - [Log storage](log-storage.md)
 - [One registry of member names](member-registry.md)
 - [What a member that does not lock may cost and learn](members-that-do-not-lock.md)

@@ -10,9 +10,11 @@ import (
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/base/objectstore"
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/operator/recovery"
+	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -45,7 +47,24 @@ func TestReleaseKilledUnderLoadOpensWhole(t *testing.T) {
 			running.Kill()
 			restarted := clustertest.StartInDirectory(t, directory, releaseSettings...)
 			recorded.requireSameAnswers(t, restarted.NewOperatorClient())
+
+			rebuildFromAddedArchive(t, restarted)
+			recorded.requireSameAnswers(t, restarted.NewOperatorClient())
 		})
+	}
+}
+
+// rebuildFromAddedArchive destroys ledger 1 and the shards, once a new log archive has copied their older snapshots and entries.
+func rebuildFromAddedArchive(t *testing.T, running *clustertest.Cluster) {
+	t.Helper()
+	requireValue(running.AddNodes(t.Context(), cluster.Addition{
+		Role: config.RoleArchive, StartTimeout: clustertest.WaitTimeout, NodeTimeout: clustertest.WaitTimeout,
+		OnWritten: func([]config.Node) {},
+	}))(t)
+	for _, target := range []string{"ledger/1", "coordinator"} {
+		_, restart := running.InjectFault(fault.Fault{Action: fault.ActionDestroy, Target: target})
+		restart()
+		running.RequireReady()
 	}
 }
 

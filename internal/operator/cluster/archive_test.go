@@ -2,9 +2,11 @@ package cluster_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,6 +23,7 @@ import (
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/transport"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 var firstArchiveID = config.NodeID{Role: config.RoleArchive, Member: 1}
@@ -243,4 +246,39 @@ func TestOnlyAGroupsReplicasReadItsArchivedLog(t *testing.T) {
 		}
 		network.Close()
 	}
+}
+
+func TestKnownIssueStaleArchiveIsNoticedWithoutAWitness(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
+	api := started.NewOperatorClient()
+	requireNextBalance(t, api, "archived", 100)
+	requireAttached(t, started.Access)
+	startArchive := started.StopProcess(firstArchiveID, false)
+	requireNextBalance(t, api, "lost", 200)
+	startWitnesses := killNodes(started, slices.DeleteFunc(started.Config.Settings.ListNodeIDs(), func(id config.NodeID) bool {
+		return id.Role == config.RoleLedger || id == firstArchiveID
+	}))
+	startLedger := killNodes(started, firstLedgerIDs)
+	for _, id := range firstLedgerIDs {
+		require.NoError(t, os.RemoveAll(filepath.Dir(started.GetDataDirectory(id))))
+	}
+	removeVotingRecords(t, started, firstLedgerIDs)
+	startArchive()
+	startLedger()
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
+	defer cancel()
+	var failure error
+	if started.WaitUntilReady(ctx, firstLedgerIDs...) == nil {
+		failure = errors.New("the ledger serves without a confirmed deposit")
+	}
+
+	startWitnesses()
+	clustertest.WaitUntil(t, func() error {
+		if reason := started.GetNodeStatuses(t.Context(), firstLedgerIDs)[firstLedgerIDs[0]].GetNotReadyReason(); !strings.Contains(reason, "lost data") {
+			return fmt.Errorf("not_ready_reason=%q, expected a loss once the witnesses answer", reason)
+		}
+		return nil
+	})
+	knownissue.ExpectFailure(t, "serves without a confirmed deposit", failure)
 }
