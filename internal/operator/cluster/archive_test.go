@@ -201,6 +201,29 @@ func checkLossBeyondArchive(ctx context.Context, access *cluster.Access) error {
 	return nil
 }
 
+func TestStaleArchiveIsNoticedAtTheStartOfTheCluster(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
+	api := started.NewOperatorClient()
+	requireNextBalance(t, api, "archived", 100)
+	requireAttached(t, started.Access)
+	startArchive := started.StopProcess(firstArchiveID, false)
+	requireNextBalance(t, api, "lost", 200)
+	// Only the gateway keeps its disk, and no group serves it its settings.
+	ids := started.Config.Settings.ListNodeIDs()
+	release := killNodes(started, ids)
+	for _, id := range ids {
+		if id.Role.IsReplicated() {
+			require.NoError(t, os.RemoveAll(filepath.Dir(started.GetDataDirectory(id))))
+			require.NoError(t, os.RemoveAll(started.GetRecordPath(id)))
+		}
+	}
+	killNodes(started, slices.DeleteFunc(slices.Clone(ids), func(id config.NodeID) bool { return id.Role != config.RoleCoordinator }))
+	startArchive()
+	release()
+	waitForDataLoss(t, started.Access, "but the group has committed")
+}
+
 func TestAddedArchivesProtectEarlierWrites(t *testing.T) {
 	t.Parallel()
 	started := clustertest.Start(t, "finder_count=0", "archive_count=0", "snapshot_bytes=20000")

@@ -25,8 +25,8 @@ const (
 	copyPollInterval = time.Second
 	// copyHeaderTimeout bounds the wait for the first answer of the archive.
 	copyHeaderTimeout = 5 * time.Second
-	// rebuildWitnessTimeout bounds the wait for witnesses that are silent, as a gateway is just after the start of a
-	// cluster. Only a witness can show that the group had continued while it was detached.
+	// rebuildWitnessTimeout bounds the wait for silent witnesses. Only a witness can show that the group had
+	// continued while it was detached.
 	rebuildWitnessTimeout = 10 * time.Second
 )
 

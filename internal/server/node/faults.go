@@ -52,30 +52,6 @@ func (o Options) loadInitialFaults() error {
 	return nil
 }
 
-// serveFaultsDuring runs step, which precedes the node's own server and needs the
-// network. Otherwise a partition with which the node has started could never end.
-func (e *Environment) serveFaultsDuring(step func() error) error {
-	if !e.options.EnableFaults {
-		return step()
-	}
-	listener, err := e.openListener(e.node.Address)
-	if err != nil {
-		return err
-	}
-	server := e.network.NewServer()
-	pb.RegisterFaultServiceServer(server, &faultServer{faults: e.options.Faults})
-	served := make(chan struct{})
-	go func() {
-		defer close(served)
-		// If Serve fails, the injector gets the error and retries.
-		_ = server.Serve(listener)
-	}()
-	err = step()
-	server.Stop()
-	<-served
-	return err
-}
-
 func (e *Environment) getInjectedWatcherLag() time.Duration {
 	if !e.options.EnableFaults {
 		return 0

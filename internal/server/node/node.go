@@ -18,6 +18,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/version"
 	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // shutdownTimeout bounds the wait for a role's tasks after their context has ended.
@@ -108,7 +109,7 @@ func (e *Environment) startNode() error {
 	}
 	e.serveMonitoring(metricsListener)
 	if !e.ID.Role.IsReplicated() && e.ID.Role != config.RoleArchive {
-		if err := e.serveFaultsDuring(e.followSettings); err != nil {
+		if err := e.serveEarlyCallsDuring(e.followSettings); err != nil {
 			return err
 		}
 	}
@@ -136,6 +137,30 @@ func (e *Environment) startNode() error {
 	e.Go("reload configuration", e.reloadPeriodically)
 	e.Logger.Info("node started", "address", e.node.Address, "version", version.Get())
 	return nil
+}
+
+// serveEarlyCallsDuring runs step, which precedes the node's own server and waits for a group. That group may need the
+// node as a witness first, and an injected partition with which the node has started must be able to end.
+func (e *Environment) serveEarlyCallsDuring(step func() error) error {
+	listener, err := e.openListener(e.node.Address)
+	if err != nil {
+		return err
+	}
+	server := e.network.NewServer()
+	pb.RegisterWitnessServiceServer(server, e.witness)
+	if e.options.EnableFaults {
+		pb.RegisterFaultServiceServer(server, &faultServer{faults: e.options.Faults})
+	}
+	served := make(chan struct{})
+	go func() {
+		defer close(served)
+		// If Serve fails, the caller gets the error and retries.
+		_ = server.Serve(listener)
+	}()
+	err = step()
+	server.Stop()
+	<-served
+	return err
 }
 
 func (e *Environment) openListener(address string) (net.Listener, error) {

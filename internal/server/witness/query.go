@@ -162,7 +162,7 @@ func (c *Client) newLateWitness(id config.NodeID) replica.Witness {
 func (c *Client) fetchWitnessReport(ctx context.Context, id config.NodeID) *pb.WitnessReport {
 	connection := c.Network.NewConnection(id)
 	defer connection.Close()
-	// Any other witness is asked later, because a gateway or a finder starts only once a group serves.
+	// Any other witness is asked later, because a group must be able to start without the gateways and the finders.
 	isAwaited := c.isWatermarkHolder(id)
 	for wasStarting := false; ; {
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
