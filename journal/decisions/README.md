@@ -1,6 +1,7 @@
 # decisions
 
 - [Actors on events, and searches by counterparty](actors-and-search.md)
+- [The files of the log archive](archive-store.md)
 - [A retry is a new swap with a new hashlock](attempts-with-new-hashlocks.md)
 - [Backup and restore across independent groups](backup.md)
 - [Batch windows](batch-windows.md)
@@ -12,6 +13,7 @@
 - [Completion of the legs that a ledger has lost](completion-of-lost-legs.md)
 - [What the console says when it does not know](console-uncertain-results.md)
 - [A console with no build step and no backend of its own](console-without-build-step.md)
+- [Continuous backups, and the end of `reapply`](continuous-backup.md)
 - [The shard's data path](coordinator-data-path.md)
 - [Renewing credentials that have expired](credential-renewal.md)
 - [Auditing posted traffic after the run](deferred-audit.md)
@@ -57,6 +59,7 @@
 - [Threads and the collector when 48 processes share a machine](process-tuning.md)
 - [When a replica is ready](readiness.md)
 - [Repeating the writes that a restore undoes](reapplied-writes.md)
+- [Relays around a cut link](relays.md)
 - [Replication: overlapping Raft with the commit delay](replication.md)
 - [Reservation order](reservation-order.md)
 - [The restart fence (S8)](restart-fence.md)

@@ -12,9 +12,9 @@ import (
 
 const (
 	// A route is probed once it has been idle for routeIdleTimeout, which exceeds the interval of a subscription's
-	// heartbeats. Its transfers are sampled at routeSampleInterval while calls are open.
-	routeIdleTimeout    = 250 * time.Millisecond
-	routeSampleInterval = 50 * time.Millisecond
+	// heartbeats. The last minTransferWindow of that time also shows whether it is sending a backlog.
+	routeIdleTimeout  = 250 * time.Millisecond
+	minTransferWindow = 50 * time.Millisecond
 	// probeGracePeriod is how much later than another route the current one may answer a probe.
 	probeGracePeriod = 50 * time.Millisecond
 	// A client leaves a relay once the leader has answered directProbeCount direct probes in a row. A link that flaps
@@ -23,12 +23,20 @@ const (
 	directProbeCount    = 10
 )
 
-// TransferCounter is implemented by a connection that can tell a slow link from a cut one. On any other connection, a
+// TransferMonitor is implemented by a connection that can tell a slow link from a cut one. On any other connection, a
 // transfer that delays a probe counts as a failure of the route.
-type TransferCounter interface {
+type TransferMonitor interface {
+	// GetReadTime returns when bytes have last arrived, or the zero time.
+	GetReadTime() time.Time
 	// CountTransferredBytes returns a number that changes while bytes arrive, or while a backlog is being sent.
 	CountTransferredBytes() uint64
 }
+
+// noTransfers is the TransferMonitor of any other connection, and of no route.
+type noTransfers struct{}
+
+func (noTransfers) GetReadTime() time.Time        { return time.Time{} }
+func (noTransfers) CountTransferredBytes() uint64 { return 0 }
 
 // route is a way to a leader: a replica that leads itself, or one that relays calls to its leader.
 type route struct {
@@ -51,14 +59,14 @@ func listRoutes(connections []grpc.ClientConnInterface) []*route {
 	return routes
 }
 
-// countTransferredBytes returns 0 for a nil route.
-func (r *route) countTransferredBytes() uint64 {
+// getMonitor may be called on a nil route.
+func (r *route) getMonitor() TransferMonitor {
 	if r != nil {
-		if counter, isCounted := r.connection.(TransferCounter); isCounted {
-			return counter.CountTransferredBytes()
+		if monitor, isMonitored := r.connection.(TransferMonitor); isMonitored {
+			return monitor
 		}
 	}
-	return 0
+	return noTransfers{}
 }
 
 // routedClaim is a claim, or nil, and the route on which it has arrived.
@@ -77,18 +85,22 @@ func (t *leaderTracker) monitorRoute() {
 	}
 }
 
-// waitForIdleRoute returns false if choice ends first.
+// waitForIdleRoute returns false if choice ends first. While bytes arrive, it wakes only when its process does anyway.
 func (t *leaderTracker) waitForIdleRoute(choice leaderChoice) bool {
-	byteCount, idleSince := choice.route.countTransferredBytes(), time.Now()
-	for interval := routeSampleInterval; wait.SleepUntilMultiple(choice.ctx, interval); {
-		if choice.route != nil && !t.hasOpenCalls() {
-			interval, idleSince = wait.SharedPeriod, time.Now()
+	monitor := choice.route.getMonitor()
+	isAwaited := func() bool { return choice.route == nil || t.hasOpenCalls() }
+	for wait.SleepUntilMultiple(choice.ctx, wait.SharedPeriod) {
+		idleDuration := time.Since(monitor.GetReadTime())
+		if idleDuration <= routeIdleTimeout-wait.SharedPeriod || !isAwaited() {
 			continue
 		}
-		interval = routeSampleInterval
-		if current := choice.route.countTransferredBytes(); current != byteCount {
-			byteCount, idleSince = current, time.Now()
-		} else if time.Since(idleSince) > routeIdleTimeout-routeSampleInterval/2 {
+		// After a longer idle time, the calls may have only just begun.
+		window := routeIdleTimeout
+		if idleDuration <= routeIdleTimeout+minTransferWindow {
+			window = max(routeIdleTimeout-idleDuration, minTransferWindow)
+		}
+		byteCount := monitor.CountTransferredBytes()
+		if wait.SleepUnlessDone(choice.ctx, window) && isAwaited() && monitor.CountTransferredBytes() == byteCount {
 			return true
 		}
 	}
@@ -99,7 +111,7 @@ func (t *leaderTracker) waitForIdleRoute(choice leaderChoice) bool {
 func (t *leaderTracker) selectRoute(choice leaderChoice) {
 	ctx, cancel := context.WithTimeout(choice.ctx, memberTimeout)
 	defer cancel()
-	byteCount, isCurrentAnswered := choice.route.countTransferredBytes(), false
+	byteCount, isCurrentAnswered := choice.route.getMonitor().CountTransferredBytes(), false
 	// A probe also reveals a connection that the replica dropped during a partition, and that hides its claim.
 	answers := t.probeRoutes(ctx, func(probed *route) bool {
 		// Another answer on the current connection would count as a transfer.
@@ -122,7 +134,7 @@ func (t *leaderTracker) selectRoute(choice leaderChoice) {
 				best = answer
 			}
 		case <-graceEnd:
-			if isCurrentAnswered || choice.route.countTransferredBytes() == byteCount {
+			if isCurrentAnswered || choice.route.getMonitor().CountTransferredBytes() == byteCount {
 				t.switchRoute(choice, best)
 			}
 			return

@@ -31,6 +31,8 @@ type testLink struct {
 	receivedBytes atomic.Uint64
 }
 
+func (l *testLink) GetReadTime() time.Time { return time.Time{} }
+
 func (l *testLink) CountTransferredBytes() uint64 {
 	if l.isSlow.Load() {
 		l.receivedBytes.Add(1)

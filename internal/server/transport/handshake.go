@@ -26,8 +26,8 @@ type handshaker struct {
 	network *Network
 	// server is the expected peer of an outgoing connection.
 	server config.NodeID
-	// socket receives that of each outgoing connection.
-	socket *atomic.Pointer[socket]
+	// latest receives each outgoing connection.
+	latest *atomic.Pointer[peerConnection]
 }
 
 func (h *handshaker) ClientHandshake(
@@ -36,7 +36,7 @@ func (h *handshaker) ClientHandshake(
 	tlsConfig := h.network.credentials.NewClientConfig(h.server)
 	tlsConfig.NextProtos = []string{nodeProtocol}
 	peer := h.newPeerConnection(raw, keepaliveInterval)
-	h.socket.Store(peer.socket)
+	h.latest.Store(peer)
 	return peer.admitPeer(credentials.NewTLS(tlsConfig).ClientHandshake(ctx, tlsConfig.ServerName, peer.socket))
 }
 

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 )
@@ -9,20 +10,29 @@ import (
 // sharedConnection is the connection to a peer that all users of a Network share.
 type sharedConnection struct {
 	*grpc.ClientConn
-	// socket is that of the latest handshake, or nil.
-	socket *atomic.Pointer[socket]
+	// latest is the connection of the latest handshake, or nil.
+	latest *atomic.Pointer[peerConnection]
 }
 
-// CountTransferredBytes implements replica.TransferCounter. Acknowledged bytes count only while more wait to be sent,
+// GetReadTime implements replica.TransferMonitor.
+func (c sharedConnection) GetReadTime() time.Time {
+	if current := c.latest.Load(); current != nil {
+		return current.silence.startedAt.Add(time.Duration(current.silence.readAt.Load()))
+	}
+	return time.Time{}
+}
+
+// CountTransferredBytes implements replica.TransferMonitor. Acknowledged bytes count only while more wait to be sent,
 // because the kernel of a paused process also acknowledges a few.
 func (c sharedConnection) CountTransferredBytes() uint64 {
-	current := c.socket.Load()
+	current := c.latest.Load()
 	if current == nil {
 		return 0
 	}
-	acknowledgedBytes, hasBacklog := getSendProgress(current.Conn)
-	if previous := current.acknowledgedBytes.Swap(acknowledgedBytes); hasBacklog && acknowledgedBytes > previous {
-		current.transferredBytes.Add(acknowledgedBytes - previous)
+	raw := current.socket
+	acknowledgedBytes, hasBacklog := getSendProgress(raw.Conn)
+	if previous := raw.acknowledgedBytes.Swap(acknowledgedBytes); hasBacklog && acknowledgedBytes > previous {
+		raw.transferredBytes.Add(acknowledgedBytes - previous)
 	}
-	return current.transferredBytes.Load()
+	return raw.transferredBytes.Load()
 }

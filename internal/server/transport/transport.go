@@ -89,8 +89,8 @@ func (n *Network) getSharedConnection(peer config.NodeID) sharedConnection {
 	defer n.mutex.Unlock()
 	connection, found := n.connections[peer]
 	if !found {
-		connection.socket = new(atomic.Pointer[socket])
-		connection.ClientConn = n.dialPeer(&handshaker{network: n, server: peer, socket: connection.socket})
+		connection.latest = new(atomic.Pointer[peerConnection])
+		connection.ClientConn = n.dialPeer(&handshaker{network: n, server: peer, latest: connection.latest})
 		n.connections[peer] = connection
 	}
 	return connection
@@ -98,7 +98,7 @@ func (n *Network) getSharedConnection(peer config.NodeID) sharedConnection {
 
 // NewConnection returns a connection to peer that is not shared. The caller closes it.
 func (n *Network) NewConnection(peer config.NodeID) *grpc.ClientConn {
-	return n.dialPeer(&handshaker{network: n, server: peer, socket: new(atomic.Pointer[socket])})
+	return n.dialPeer(&handshaker{network: n, server: peer, latest: new(atomic.Pointer[peerConnection])})
 }
 
 func (n *Network) dialPeer(handshakes *handshaker) *grpc.ClientConn {

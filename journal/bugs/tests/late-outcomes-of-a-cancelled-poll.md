@@ -11,7 +11,7 @@ outcomes that the partition did not excuse, among them a found cycle that was re
 same moment it drained its load, and cancelled those polls with the other requests. A look-up without a shard takes over a second, and the record shows each of
 the four calls cancelled after 0.6 s or less, about 10 s before its bound. The next call for those cycles came after a restart of the whole cluster, 4 to 10 s past the bound, and had the outcome.
 
-**Fix.** A cancelled poll returns its cycle to the list that the check reads next, still before the bound. The limits are unchanged.
+**Fix.** A cancelled poll returns its cycle to the list that the check reads next, still before the bound. The limits are unchanged. Eight runs at once then passed, and two of them had a cancelled poll.
 
 `TestFoundCycleHasAnOutcomeWithoutItsShard` covers the system's side. The same check expected a late refund after a ledger's outage of 50 s from the final timeout,
 which is now on time. `TestOutageAtTheFinalTimeoutKeepsTheOutcomeAndFlagsALateRefund` and `TestLedgerThatAwaitsNoOtherFlagsItselfBeforeALateRefund` have outages that still make one late.
