@@ -217,6 +217,12 @@ groups:
         annotations:
           summary: "A close of day has failed on {{ $labels.node }}."
           runbook: runbook.md#closefailed
+      - alert: CloseAwaitsConfirmation
+        expr: max(cervane_gateway_close_awaits_confirmation) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: No date closes by itself until an operator confirms the ledgers' time.
+          runbook: runbook.md#closeawaitsconfirmation
       - alert: CertificateExpiring
         expr: cervane_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -107,6 +107,20 @@ tests:
               summary: A close of day has failed on gateway-1.
               runbook: runbook.md#closefailed
 
+  - name: a gap in time is reported until it is confirmed
+    interval: 1m
+    input_series:
+      - {series: 'cervane_gateway_close_awaits_confirmation{node="gateway-1"}', values: 1x5 0x5}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: CloseAwaitsConfirmation
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: No date closes by itself until an operator confirms the ledgers' time.
+              runbook: runbook.md#closeawaitsconfirmation
+      - {eval_time: 8m, alertname: CloseAwaitsConfirmation}
+
   - name: a weekly close at 41h and 209h is healthy, and the missing one at 377h is reported before 401h
     interval: 1h
     input_series:

@@ -66,6 +66,10 @@ index, the journal and the used IDs:
 I had guessed 1.5 µs for booking a payment. It takes about 2 µs, and reading the debts as much again; both are cache misses without prefetching.
 Each round also costs one commit delay.
 
+**What an independent test found.** A round lists its set-offs in the order in which it first touches them, so an account could receive over 2^63 before it paid, and the
+running balance of its day statement wrapped. I found no single order of a circulation that bounds every account's sums, so each statement interleaves its own, and
+`day verify` now detects an overflow.
+
 ## Cost
 
 The index takes 24 bytes for each due debt during a close. One path or cycle, and the index of one debtor, are never split, so an entry can exceed its limit by

@@ -71,6 +71,11 @@ func newDayListCommand() *cobra.Command {
 	var fromDate string
 	command.Flags().StringVar(&fromDate, "from", "", "the first `date` (default: the first close)")
 	command.RunE = addConnectionFlags(command).withSession(func(s *session) error {
+		listed, err := s.api.ListDays(s.ctx, &pb.ListDaysRequest{FromDate: fromDate, Limit: 1})
+		if err != nil {
+			return err
+		}
+		warnOfWaitingCloses(s, listed)
 		return dayTable.printList(s, s.api.IterateDays(s.ctx, fromDate), 0)
 	})
 	return command

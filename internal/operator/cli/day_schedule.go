@@ -48,12 +48,21 @@ func printCloseSchedule(s *session) error {
 	if err != nil {
 		return err
 	}
-	current := cmp.Or(response.Schedule, &pb.CloseSchedule{})
-	current.TimeZone = response.TimeZone
-	if gap := response.UnconfirmedTimeGap; gap != nil {
+	warnOfWaitingCloses(s, response)
+	current := cmp.Or(response.Schedule, &pb.CloseSchedule{TimeZone: response.TimeZone})
+	return printResult(s.command, current, func(writer io.Writer) {
+		fmt.Fprintf(writer, "%s Value dates start in %s.\n", describeSchedule(current), cmp.Or(response.TimeZone, "UTC"))
+	})
+}
+
+// warnOfWaitingCloses names the command for which closes wait, if there is one.
+func warnOfWaitingCloses(s *session, listed *pb.ListDaysResponse) {
+	if gap := listed.UnconfirmedTimeGap; gap != nil {
 		s.command.PrintErrf("No date closes by itself until \"cervane day confirm-time\" confirms %s.\n", describeTimeGap(gap))
 	}
-	return printResult(s.command, current, func(writer io.Writer) { fmt.Fprintln(writer, describeSchedule(current)) })
+	if listed.AwaitsUpgrade {
+		s.command.PrintErrln(`No close with --pay-due, scheduled or not, runs until "cervane cluster finish-upgrade".`)
+	}
 }
 
 // setCloseSchedule does nothing if schedule has no time.
@@ -82,7 +91,7 @@ func setCloseSchedule(s *session, schedule *pb.CloseSchedule, weekdays []string)
 
 func describeSchedule(schedule *pb.CloseSchedule) string {
 	if schedule.Time == "" {
-		return fmt.Sprintf("Days are closed by command only. Value dates start in %s.", cmp.Or(schedule.TimeZone, "UTC"))
+		return "Days are closed by command only."
 	}
 	var names []string
 	for _, weekday := range schedule.Weekdays {

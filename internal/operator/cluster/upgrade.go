@@ -47,8 +47,8 @@ func (s UpgradeState) CheckFinished() error {
 			`machines, and run "cervane cluster restart"`, s.OldNodes)
 	}
 	if len(s.PendingReplicas) > 0 {
-		return errors.New(`the upgrade is not finished: the groups follow the rules of the previous release until ` +
-			`"cervane cluster finish-upgrade"`)
+		return errors.New(`the upgrade is not finished: the groups follow the rules of the previous release, and no ` +
+			`close with --pay-due runs, until "cervane cluster finish-upgrade"`)
 	}
 	return nil
 }

@@ -24,6 +24,10 @@ type movement struct {
 	isLeg                                  bool
 }
 
+func (m *movement) isSetOffOfClose() bool {
+	return !m.isLeg && pb.EntryKind(m.payerKind) == pb.EntryKind_ENTRY_KIND_SET_OFF_PAID
+}
+
 type obligationKey struct {
 	debtor uint32
 	id     string

@@ -8,9 +8,11 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// checkPaymentsSupported fails while a ledger applies the previous release's rules, by which it computes no payments.
+// AwaitsUpgrade is true while a ledger applies the previous release's rules, by which it computes no payments.
+func (c *Calendar) AwaitsUpgrade() bool { return c.minVersion < machine.VersionClosePaymentRounds }
+
 func (c *Calendar) checkPaymentsSupported(date uint32) *pb.Error {
-	if c.minVersion < machine.VersionClosePaymentRounds {
+	if c.AwaitsUpgrade() {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "pay_due=true for date=%s needs every ledger at "+
 			"version %d; run \"cervane cluster finish-upgrade\"", swap.FormatDate(date), machine.VersionClosePaymentRounds)
 	}

@@ -464,7 +464,7 @@ func TestStatementHasSetOffOfTheClose(t *testing.T) {
 		}
 	}
 	expected := []string{
-		"ENTRY_KIND_DEPOSIT 100 100 ", "ENTRY_KIND_SET_OFF_PAID -30 70 $close", "ENTRY_KIND_SET_OFF_RECEIVED 30 100 $close",
+		"ENTRY_KIND_DEPOSIT 100 100 ", "ENTRY_KIND_SET_OFF_RECEIVED 30 130 $close", "ENTRY_KIND_SET_OFF_PAID -30 100 $close",
 		"ENTRY_KIND_PAYMENT -70 30 $close", "ENTRY_KIND_PAYMENT 100 100 $close",
 	}
 	if !slices.Equal(actual, expected) {
@@ -488,4 +488,27 @@ func TestCloseWithPaymentsWaitsForTheEndOfAnUpgrade(t *testing.T) {
 	f.applyText(2, `day {advance {}}`)
 	f.advanceCloses()
 	f.requireStatements("0 +100 -100rent 0", "0 +100 100")
+}
+
+func TestRunningBalanceOfLargeSetOffsStaysInRange(t *testing.T) {
+	const firmCount, amount = 12, int(swap.MaxAmount)
+	f := newFixture(t)
+	// The round first touches every claim of firm 0, and only then its large debts.
+	for firm := 1; firm <= firmCount; firm++ {
+		f.postDebt(firm, 0, amount)
+		f.postDebt(0, firm, 1)
+	}
+	for firm := 1; firm <= firmCount; firm++ {
+		f.postDebt(0, firm, amount-1)
+	}
+	f.closeDayWithPayments(monday)
+	f.requireOpenDebts(1)
+	for part, err := range archive.Source(f.readArchive).IterateStatements(t.Context(), []string{"2027-01-04"}, "firm-0") {
+		require.NoError(t, err)
+		for _, entry := range part.Entries {
+			if max(entry.Balance, -entry.Balance) > swap.MaxAmount {
+				t.Errorf("entry={%v}, expected a balance within one debt of 0", entry)
+			}
+		}
+	}
 }

@@ -93,7 +93,7 @@ func findScheduledDate(state *pb.DayState, zone *pb.TimeZone, timeOfDay time.Dur
 
 func newTimeGapError(date uint32, gap *pb.TimeGap) *pb.Error {
 	formatTime := func(timeMS int64) string { return time.UnixMilli(timeMS).UTC().Format(time.RFC3339) }
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "date=%s is not closed, because the time of ledger 1 "+
+	return newUnavailableError("date=%s is not closed, because the time of ledger 1 "+
 		"has moved from %s to %s at once; if that is the right time, run \"cervane day confirm-time\"",
 		swap.FormatDate(date), formatTime(gap.FromMs), formatTime(gap.UntilMs))
 }

@@ -172,6 +172,7 @@ func (c *dayCollector) writeAccounts(
 	for _, number := range numbers {
 		balance := closingBalances[number] - c.changes[number]
 		writer.StartAccount(names[number], balance, closingBalances[number])
+		c.interleaveSetOffs(movementIndexes[number], number)
 		for _, index := range movementIndexes[number] {
 			entry := renderer.renderEntry(&c.movements[index], number)
 			balance += entry.BalanceChange
@@ -183,6 +184,35 @@ func (c *dayCollector) writeAccounts(
 				writer.AddUnpaid(unpaid.describeUnpaid(&unpaid.debts[index], &message))
 			}
 		}
+	}
+}
+
+// interleaveSetOffs reorders the set-offs of each round of a close among indexes, the movements of the account owner.
+// They sum to zero, but their receipts alone may exceed the range of a balance. So each receipt is paid on at once.
+func (c *dayCollector) interleaveSetOffs(indexes []int32, owner uint32) {
+	var payments, receipts []int32
+	for len(indexes) > 0 {
+		payments, receipts = payments[:0], receipts[:0]
+		for _, index := range indexes {
+			if next := &c.movements[index]; !next.isSetOffOfClose() || next.timeMS != c.movements[indexes[0]].timeMS {
+				break
+			} else if next.payer == owner {
+				payments = append(payments, index)
+			} else {
+				receipts = append(receipts, index)
+			}
+		}
+		count, paidCount, sum := len(payments)+len(receipts), 0, int64(0)
+		for position := range count {
+			if receivedCount := position - paidCount; paidCount < len(payments) && (sum > 0 || receivedCount == len(receipts)) {
+				indexes[position] = payments[paidCount]
+				paidCount, sum = paidCount+1, sum-c.movements[indexes[position]].amount
+			} else {
+				indexes[position] = receipts[receivedCount]
+				sum += c.movements[indexes[position]].amount
+			}
+		}
+		indexes = indexes[max(count, 1):]
 	}
 }
 

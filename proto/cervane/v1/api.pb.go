@@ -2698,8 +2698,10 @@ type ListDaysResponse struct {
 	TimeZone string `protobuf:"bytes,4,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
 	// While this is present, dates close only by CloseDay. See ConfirmTime.
 	UnconfirmedTimeGap *TimeGap `protobuf:"bytes,5,opt,name=unconfirmed_time_gap,json=unconfirmedTimeGap,proto3" json:"unconfirmed_time_gap,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// True until "cluster finish-upgrade". A close with pay_due is then refused, or waits if it is scheduled or has begun.
+	AwaitsUpgrade bool `protobuf:"varint,6,opt,name=awaits_upgrade,json=awaitsUpgrade,proto3" json:"awaits_upgrade,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDaysResponse) Reset() {
@@ -2765,6 +2767,13 @@ func (x *ListDaysResponse) GetUnconfirmedTimeGap() *TimeGap {
 		return x.UnconfirmedTimeGap
 	}
 	return nil
+}
+
+func (x *ListDaysResponse) GetAwaitsUpgrade() bool {
+	if x != nil {
+		return x.AwaitsUpgrade
+	}
+	return false
 }
 
 type GetDayStatementRequest struct {
@@ -6331,13 +6340,14 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x13ConfirmTimeResponse\"D\n" +
 	"\x0fListDaysRequest\x12\x1b\n" +
 	"\tfrom_date\x18\x01 \x01(\tR\bfromDate\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x80\x02\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xa7\x02\n" +
 	"\x10ListDaysResponse\x12+\n" +
 	"\x04days\x18\x01 \x03(\v2\x17.cervane.v1.BusinessDayR\x04days\x12$\n" +
 	"\x0enext_from_date\x18\x02 \x01(\tR\fnextFromDate\x125\n" +
 	"\bschedule\x18\x03 \x01(\v2\x19.cervane.v1.CloseScheduleR\bschedule\x12\x1b\n" +
 	"\ttime_zone\x18\x04 \x01(\tR\btimeZone\x12E\n" +
-	"\x14unconfirmed_time_gap\x18\x05 \x01(\v2\x13.cervane.v1.TimeGapR\x12unconfirmedTimeGap\"\xce\x01\n" +
+	"\x14unconfirmed_time_gap\x18\x05 \x01(\v2\x13.cervane.v1.TimeGapR\x12unconfirmedTimeGap\x12%\n" +
+	"\x0eawaits_upgrade\x18\x06 \x01(\bR\rawaitsUpgrade\"\xce\x01\n" +
 	"\x16GetDayStatementRequest\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12\x1b\n" +
 	"\tfrom_date\x18\x02 \x01(\tR\bfromDate\x12!\n" +

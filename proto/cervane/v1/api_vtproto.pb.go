@@ -2404,6 +2404,16 @@ func (m *ListDaysResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsUpgrade {
+		i--
+		if m.AwaitsUpgrade {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.UnconfirmedTimeGap != nil {
 		size, err := m.UnconfirmedTimeGap.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6551,6 +6561,9 @@ func (m *ListDaysResponse) SizeVT() (n int) {
 	if m.UnconfirmedTimeGap != nil {
 		l = m.UnconfirmedTimeGap.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AwaitsUpgrade {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13947,6 +13960,26 @@ func (m *ListDaysResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsUpgrade", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsUpgrade = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

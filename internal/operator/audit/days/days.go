@@ -186,7 +186,8 @@ func (v *dayVerifier) verifyPart(day *ledgerDay, part *pb.AccountStatement) erro
 	for _, entry := range part.Entries {
 		change := entry.BalanceChange
 		day.balance += change
-		if entry.Balance != day.balance || entry.Amount != max(change, -change) {
+		hasOverflow := (day.balance < day.balance-change) != (change < 0)
+		if entry.Balance != day.balance || hasOverflow || entry.Amount != max(change, -change) {
 			return fmt.Errorf("entry {%v} does not follow from balance=%d", entry, day.balance-change)
 		}
 		paid := payment{entry.Counterparty, part.Participant, entry.ObligationId, entry.CycleId, entry.RequestId}

@@ -3,6 +3,7 @@ package days
 import (
 	"context"
 	"crypto/sha256"
+	"math"
 	"strings"
 	"testing"
 
@@ -74,6 +75,11 @@ func TestVerifyDaysFindsEachFault(t *testing.T) {
 		"set-offs of the close": func(_, second *storedDay) {
 			second.alice.Entries[0].Kind = pb.EntryKind_ENTRY_KIND_SET_OFF_RECEIVED
 			second.issuer.Entries[0].Kind = pb.EntryKind_ENTRY_KIND_SET_OFF_PAID
+		},
+		"does not follow from balance=10": func(_, second *storedDay) {
+			second.alice.Entries[0] = &pb.StatementEntry{
+				Amount: math.MaxInt64, BalanceChange: math.MaxInt64, Balance: math.MinInt64 + 9,
+			}
 		},
 		"expected the supply": func(_, second *storedDay) {
 			second.alice.Entries[0] = &pb.StatementEntry{Amount: 1, BalanceChange: 1, Balance: 11}

@@ -2,6 +2,7 @@ package days
 
 import (
 	"context"
+	"time"
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/base/wait"
@@ -11,6 +12,9 @@ import (
 	"github.com/cervane/cervane/internal/settlement/lookalike"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// zonePublicationTimeout keeps a ledger that is down from delaying the answer to a schedule that ledger 1 has stored.
+const zonePublicationTimeout = 3 * time.Second
 
 // SetCloseSchedule implements ClearingService.
 func (s *Service) SetCloseSchedule(
@@ -38,6 +42,8 @@ func (s *Service) SetCloseSchedule(
 	}
 	access.LogAction(ctx, s.logger, "close schedule changed", "request", request.String())
 	s.recordDayActions(ctx)
+	ctx, cancel := context.WithTimeout(ctx, zonePublicationTimeout)
+	defer cancel()
 	if err := closing.PublishTimeZone(ctx, s.environment); err != nil {
 		s.logger.Warn("a ledger gets the calendar's time zone later", "error", err)
 	}

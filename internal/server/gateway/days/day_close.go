@@ -90,11 +90,13 @@ func (s *Service) AdvanceClosesPeriodically(ctx context.Context) {
 	tasks.Go(func() {
 		closer := closing.NewCloser(s.environment, s.name)
 		s.repeatCloseStep(ctx, s.closeRequests, func() (bool, *pb.Error) {
+			wasAwaiting := closer.AwaitsTimeConfirmation()
 			isInProgress, err := closer.AdvanceCutOffs(ctx)
-			if closer.AwaitsTimeConfirmation() {
-				s.awaitsConfirmation.Set(1)
-			} else {
+			if !closer.AwaitsTimeConfirmation() {
 				s.awaitsConfirmation.Set(0)
+			} else if !wasAwaiting {
+				s.awaitsConfirmation.Set(1)
+				s.logger.Warn(`after a gap in the ledgers' time, no date closes by itself until "cervane day confirm-time"`)
 			}
 			if isInProgress && err == nil {
 				wait.NotifyWaiter(cutOffs)
@@ -172,8 +174,8 @@ func (s *Service) ListDays(ctx context.Context, request *pb.ListDaysRequest) (*p
 	}
 	first := calendar.States[0]
 	response := &pb.ListDaysResponse{
-		Days: calendar.ListDays(), Schedule: first.GetSchedule(), TimeZone: first.GetTimeZoneName(),
-		UnconfirmedTimeGap: first.GetUnconfirmedTimeGap(),
+		Days: calendar.ListDays(), Schedule: first.GetSchedule(), TimeZone: first.GetTimeZone().GetName(),
+		UnconfirmedTimeGap: first.GetUnconfirmedTimeGap(), AwaitsUpgrade: calendar.AwaitsUpgrade(),
 	}
 	if pageSize := min(pb.GetPageSize(request.Limit), maxListedDays); len(response.Days) > pageSize {
 		response.Days, response.NextFromDate = response.Days[:pageSize], response.Days[pageSize].Date
