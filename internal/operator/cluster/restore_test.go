@@ -203,11 +203,20 @@ func TestRestoredLedgerMovesNoMoneyUntilResumed(t *testing.T) {
 		_, err := api.Deposit(t.Context(), newFundsRequest("alice", "kept", 1000))
 		return err // A duplicate of a write in the backup is still confirmed.
 	})
-	_, withdrawErr := api.Withdraw(t.Context(), withdrawal)
-	_, depositErr := api.Deposit(t.Context(), newFundsRequest("alice", "new", 1))
-	_, transferErr := api.Transfer(t.Context(),
-		&pb.TransferRequest{Ledger: 1, Payer: "alice", Payee: "bob", Amount: 1, RequestId: "new"})
-	for _, err := range []error{withdrawErr, depositErr, transferErr} {
+	for _, write := range []func() error{
+		func() error { return dropResult(api.Withdraw(t.Context(), withdrawal)) },
+		func() error { return dropResult(api.Deposit(t.Context(), newFundsRequest("alice", "new", 1))) },
+		func() error {
+			return dropResult(api.Transfer(t.Context(), &pb.TransferRequest{Ledger: 1, Payer: "alice", Payee: "bob", Amount: 1, RequestId: "new"}))
+		},
+	} {
+		// A gateway that has sent a write twice, as during an election, reports any retryable rejection as UNAVAILABLE.
+		clustertest.WaitUntil(t, func() error {
+			if err = write(); client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
+				return err
+			}
+			return nil
+		})
 		requireErrorCode(t, err, pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED)
 	}
 
