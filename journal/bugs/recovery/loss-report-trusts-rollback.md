@@ -47,3 +47,7 @@ backup has, and the second addition of a removed name. If shard 1 is unreachable
 
 **Failed attempt.** Subtracting the ledgers' removals from the backup's members, also without the registry, fixed that test. It failed
 `TestReapplyKeepsAnAdditionThatFollowsARegistrysLoss/unreachable`, in which it removed a confirmed member.
+
+## Later
+
+The loss report and `cluster reapply` [were deleted](../../decisions/continuous-backup.md). A lost group now rebuilds without a rollback of the others.

@@ -36,3 +36,7 @@ for each leg in memory.
 
 At first those legs were in `legs.csv`. An independent check, which compares that file with the surviving ledgers,
 then failed, as any program written for 0.3.0 would. They are now in `unread/legs.csv`, with a count of their own.
+
+## Later
+
+The loss report and `cluster reapply` [were deleted](../../decisions/continuous-backup.md). A lost group now rebuilds without a rollback of the others.

@@ -61,3 +61,7 @@ the key. The key alone is insufficient: a call that was repeated before the firs
 A gateway of state-machine version 5 stored no second key. Nor does `AddMembers`: its one key covers all of its names, so omitting it for a rejected one
 would let a repetition undo another's removal. `TestKnownIssueCallWithoutASubjectThatReapplyRejectedCanBeRepeated` shows the latter.
 A key for each of its names has not been tried.
+
+## Later
+
+The loss report and `cluster reapply` [were deleted](../../decisions/continuous-backup.md). A lost group now rebuilds without a rollback of the others.

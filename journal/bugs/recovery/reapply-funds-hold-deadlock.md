@@ -28,3 +28,7 @@ Releasing only if no ledger has a new write has not been tried.
 ## Test
 
 `TestRunWithoutProgressReleasesDebtsOfUndoneCycles`.
+
+## Later
+
+The loss report and `cluster reapply` [were deleted](../../decisions/continuous-backup.md). A lost group now rebuilds without a rollback of the others.

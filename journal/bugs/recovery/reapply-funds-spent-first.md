@@ -53,3 +53,7 @@ The finder can choose other cycles than the undone ones. It can pay more of a de
 amount, or spend the funds from which another member paid the receipt. Both rules above left such writes. A complete fix
 has to repeat the undone cycles between the writes, atomically across ledgers, which was not attempted.
 `TestKnownIssueDebitAppliesAfterTheFinderChoosesOtherCycles` shows it.
+
+## Later
+
+The loss report and `cluster reapply` [were deleted](../../decisions/continuous-backup.md). A lost group now rebuilds without a rollback of the others.

@@ -16,3 +16,7 @@ No fix was attempted. The hold has only a digest of the debits, so the run canno
 Skipping it would expose the funds when the second report runs first, which
 `TestHoldForADebitOutlastsASuspensionAndASecondReport` forbids. A further run of the first report releases the hold.
 `TestKnownIssueSecondReportHoldsNoDebtForAnAppliedDebit` shows the bug and checks that remedy.
+
+## Later
+
+The loss report and `cluster reapply` [were deleted](../../decisions/continuous-backup.md). A lost group now rebuilds without a rollback of the others.

@@ -50,3 +50,7 @@ which last until 2042.
 Each put the second of two restores with right clocks ahead of the time. A restore of another backup 29 s later then started below that log, by 8 days
 of indexes and by 30 s (`TestRestoreOfAnotherBackupFollowsTwoRestoresWithRightClocks`). That trades a fault with a wrong clock for one with right clocks,
 so neither was kept. A right clock one second after a restore gives the same inputs as a slow one that shows that time, so no rule treats them differently.
+
+## Later
+
+A client now [sends the cluster's ID with its cursor](../../decisions/continuous-backup.md), so the refusal needs no clock.
