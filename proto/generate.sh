@@ -28,3 +28,4 @@ buf generate --template buf.gen.grpc.yaml --exclude-path cervane/v1/api.proto
 if [ -f cervane/v1/api.proto ]; then
   buf generate --template buf.gen.connect.yaml --path cervane/v1/api.proto
 fi
+go run ./fieldnumbers cervane/v1/field/field.pb.go

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/proto/cervane/v1/field"
 )
 
 const (
@@ -14,10 +15,6 @@ const (
 	recordBytes = 1 << 20
 	// indexPartBytes keeps each record of an index below the limit of a command.
 	indexPartBytes = 4 << 20
-	// fieldAccounts is a field number of ArchiveBlock, and the others of AccountStatement.
-	fieldAccounts = 1
-	fieldEntries  = 8
-	fieldUnpaid   = 9
 )
 
 // Writer encodes one ledger's day. Accounts are added in order of participant name.
@@ -60,13 +57,13 @@ func (w *Writer) StartAccount(participant string, openingBalance, closingBalance
 // AddEntry adds a copy of entry to the current account.
 func (w *Writer) AddEntry(entry *pb.StatementEntry) {
 	w.splitFullPart()
-	w.items, _ = pb.AppendField(w.items, fieldEntries, entry)
+	w.items, _ = pb.AppendField(w.items, field.AccountStatementEntries, entry)
 }
 
 // AddUnpaid adds a copy of debt, and follows the current account's entries.
 func (w *Writer) AddUnpaid(debt *pb.UnpaidDebt) {
 	w.splitFullPart()
-	w.items, _ = pb.AppendField(w.items, fieldUnpaid, debt)
+	w.items, _ = pb.AppendField(w.items, field.AccountStatementUnpaid, debt)
 }
 
 // splitFullPart continues the account in a new block if the current part fills one by itself.
@@ -89,7 +86,7 @@ func (w *Writer) finishPart() {
 	}
 	w.entry.LastParticipant, w.entry.HasNextPart = w.account.Participant, w.account.HasNextPart
 	w.account.ProtoReflect().SetUnknown(w.items)
-	w.block, _ = pb.AppendField(w.block, fieldAccounts, &w.account)
+	w.block, _ = pb.AppendField(w.block, field.ArchiveBlockAccounts, &w.account)
 	w.hasAccount, w.items = false, w.items[:0]
 }
 

@@ -9,10 +9,11 @@ import (
 	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/proto/cervane/v1/field"
 )
 
-// This file appends the wire form of the messages in events.proto and types.proto. Each field number has
-// its name in a comment. Filling the generated messages and encoding them costs four times as much.
+// This file appends the wire form of the messages in events.proto and types.proto. Filling the generated
+// messages and encoding them costs four times as much. TestEveryEventFieldIsRendered fails if it lacks a field.
 
 // Renderer turns records into public events. It is not safe for concurrent use.
 type Renderer struct {
@@ -29,14 +30,14 @@ func (r *Renderer) AppendBatch(buffer []byte, cursor uint64, batch []byte) ([]by
 	var reader Reader
 	reader.Reset(batch)
 	start, header := len(buffer), &reader.Header
-	buffer = appendIntField(buffer, 1, r.Ledger)              // ledger
-	buffer = appendIntField(buffer, 2, cursor)                // cursor
-	buffer = appendIntField(buffer, 3, header.PreviousCursor) // previous_cursor
-	buffer = appendIntField(buffer, 4, header.TimeMS)         // time_ms
+	buffer = appendIntField(buffer, field.LedgerEventBatchLedger, r.Ledger)
+	buffer = appendIntField(buffer, field.LedgerEventBatchCursor, cursor)
+	buffer = appendIntField(buffer, field.LedgerEventBatchPreviousCursor, header.PreviousCursor)
+	buffer = appendIntField(buffer, field.LedgerEventBatchTimeMS, header.TimeMS)
 	eventsStart := len(buffer)
 	for reader.ReadRecord() {
 		// An event of a leg, the usual kind, has a two-byte size.
-		withTag, eventStart := startLongField(buffer, 5) // events
+		withTag, eventStart := startLongField(buffer, field.LedgerEventBatchEvents)
 		if withEvent := r.AppendEvent(withTag, &reader); len(withEvent) > eventStart {
 			buffer = finishLongField(withEvent, eventStart)
 		}
@@ -44,12 +45,12 @@ func (r *Renderer) AppendBatch(buffer []byte, cursor uint64, batch []byte) ([]by
 	if err := reader.GetError(); err != nil || len(buffer) == eventsStart {
 		return buffer[:start], err
 	}
-	return appendIntField(buffer, 6, header.EscrowTotal), nil // escrow_total
+	return appendIntField(buffer, field.LedgerEventBatchEscrowTotal, header.EscrowTotal), nil
 }
 
 // AppendEvent decodes the current record of reader, and appends its pb.LedgerEvent, or nothing if it has none.
 func (r *Renderer) AppendEvent(buffer []byte, reader *Reader) []byte {
-	event := appendIntField(buffer, 1, reader.TimeMS) // time_ms
+	event := appendIntField(buffer, field.LedgerEventTimeMS, reader.TimeMS)
 	// The audit takes an event's last field for its kind.
 	if reader.Actor.Subject != "" {
 		event = appendActor(event, reader.Actor)
@@ -60,21 +61,21 @@ func (r *Renderer) AppendEvent(buffer []byte, reader *Reader) []byte {
 		if r.change.Action == pb.ObligationAction_OBLIGATION_ACTION_UNSPECIFIED {
 			return buffer
 		}
-		event, start := startField(event, 2) // obligation
+		event, start := startField(event, field.LedgerEventObligation)
 		return finishSized(r.appendObligationEvent(event, reader.TimeMS), start)
 	case KindTransfer:
-		event, start := startField(event, 3) // transfer
+		event, start := startField(event, field.LedgerEventTransfer)
 		return finishSized(r.appendTransferEvent(event, reader), start)
 	case KindLeg:
 		reader.DecodeLeg(&r.leg)
 		reader.CompleteLeg(&r.leg)
-		event, start := startLongField(event, 4) // leg
+		event, start := startLongField(event, field.LedgerEventLeg)
 		return finishLongField(r.appendLegEvent(event, reader.TimeMS), start)
 	case KindAccount:
-		event, start := startField(event, 5) // account
+		event, start := startField(event, field.LedgerEventAccount)
 		return finishSized(r.appendAccount(event, reader), start)
 	case KindPaused:
-		return append(event, 6<<3, flat.SelectFlag(reader.DecodePaused(), 1)) // paused
+		return append(event, field.LedgerEventPaused<<3, flat.SelectFlag(reader.DecodePaused(), 1))
 	default:
 		return buffer
 	}
@@ -82,10 +83,10 @@ func (r *Renderer) AppendEvent(buffer []byte, reader *Reader) []byte {
 
 func appendActor(buffer []byte, actor Actor) []byte {
 	role, tokenID := actor.GetToken()
-	buffer, start := startField(buffer, 7)                     // actor
-	buffer = appendStringField(buffer, 1, actor.Subject)       // subject
-	buffer = appendStringField(buffer, 2, tokenID)             // token_id
-	return finishSized(appendIntField(buffer, 3, role), start) // role
+	buffer, start := startField(buffer, field.LedgerEventActor)
+	buffer = appendStringField(buffer, field.ActorSubject, actor.Subject)
+	buffer = appendStringField(buffer, field.ActorTokenID, tokenID)
+	return finishSized(appendIntField(buffer, field.ActorRole, role), start)
 }
 
 // BuildEvent is AppendEvent that returns a message, or nil.
@@ -100,44 +101,44 @@ func (r *Renderer) BuildEvent(reader *Reader) (*pb.LedgerEvent, error) {
 
 func (r *Renderer) appendObligationEvent(buffer []byte, timeMS int64) []byte {
 	change := &r.change
-	buffer = appendIntField(buffer, 1, change.Action) // action
-	buffer, start := startField(buffer, 2)            // obligation
+	buffer = appendIntField(buffer, field.ObligationEventAction, change.Action)
+	buffer, start := startField(buffer, field.ObligationEventObligation)
 	buffer = finishSized(r.appendObligation(buffer, change.Debtor, change.Creditor, &change.Obligation, timeMS), start)
-	buffer = appendStringField(buffer, 3, change.Operator) // operator
-	return appendIntField(buffer, 4, change.Paid)          // paid
+	buffer = appendStringField(buffer, field.ObligationEventOperator, change.Operator)
+	return appendIntField(buffer, field.ObligationEventPaid, change.Paid)
 }
 
 // appendObligation appends a pb.Obligation. timeMS is that of the record that has o.
 func (r *Renderer) appendObligation(buffer []byte, debtor, creditor uint32, o *Obligation, timeMS int64) []byte {
-	buffer = appendIntField(buffer, 1, r.Ledger)                     // ledger
-	buffer = appendStringField(buffer, 2, r.Names.GetName(debtor))   // debtor
-	buffer = appendStringField(buffer, 3, o.ID)                      // id
-	buffer = appendStringField(buffer, 4, r.Names.GetName(creditor)) // creditor
-	buffer = appendIntField(buffer, 5, o.Amount)                     // amount
-	buffer = appendIntField(buffer, 6, o.Pending)                    // pending
-	buffer = appendIntField(buffer, 7, o.Settled)                    // settled
-	buffer = appendIntField(buffer, 8, o.GetState())                 // state
-	buffer = appendBoolField(buffer, 9, o.CancelRequested)           // cancel_requested
-	buffer = appendIntField(buffer, 10, o.PostedAmount)              // posted_amount
-	buffer = appendIntField(buffer, 11, o.PostedAtMS)                // posted_at_ms
+	buffer = appendIntField(buffer, field.ObligationLedger, r.Ledger)
+	buffer = appendStringField(buffer, field.ObligationDebtor, r.Names.GetName(debtor))
+	buffer = appendStringField(buffer, field.ObligationID, o.ID)
+	buffer = appendStringField(buffer, field.ObligationCreditor, r.Names.GetName(creditor))
+	buffer = appendIntField(buffer, field.ObligationAmount, o.Amount)
+	buffer = appendIntField(buffer, field.ObligationPending, o.Pending)
+	buffer = appendIntField(buffer, field.ObligationSettled, o.Settled)
+	buffer = appendIntField(buffer, field.ObligationState, o.GetState())
+	buffer = appendBoolField(buffer, field.ObligationCancelRequested, o.CancelRequested)
+	buffer = appendIntField(buffer, field.ObligationPostedAmount, o.PostedAmount)
+	buffer = appendIntField(buffer, field.ObligationPostedAtMS, o.PostedAtMS)
 	if o.IsClosed {
-		buffer = appendIntField(buffer, 12, timeMS) // closed_at_ms
+		buffer = appendIntField(buffer, field.ObligationClosedAtMS, timeMS)
 	}
-	buffer = appendIntField(buffer, 13, o.Sequence)                      // sequence
-	buffer = appendIntField(buffer, 14, o.Cancelled)                     // cancelled
-	buffer = appendStringField(buffer, 15, swap.FormatDate(o.ValueDate)) // value_date
+	buffer = appendIntField(buffer, field.ObligationSequence, o.Sequence)
+	buffer = appendIntField(buffer, field.ObligationCancelled, o.Cancelled)
+	buffer = appendStringField(buffer, field.ObligationValueDate, swap.FormatDate(o.ValueDate))
 	// The tag of a field number from 16 to 31 has a second byte, which is 1.
-	appendLongField := func(field []byte) {
-		if len(field) > 0 {
-			buffer = append(append(buffer, field[0], 1), field[1:]...)
+	appendLongField := func(encoded []byte) {
+		if len(encoded) > 0 {
+			buffer = append(append(buffer, encoded[0], 1), encoded[1:]...)
 		}
 	}
-	var field [swap.MaxIDBytes]byte
-	appendLongField(appendIntField(field[:0], 16, o.DueAtMS))           // due_at_ms
-	appendLongField(appendStringField(field[:0], 17, o.Reference))      // reference
-	appendLongField(appendStringField(field[:0], 18, o.CounterpartyID)) // counterparty_id
-	appendLongField(appendBoolField(field[:0], 19, o.IsHeldByDebtor))   // held_by_debtor
-	appendLongField(appendBoolField(field[:0], 20, o.IsHeldByCreditor)) // held_by_creditor
+	var scratch [swap.MaxIDBytes]byte
+	appendLongField(appendIntField(scratch[:0], field.ObligationDueAtMS, o.DueAtMS))
+	appendLongField(appendStringField(scratch[:0], field.ObligationReference, o.Reference))
+	appendLongField(appendStringField(scratch[:0], field.ObligationCounterpartyID, o.CounterpartyID))
+	appendLongField(appendBoolField(scratch[:0], field.ObligationHeldByDebtor, o.IsHeldByDebtor))
+	appendLongField(appendBoolField(scratch[:0], field.ObligationHeldByCreditor, o.IsHeldByCreditor))
 	return buffer
 }
 
@@ -155,109 +156,109 @@ func (o *Obligation) GetState() pb.ObligationState {
 func (r *Renderer) appendTransferEvent(buffer []byte, reader *Reader) []byte {
 	var transfer Transfer
 	reader.DecodeTransfer(&transfer)
-	buffer = appendStringField(buffer, 1, transfer.RequestID)              // request_id
-	buffer = appendStringField(buffer, 2, r.Names.GetName(transfer.Payer)) // payer
-	buffer = appendStringField(buffer, 3, r.Names.GetName(transfer.Payee)) // payee
-	buffer = appendIntField(buffer, 4, transfer.Amount)                    // amount
-	buffer = appendIntField(buffer, 5, transfer.PayerBalance)              // payer_balance
-	buffer = appendIntField(buffer, 6, transfer.PayeeBalance)              // payee_balance
-	buffer = appendStringField(buffer, 7, transfer.ObligationID)           // obligation_id
-	return appendBoolField(buffer, 9, transfer.SetOff)                     // set_off
+	buffer = appendStringField(buffer, field.TransferEventRequestID, transfer.RequestID)
+	buffer = appendStringField(buffer, field.TransferEventPayer, r.Names.GetName(transfer.Payer))
+	buffer = appendStringField(buffer, field.TransferEventPayee, r.Names.GetName(transfer.Payee))
+	buffer = appendIntField(buffer, field.TransferEventAmount, transfer.Amount)
+	buffer = appendIntField(buffer, field.TransferEventPayerBalance, transfer.PayerBalance)
+	buffer = appendIntField(buffer, field.TransferEventPayeeBalance, transfer.PayeeBalance)
+	buffer = appendStringField(buffer, field.TransferEventObligationID, transfer.ObligationID)
+	return appendBoolField(buffer, field.TransferEventSetOff, transfer.SetOff)
 }
 
 func (r *Renderer) appendAccount(buffer []byte, reader *Reader) []byte {
 	var account Account
 	reader.DecodeAccount(&account)
-	buffer = appendIntField(buffer, 1, r.Ledger)                           // ledger
-	buffer = appendStringField(buffer, 2, r.Names.GetName(account.Number)) // participant
-	buffer = appendIntField(buffer, 3, account.Balance)                    // balance
-	buffer = appendIntField(buffer, 4, account.Reserved)                   // reserved
-	buffer = appendIntField(buffer, 5, account.Escrowed)                   // escrowed
-	buffer = appendBoolField(buffer, 6, account.SelfLocking)               // self_locking
-	buffer = appendBoolField(buffer, 7, account.Suspended)                 // suspended
-	buffer = appendIntField(buffer, 8, account.EscrowCap)                  // escrow_cap
+	buffer = appendIntField(buffer, field.AccountLedger, r.Ledger)
+	buffer = appendStringField(buffer, field.AccountParticipant, r.Names.GetName(account.Number))
+	buffer = appendIntField(buffer, field.AccountBalance, account.Balance)
+	buffer = appendIntField(buffer, field.AccountReserved, account.Reserved)
+	buffer = appendIntField(buffer, field.AccountEscrowed, account.Escrowed)
+	buffer = appendBoolField(buffer, field.AccountSelfLocking, account.SelfLocking)
+	buffer = appendBoolField(buffer, field.AccountSuspended, account.Suspended)
+	buffer = appendIntField(buffer, field.AccountEscrowCap, account.EscrowCap)
 	if !account.HasLockRecord {
 		return buffer
 	}
-	buffer, start := startField(buffer, 12)                                     // lock_record
-	buffer = appendIntField(buffer, 1, account.MissCount)                       // miss_count
-	buffer = appendIntField(buffer, 2, account.MissedAtMS)                      // missed_at_ms
-	return finishSized(appendBoolField(buffer, 3, account.Unresponsive), start) // unresponsive
+	buffer, start := startField(buffer, field.AccountLockRecord)
+	buffer = appendIntField(buffer, field.LockRecordMissCount, account.MissCount)
+	buffer = appendIntField(buffer, field.LockRecordMissedAtMS, account.MissedAtMS)
+	return finishSized(appendBoolField(buffer, field.LockRecordUnresponsive, account.Unresponsive), start)
 }
 
 func (r *Renderer) appendLegEvent(buffer []byte, timeMS int64) []byte {
 	leg := &r.leg
-	buffer, start := startField(buffer, 1) // terms
+	buffer, start := startField(buffer, field.LegEventTerms)
 	buffer = finishSized(appendTerms(buffer, leg), start)
-	buffer, start = startField(buffer, 2) // leg
+	buffer, start = startField(buffer, field.LegEventLeg)
 	buffer = finishSized(r.appendLeg(buffer), start)
-	buffer, start = startField(buffer, 3) // status
+	buffer, start = startField(buffer, field.LegEventStatus)
 	buffer = finishSized(appendLegStatus(buffer, leg, timeMS), start)
-	buffer = appendIntField(buffer, 4, leg.PreviousState) // previous_state
-	buffer = appendIntField(buffer, 5, leg.Cause)         // cause
-	buffer = appendIntField(buffer, 6, leg.PayerBalance)  // payer_balance
-	buffer = appendIntField(buffer, 7, leg.PayerReserved) // payer_reserved
-	buffer = appendIntField(buffer, 8, leg.PayeeBalance)  // payee_balance
+	buffer = appendIntField(buffer, field.LegEventPreviousState, leg.PreviousState)
+	buffer = appendIntField(buffer, field.LegEventCause, leg.Cause)
+	buffer = appendIntField(buffer, field.LegEventPayerBalance, leg.PayerBalance)
+	buffer = appendIntField(buffer, field.LegEventPayerReserved, leg.PayerReserved)
+	buffer = appendIntField(buffer, field.LegEventPayeeBalance, leg.PayeeBalance)
 	if leg.IsCredited {
-		buffer = appendIntField(buffer, 9, leg.Terms.Amount) // credited
+		buffer = appendIntField(buffer, field.LegEventCredited, leg.Terms.Amount)
 	}
 	for index := range leg.Allocations {
 		paid := &leg.Allocations[index].Obligation
-		buffer, start = startField(buffer, 10)                               // obligations
-		buffer = appendIntField(buffer, 1, paid.Amount)                      // amount
-		buffer = appendIntField(buffer, 2, paid.Pending)                     // pending
-		buffer = finishSized(appendIntField(buffer, 3, paid.Settled), start) // settled
+		buffer, start = startField(buffer, field.LegEventObligations)
+		buffer = appendIntField(buffer, field.ObligationProgressAmount, paid.Amount)
+		buffer = appendIntField(buffer, field.ObligationProgressPending, paid.Pending)
+		buffer = finishSized(appendIntField(buffer, field.ObligationProgressSettled, paid.Settled), start)
 	}
 	if leg.State == pb.LegClaimed {
-		buffer = appendStringField(buffer, 11, aliasString(leg.Secret[:])) // secret
+		buffer = appendStringField(buffer, field.LegEventSecret, aliasString(leg.Secret[:]))
 	}
 	return buffer
 }
 
 func appendTerms(buffer []byte, leg *Leg) []byte {
 	terms := &leg.Terms
-	buffer = appendStringField(buffer, 1, aliasString(terms.Hashlock[:])) // hashlock
-	buffer, start := startField(buffer, 2)                                // submission_id
+	buffer = appendStringField(buffer, field.SwapTermsHashlock, aliasString(terms.Hashlock[:]))
+	buffer, start := startField(buffer, field.SwapTermsSubmissionID)
 	buffer = finishSized(leg.Submission.appendText(buffer), start)
-	buffer = appendIntField(buffer, 3, uint32(terms.Attempt)) // attempt
-	buffer = appendIntField(buffer, 4, terms.Amount)          // amount
+	buffer = appendIntField(buffer, field.SwapTermsAttempt, uint32(terms.Attempt))
+	buffer = appendIntField(buffer, field.SwapTermsAmount, terms.Amount)
 	// A ledger's number is below 128, so it is its own varint.
-	buffer = appendStringField(buffer, 5, aliasString(terms.GetLedgers())) // ledgers
-	buffer = appendIntField(buffer, 6, terms.FirstTimeoutMS)               // first_timeout_ms
-	buffer = appendIntField(buffer, 7, terms.StaggerMS)                    // stagger_ms
-	buffer = appendIntField(buffer, 8, terms.LeaseUntilMS)                 // lease_until_ms
-	buffer = appendBoolField(buffer, 9, terms.RefundGuard)                 // refund_guard
-	return appendIntField(buffer, 10, terms.BusinessDate)                  // business_date
+	buffer = appendStringField(buffer, field.SwapTermsLedgers, aliasString(terms.GetLedgers()))
+	buffer = appendIntField(buffer, field.SwapTermsFirstTimeoutMS, terms.FirstTimeoutMS)
+	buffer = appendIntField(buffer, field.SwapTermsStaggerMS, terms.StaggerMS)
+	buffer = appendIntField(buffer, field.SwapTermsLeaseUntilMS, terms.LeaseUntilMS)
+	buffer = appendBoolField(buffer, field.SwapTermsRefundGuard, terms.RefundGuard)
+	return appendIntField(buffer, field.SwapTermsBusinessDate, terms.BusinessDate)
 }
 
 func (r *Renderer) appendLeg(buffer []byte) []byte {
 	leg := &r.leg
-	buffer = appendIntField(buffer, 1, r.Ledger)                      // ledger
-	buffer = appendStringField(buffer, 2, r.Names.GetName(leg.Payer)) // payer
-	buffer = appendStringField(buffer, 3, r.Names.GetName(leg.Payee)) // payee
+	buffer = appendIntField(buffer, field.LegLedger, r.Ledger)
+	buffer = appendStringField(buffer, field.LegPayer, r.Names.GetName(leg.Payer))
+	buffer = appendStringField(buffer, field.LegPayee, r.Names.GetName(leg.Payee))
 	for index := range leg.Allocations {
 		allocation := &leg.Allocations[index]
 		var start int
-		buffer, start = startField(buffer, 4)                                     // allocations
-		buffer = appendStringField(buffer, 1, allocation.Obligation.ID)           // obligation_id
-		buffer = finishSized(appendIntField(buffer, 2, allocation.Amount), start) // amount
+		buffer, start = startField(buffer, field.LegAllocations)
+		buffer = appendStringField(buffer, field.AllocationObligationID, allocation.Obligation.ID)
+		buffer = finishSized(appendIntField(buffer, field.AllocationAmount, allocation.Amount), start)
 	}
-	return appendBoolField(buffer, 5, leg.SetOff) // set_off
+	return appendBoolField(buffer, field.LegSetOff, leg.SetOff)
 }
 
 func appendLegStatus(buffer []byte, leg *Leg, timeMS int64) []byte {
-	buffer = appendIntField(buffer, 1, uint32(leg.LegIndex)) // leg_index
-	buffer = appendIntField(buffer, 2, leg.State)            // state
-	buffer = appendIntField(buffer, 3, leg.Reason)           // reason
-	buffer = appendBoolField(buffer, 4, leg.AwaitsPayer)     // awaits_payer
-	buffer = appendIntField(buffer, 5, leg.LockedAtMS)       // locked_at_ms
+	buffer = appendIntField(buffer, field.LegStatusLegIndex, uint32(leg.LegIndex))
+	buffer = appendIntField(buffer, field.LegStatusState, leg.State)
+	buffer = appendIntField(buffer, field.LegStatusReason, leg.Reason)
+	buffer = appendBoolField(buffer, field.LegStatusAwaitsPayer, leg.AwaitsPayer)
+	buffer = appendIntField(buffer, field.LegStatusLockedAtMS, leg.LockedAtMS)
 	if !swap.IsOpen(leg.State) {
-		buffer = appendIntField(buffer, 6, timeMS) // released_at_ms
+		buffer = appendIntField(buffer, field.LegStatusReleasedAtMS, timeMS)
 	}
 	if leg.AwaitedLedgers == 0 {
 		return buffer
 	}
-	buffer, start := startField(buffer, 7) // awaited_ledgers
+	buffer, start := startField(buffer, field.LegStatusAwaitedLedgers)
 	for rest := uint64(leg.AwaitedLedgers); rest != 0; rest &= rest - 1 {
 		buffer = append(buffer, byte(bits.TrailingZeros64(rest)+1))
 	}
@@ -266,35 +267,35 @@ func appendLegStatus(buffer []byte, leg *Leg, timeMS int64) []byte {
 
 // The following functions take field numbers below 16, whose tags are one byte.
 
-func appendIntField[Integer ~int32 | ~int64 | ~uint32 | ~uint64](buffer []byte, field byte, value Integer) []byte {
+func appendIntField[Integer ~int32 | ~int64 | ~uint32 | ~uint64](buffer []byte, number byte, value Integer) []byte {
 	if value == 0 {
 		return buffer
 	}
-	return binary.AppendUvarint(append(buffer, field<<3), uint64(value))
+	return binary.AppendUvarint(append(buffer, number<<3), uint64(value))
 }
 
-func appendBoolField(buffer []byte, field byte, value bool) []byte {
+func appendBoolField(buffer []byte, number byte, value bool) []byte {
 	if !value {
 		return buffer
 	}
-	return append(buffer, field<<3, 1)
+	return append(buffer, number<<3, 1)
 }
 
-func appendStringField(buffer []byte, field byte, text string) []byte {
+func appendStringField(buffer []byte, number byte, text string) []byte {
 	if text == "" {
 		return buffer
 	}
-	return appendString(append(buffer, field<<3|byte(protowire.BytesType)), text)
+	return appendString(append(buffer, number<<3|byte(protowire.BytesType)), text)
 }
 
 // startField begins a message, which finishSized ends.
-func startField(buffer []byte, field byte) (extended []byte, start int) {
-	return append(buffer, field<<3|byte(protowire.BytesType), 0), len(buffer) + 2
+func startField(buffer []byte, number byte) (extended []byte, start int) {
+	return append(buffer, number<<3|byte(protowire.BytesType), 0), len(buffer) + 2
 }
 
 // startLongField is startField for a message whose size usually takes two bytes. finishLongField ends it.
-func startLongField(buffer []byte, field byte) (extended []byte, start int) {
-	return append(buffer, field<<3|byte(protowire.BytesType), 0, 0), len(buffer) + 3
+func startLongField(buffer []byte, number byte) (extended []byte, start int) {
+	return append(buffer, number<<3|byte(protowire.BytesType), 0, 0), len(buffer) + 3
 }
 
 func finishLongField(buffer []byte, start int) []byte {

@@ -16,6 +16,7 @@ import (
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/proto/cervane/v1/field"
 )
 
 // Loader builds a ledger's state from its parts: the header, the accounts in opening
@@ -162,9 +163,9 @@ func (l *Ledger) Restore(reader io.Reader) error {
 	}
 	var loader *Loader
 	// The fields are decoded one at a time, so that the lists are never in memory as messages.
-	err = pb.VisitFields(encoded, func(field protowire.Number, value []byte) error {
-		if field != fieldSnapshotHeader || loader != nil {
-			return loader.loadField(field, value)
+	err = pb.VisitFields(encoded, func(number protowire.Number, value []byte) error {
+		if number != field.LedgerSnapshotHeader || loader != nil {
+			return loader.loadField(number, value)
 		}
 		return loadEncoded(value, func(header *pb.LedgerSnapshotHeader) (err error) {
 			if header.FormatVersion < machine.OldestVersion || header.FormatVersion > machine.NewestVersion {
@@ -181,23 +182,23 @@ func (l *Ledger) Restore(reader io.Reader) error {
 	return loader.FinishLoading()
 }
 
-func (d *Loader) loadField(field protowire.Number, value []byte) error {
+func (d *Loader) loadField(number protowire.Number, value []byte) error {
 	switch {
 	case d == nil:
-	case field == fieldSnapshotAccounts:
+	case number == field.LedgerSnapshotAccounts:
 		return loadEncoded(value, d.LoadAccount)
-	case field == fieldSnapshotObligations:
+	case number == field.LedgerSnapshotObligationBlocks:
 		return d.debts.LoadObligations(value)
-	case field == fieldSnapshotSubmissions:
+	case number == field.LedgerSnapshotSubmissions:
 		return loadEncoded(value, d.LoadOpenSubmission)
-	case field == fieldSnapshotTombstones:
+	case number == field.LedgerSnapshotTombstoneBuckets:
 		return loadEncoded(value, d.loaded.tombstones.LoadBucket)
-	case field == fieldSnapshotJournal:
+	case number == field.LedgerSnapshotJournal:
 		writer, err := journal.RestoreWriter(d.loaded.config.ID, value)
 		d.LoadJournal(writer)
 		return err
 	}
-	return fmt.Errorf("unexpected field=%d", field)
+	return fmt.Errorf("unexpected field=%d", number)
 }
 
 func loadEncoded[T any, Message interface {

@@ -6,12 +6,10 @@ import (
 	"github.com/cervane/cervane/internal/settlement/ledger/accounts"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/proto/cervane/v1/field"
 )
 
 const (
-	// Field numbers of LedgerQueryResult.
-	fieldResultAccounts    = 6
-	fieldResultObligations = 7
 	// encodedElementBytes is the typical size of an encoded account or obligation.
 	encodedElementBytes = 64
 	// scanStepCount is the number of records after which a scan checks for cancellation.
@@ -73,13 +71,13 @@ func (s *openState) encodeQueryResult(history machine.HistoryReader) ([]byte, er
 	accountMessage, obligationMessage := &pb.Account{}, &pb.Obligation{}
 	for number, source := range s.accounts.ListAccounts() {
 		source.FillMessage(accountMessage, s.ledger, s.accounts.GetName(number))
-		encoded, _ = pb.AppendField(encoded, fieldResultAccounts, accountMessage)
+		encoded, _ = pb.AppendField(encoded, field.LedgerQueryResultAccounts, accountMessage)
 	}
 	for source := range s.obligations.ListFrom(0, debts.Filter{}) {
 		if err := pacer.admitStep(); err != nil {
 			return nil, err
 		}
-		encoded, _ = pb.AppendField(encoded, fieldResultObligations,
+		encoded, _ = pb.AppendField(encoded, field.LedgerQueryResultObligations,
 			s.fillObligation(source, s.obligations.GetText(source), obligationMessage))
 	}
 	return encoded, nil

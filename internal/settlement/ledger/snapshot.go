@@ -11,20 +11,11 @@ import (
 	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/proto/cervane/v1/field"
 )
 
-const (
-	// Field numbers of LedgerSnapshot.
-	fieldSnapshotHeader      = 1
-	fieldSnapshotAccounts    = 2
-	fieldSnapshotObligations = 3
-	fieldSnapshotSubmissions = 4
-	fieldSnapshotTombstones  = 5
-	fieldSnapshotJournal     = 6
-
-	// snapshotBlockBytes is the size from which a block of obligations is written.
-	snapshotBlockBytes = 64 << 10
-)
+// snapshotBlockBytes is the size from which a block of obligations is written.
+const snapshotBlockBytes = 64 << 10
 
 // snapshotWriter writes the fields of a pb.LedgerSnapshot. Its bufio.Writer keeps the first error.
 type snapshotWriter struct {
@@ -32,13 +23,13 @@ type snapshotWriter struct {
 	buffer []byte
 }
 
-func (w *snapshotWriter) writeMessage(field protowire.Number, message pb.SizedMarshaler) {
-	w.buffer, _ = pb.AppendField(w.buffer[:0], field, message)
+func (w *snapshotWriter) writeMessage(number protowire.Number, message pb.SizedMarshaler) {
+	w.buffer, _ = pb.AppendField(w.buffer[:0], number, message)
 	_, _ = w.Write(w.buffer)
 }
 
-func (w *snapshotWriter) writeBytes(field protowire.Number, value []byte) {
-	w.buffer = protowire.AppendVarint(protowire.AppendTag(w.buffer[:0], field, protowire.BytesType), uint64(len(value)))
+func (w *snapshotWriter) writeBytes(number protowire.Number, value []byte) {
+	w.buffer = protowire.AppendVarint(protowire.AppendTag(w.buffer[:0], number, protowire.BytesType), uint64(len(value)))
 	_, _ = w.Write(w.buffer)
 	_, _ = w.Write(value)
 }
@@ -61,26 +52,26 @@ func (l *Ledger) Snapshot() func(io.Writer) error {
 		}
 		header.LaterChanges = encodeLaterChanges(laterChanges)
 		writer := snapshotWriter{Writer: bufio.NewWriterSize(output, snapshotBlockBytes)}
-		writer.writeMessage(fieldSnapshotHeader, header)
+		writer.writeMessage(field.LedgerSnapshotHeader, header)
 		message := &pb.Account{}
 		for number, source := range open.accounts.ListAccounts() {
 			source.FillMessage(message, 0, open.accounts.GetName(number))
-			writer.writeMessage(fieldSnapshotAccounts, message)
+			writer.writeMessage(field.LedgerSnapshotAccounts, message)
 		}
 		// Each view is released as early as possible, because the ledger logs its changes for an open one.
 		open.accounts.ReleaseView()
 		open.obligations.EncodeBlocks(snapshotBlockBytes, func(block []byte) {
-			writer.writeBytes(fieldSnapshotObligations, block)
+			writer.writeBytes(field.LedgerSnapshotObligationBlocks, block)
 		})
 		open.obligations.ReleaseViews()
 		for _, source := range view.SortSubmissions(func(*swaps.Swap) bool { return true }) {
-			writer.writeMessage(fieldSnapshotSubmissions, view.BuildRecord(source))
+			writer.writeMessage(field.LedgerSnapshotSubmissions, view.BuildRecord(source))
 		}
 		view.ReleaseViews()
 		for _, bucket := range buckets {
-			writer.writeMessage(fieldSnapshotTombstones, bucket)
+			writer.writeMessage(field.LedgerSnapshotTombstoneBuckets, bucket)
 		}
-		writer.writeBytes(fieldSnapshotJournal, encodeJournal())
+		writer.writeBytes(field.LedgerSnapshotJournal, encodeJournal())
 		return writer.Flush()
 	}
 }
