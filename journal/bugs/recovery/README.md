@@ -14,29 +14,29 @@
 - [The loss report trusted a wiped group, and omitted the controls of format 1](loss-report-gaps.md)
 - [A restore undid local settings silently](loss-report-local-settings.md)
 - [A loss report omitted the writes of a ledger that was slow to read](loss-report-slow-link.md)
-- [A loss report trusted a group that was rolled back to a point after the backup](loss-report-trusts-rollback.md) (known issue)
+- [A loss report trusted a group that was rolled back to a point after the backup](loss-report-trusts-rollback.md)
 - [A loss report trusted a shard that had begun again](loss-report-trusts-wiped-shard.md)
-- [A loss report lacked the lost ledger's settled legs](lost-ledger-legs.md) (known issue)
+- [A loss report lacked the lost ledger's settled legs](lost-ledger-legs.md)
 - [Confirmed actions on tokens and members were lost](lost-token-actions.md)
 - [Reapplied writes and the payments of a close named the wrong actor](reapply-actors.md)
 - [No binary reapplied the loss report after an undone upgrade](reapply-after-undone-upgrade.md)
 - [The documented restore paid a cancelled debt](reapply-cancelled-debt.md)
 - [`cluster reapply` used a changed `legs.csv`](reapply-changed-legs-file.md)
 - [A suspension for all ledgers was not repeated on the lost ledger](reapply-controls-on-lost-ledger.md)
-- [A restore dropped the request IDs of member calls](reapply-drops-member-request-ids.md) (known issue)
+- [A restore dropped the request IDs of member calls](reapply-drops-member-request-ids.md)
 - [`reapply` rejected an operator's cancellation that 0.1.0 had logged](reapply-format1-operator.md)
-- [A hold deadlocked with the withdrawal that it protected](reapply-funds-hold-deadlock.md) (known issue)
-- [After a restore, cycles spent the funds of a confirmed withdrawal](reapply-funds-spent-first.md) (known issue)
+- [A hold deadlocked with the withdrawal that it protected](reapply-funds-hold-deadlock.md)
+- [After a restore, cycles spent the funds of a confirmed withdrawal](reapply-funds-spent-first.md)
 - [A ledger that was added again inherited other controls](reapply-inherited-controls.md)
 - [`cluster reapply` rejected the debts of a member that was suspended later](reapply-later-suspension.md)
 - [`cluster reapply` repeated changes of members, and its dry run missed their rejections](reapply-members.md)
 - [After a restore, a ledger without a repeated cut-off stopped every close](reapply-missing-cut-offs.md)
 - [A retry after `cluster reapply` conflicted, or wrote off a settled part](reapply-retries.md)
-- [A second report holds a debt for a debit that has been applied](reapply-second-report-hold.md) (known issue)
+- [A second report holds a debt for a debit that has been applied](reapply-second-report-hold.md)
 - [After a second restore, cycles spent a withdrawal's funds again](reapply-second-restore-funds.md)
 - [A debt that a reapplied payment settled stayed held](reapply-settled-debt-held.md)
 - [`cluster reapply` timed out on a slow ledger](reapply-slow-ledger.md)
-- [A restore on a slow clock can accept an undone cursor](restore-clock.md) (known issue)
+- [A restore on a slow clock can accept an undone cursor](restore-clock.md)
 - [A close in a backup waited for every ledger to be resumed](restored-close-waits-for-paused-ledger.md)
 - [A restored cluster got no loss report for its own backup](second-loss-report.md)
 - [A second loss report lifted a suspension on an added ledger](second-report-lifts-suspension.md)
