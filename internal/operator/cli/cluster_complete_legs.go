@@ -78,8 +78,13 @@ func completeLostLegs(ctx context.Context, warnings io.Writer, access *cluster.A
 }
 
 func writeCompletionReport(writer io.Writer, access *cluster.Access, report *completion.Report) {
-	fmt.Fprintf(writer, "ledger-%d: %d lost legs completed, %d still missing.\n", report.Ledger, report.CompletedLegCount, len(report.MissingLegs))
-	if len(report.MissingLegs) == 0 {
+	fmt.Fprintf(writer, "ledger-%d: %d lost legs completed, %d still missing.\n", report.Ledger, report.CompletedLegCount,
+		len(report.MissingLegs)-report.UndoneLegCount)
+	if report.UndoneLegCount > 0 {
+		fmt.Fprintf(writer, "%d more belong to cycles that no other ledger has paid. Those are undone, and their debts were opened again.\n",
+			report.UndoneLegCount)
+	}
+	if len(report.Members) == 0 {
 		return
 	}
 	settings := access.Config.Settings.GetLedger(report.Ledger)

@@ -80,8 +80,9 @@ func (f *fixture) completeLegs(completedLegCount int, members ...completion.Memb
 	f.t.Helper()
 	report, err := completion.CompleteLegs(f.t.Context(), f.Access, 1)
 	require.NoError(f.t, err)
-	if report.CompletedLegCount != completedLegCount || !reflect.DeepEqual(report.Members, append([]completion.Member{}, members...)) {
-		f.t.Fatalf("report=%+v, expected completed_leg_count=%d and members=%+v", report, completedLegCount, members)
+	if report.CompletedLegCount != completedLegCount || report.UndoneLegCount != 2 ||
+		!reflect.DeepEqual(report.Members, append([]completion.Member{}, members...)) {
+		f.t.Fatalf("report=%+v, expected completed_leg_count=%d, undone_leg_count=2 and members=%+v", report, completedLegCount, members)
 	}
 }
 
@@ -127,6 +128,7 @@ func TestLostLegsAreCompletedOnceAndTheOthersListed(t *testing.T) {
 		f.settleCycle(copiedDebts)
 		f.settleCycle(f.postRing("lost-debts", both, "alice", "bob"))
 		f.settleCycle(f.postRing("set-off", []uint32{1, 1, 2}, "alice", "frank", "carol"))
+		f.settleCycle(f.postRing("one-ledger", []uint32{1, 1}, "grace", "heidi"))
 		f.depositFunds(1, "dave", amount)
 		unfunded = f.postRing("lost-deposit", both, "dave", "erin")
 		f.settleCycle(unfunded)
@@ -139,6 +141,10 @@ func TestLostLegsAreCompletedOnceAndTheOthersListed(t *testing.T) {
 	f.completeLegs(4, missing...)
 	f.completeLegs(0, missing...)
 	f.expectBalances(map[string]int64{"alice": 6 * amount, "bob": 3 * amount, "frank": 0, "carol": amount, "erin": 0})
+	debt, err := f.api.GetObligation(t.Context(), &pb.GetObligationRequest{Ledger: 1, Debtor: "grace", Id: "one-ledger"})
+	if debt.GetState() != pb.ObligationState_OBLIGATION_STATE_OPEN {
+		t.Errorf("the undone cycle has obligation={%v} and err=%v, expected an open one", debt, err)
+	}
 	report, _ := f.runAudit()
 	if unpaid := report.UnpaidLegs; len(unpaid) != 1 || unpaid[0].Payee != "erin" || unpaid[0].Ledger != 1 || unpaid[0].Amount != amount {
 		t.Errorf("unpaid_legs=%+v, expected one of erin on ledger=1", unpaid)
@@ -151,7 +157,7 @@ func TestLostLegsAreCompletedOnceAndTheOthersListed(t *testing.T) {
 	}
 	f.settleCycle(f.postRing("later", both, "alice", "bob"))
 	f.expectBalances(map[string]int64{"alice": 5 * amount, "bob": 4 * amount, "dave": 0, "erin": amount})
-	if report, violations := f.runAudit(); len(violations) > 0 || report.Counts.CompletedLegs != 5 {
-		t.Errorf("violations=%q and completed_legs=%d, expected none and 5", violations, report.Counts.CompletedLegs)
+	if report, violations := f.runAudit(); len(violations) != 1 || !strings.Contains(violations[0], "one-ledger") || report.Counts.CompletedLegs != 5 {
+		t.Errorf("violations=%q and completed_legs=%d, expected only the undone cycle and 5", violations, report.Counts.CompletedLegs)
 	}
 }

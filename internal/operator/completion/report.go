@@ -32,7 +32,9 @@ type Report struct {
 	Ledger uint32 `json:"ledger"`
 	// CompletedLegCount counts the legs that were missing at the start of this run, and no longer are.
 	CompletedLegCount int `json:"completed_leg_count"`
-	// Members has each party of a missing leg, in order of name.
+	// UndoneLegCount counts the MissingLegs with CauseNoClaim.
+	UndoneLegCount int `json:"undone_leg_count"`
+	// Members has each party of the other MissingLegs, in order of name.
 	Members     []Member     `json:"members"`
 	MissingLegs []MissingLeg `json:"missing_legs"`
 }
@@ -83,6 +85,10 @@ func buildReport(ledger uint32, lost []*lostCycle) *Report {
 				missing.ObligationIDs = append(missing.ObligationIDs, allocation.ObligationId)
 			}
 			report.MissingLegs = append(report.MissingLegs, missing)
+			if missing.Cause == CauseNoClaim {
+				report.UndoneLegCount++
+				continue
+			}
 			addLeg(leg.Payer, missing.Cause).UnpaidAmount += cycle.Amount
 			addLeg(leg.Payee, missing.Cause).UnreceivedAmount += cycle.Amount
 		}

@@ -83,13 +83,23 @@ func (c *completer) listDecidedCycles(ctx context.Context, startMS, endMS int64)
 	for _, cycle := range cycles {
 		lastTimeoutMS = max(lastTimeoutMS, cycle.FirstTimeoutMs)
 	}
+	// timesMS precedes each list. With later times, a cycle that has settled since the list would count as lost.
+	timesMS := map[uint32]int64{}
 	for err == nil {
 		cycles = slices.DeleteFunc(cycles, func(cycle *lostCycle) bool { return cycle.FirstTimeoutMs > lastTimeoutMS })
-		if hasPassed, err := c.havePassedFirstTimeouts(ctx, cycles); hasPassed || err != nil {
-			return cycles, err
+		pending := c.findPendingLedgers(cycles, timesMS)
+		if len(pending) == 0 {
+			return cycles, nil
 		}
 		if !wait.SleepUnlessDone(ctx, pollInterval) {
 			return nil, ctx.Err()
+		}
+		for ledger := range pending {
+			result, err := readSubmissions(ctx, c.ledgers[ledger-1], nil)
+			if err != nil {
+				return nil, err
+			}
+			timesMS[ledger] = result.TimeMs
 		}
 		cycles, err = c.listUnclaimedCycles(ctx, startMS, endMS)
 	}
@@ -161,23 +171,18 @@ func readSubmissions(ctx context.Context, ledger *groupclient.Ledger, cycles []*
 	return queryLedger(ctx, ledger, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Submissions{Submissions: query}})
 }
 
-// havePassedFirstTimeouts reports whether each of cycles has passed its first timeout on the ledger,
-// and on its other ledgers too if it is in flight.
-func (c *completer) havePassedFirstTimeouts(ctx context.Context, cycles []*lostCycle) (bool, error) {
-	timeoutsMS := map[uint32]int64{}
+// findPendingLedgers returns those whose time in timesMS precedes a first timeout of cycles.
+// The other ledgers of a cycle count only while it is in flight.
+func (c *completer) findPendingLedgers(cycles []*lostCycle, timesMS map[uint32]int64) map[uint32]bool {
+	pending := map[uint32]bool{}
 	for _, cycle := range cycles {
 		for _, leg := range cycle.Legs {
-			if leg.Ledger == c.target.Number || !cycle.Status.IsFinal() {
-				timeoutsMS[leg.Ledger] = max(timeoutsMS[leg.Ledger], cycle.FirstTimeoutMs)
+			if (leg.Ledger == c.target.Number || !cycle.Status.IsFinal()) && timesMS[leg.Ledger] < cycle.FirstTimeoutMs {
+				pending[leg.Ledger] = true
 			}
 		}
 	}
-	for ledger, timeoutMS := range timeoutsMS {
-		if result, err := readSubmissions(ctx, c.ledgers[ledger-1], nil); err != nil || result.TimeMs < timeoutMS {
-			return false, err
-		}
-	}
-	return true, nil
+	return pending
 }
 
 // readClaims sets the claim of each of lost that has none yet, and of which source has claimed a leg.
