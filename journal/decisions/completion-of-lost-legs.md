@@ -29,3 +29,8 @@ terms and, in its journal, the secret. Nobody knows the lost deposits, transfers
 
 **Limits.** A cycle that was wholly on the lost ledger has no surviving secret. Nobody has paid or been paid for it, so its debts are only reopened, and are netted
 again. A partly paid lost debt returns with only its paid part; the member posts the rest under a new ID. A run holds all lost cycles in memory.
+
+**Measured** on 4 ledgers, 3 replicas and 4 cores, with opening balances of 0.15 of the gross debts, and all processes killed 12 s after the backup's last copy:
+`accept-loss` took 48 s and completed 80,397 legs. 48 lacked their funds, and 793 were of cycles on that ledger alone. Conservation held. Cycles that were in flight
+get their outcome only after the completion, which can pass their bound. A first version listed the cycles before it read the ledgers' clocks, and so reported 582 legs
+of later cycles, which had settled in between, as missing.
