@@ -8,7 +8,7 @@
 - [Bounded reads, exact lists and final statements](bounded-reads.md)
 - [One calendar for value dates and closes](calendar-time-zone.md)
 - [Close of day](close-of-day.md)
-- [The close pays inside the ledger](close-payments.md)
+- [The close pays inside the ledger](close-payments.md) (known issue)
 - [Columnar history](columnar-history.md)
 - [Completion of the legs that a ledger has lost](completion-of-lost-legs.md)
 - [What the console says when it does not know](console-uncertain-results.md)
@@ -45,6 +45,7 @@
 - [A ledger's apply loop as a pipeline](ledger-pipeline.md)
 - [A ledger's state in slabs, and legs that name a pair](ledger-slabs.md)
 - [What a ledger keeps in memory, and how it finds the rest](ledger-state.md)
+- [The ledger's tables are packages](ledger-tables.md)
 - [The load generator](load-generator.md)
 - [Running and breaking 48 processes without privileges](local-cluster.md)
 - [A window for the cycles that await an agent](lock-window.md)
