@@ -62,6 +62,9 @@ The copy is written into a second directory, and the node starts again inside it
 leader with a term of its own. Replacing the core of a running replica races with its writes and tasks. An exit needs a service manager, and
 fails the start of a local cluster.
 
+A drill on separate hosts showed that three successors from `node replace` loaded the copy and stayed fenced, because a successor does not
+answer for its predecessor. The local tests had only emptied disks. A successor now does if its log stems from the archive and reaches every known commit.
+
 ## What the simulation found
 
 The models passed, and the code had two bugs that they abstract away.

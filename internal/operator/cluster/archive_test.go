@@ -305,3 +305,25 @@ func TestKnownIssueStaleArchiveIsNoticedWithoutAWitness(t *testing.T) {
 	})
 	knownissue.ExpectFailure(t, "serves without a confirmed deposit", failure)
 }
+
+func TestSuccessorsOfEveryHostRebuildFromTheArchive(t *testing.T) {
+	t.Parallel()
+	f := createAwaitedHostFixture(t, true)
+	var ids []config.NodeID
+	for _, suffix := range []string{"1", "2", "3"} {
+		ids = append(ids, f.listNodeIDs(suffix)...)
+	}
+	for _, id := range ids {
+		require.NoError(t, os.RemoveAll(filepath.Join(f.dataDirectory, id.String())))
+	}
+	require.NoError(t, f.access.ReplaceNodes(f.ctx, ids, ""))
+	for _, suffix := range []string{"1", "2", "3"} {
+		f.startHost(suffix)
+	}
+	ctx, cancel := context.WithTimeout(f.ctx, clustertest.WaitTimeout)
+	defer cancel()
+	require.NoError(t, f.access.WaitUntilReady(ctx))
+	if cursor, requestID, err := f.followDeposits(0, 2); err != nil || requestID != "second" || cursor != f.lostCursor {
+		t.Errorf("the second deposit has request_id=%q, cursor=%d and error=%v, expected it at cursor=%d", requestID, cursor, err, f.lostCursor)
+	}
+}

@@ -12,9 +12,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (

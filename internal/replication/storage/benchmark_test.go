@@ -15,12 +15,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cervane/cervane/internal/replication/machine"
-	"github.com/cervane/cervane/internal/replication/storage"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/storage"
 )
 
 // One entry is 10 ms of a ledger replica at 80,000 obligations/s. The benchmarks

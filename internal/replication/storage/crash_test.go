@@ -7,9 +7,10 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/cervane/cervane/internal/replication/storage/disk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/cervane/cervane/internal/replication/storage/disk"
 )
 
 const installedIndex = 260

@@ -9,14 +9,15 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage"
 	"github.com/cervane/cervane/internal/replication/storage/columnar/columnartest"
 	"github.com/cervane/cervane/internal/replication/storage/memory"
-	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (

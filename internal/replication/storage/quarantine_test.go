@@ -6,9 +6,10 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/cervane/cervane/internal/replication/storage"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/cervane/cervane/internal/replication/storage"
 )
 
 func TestUnreadableFileIsCorruptOnlyForMediaErrors(t *testing.T) {

@@ -2,6 +2,9 @@ package storage
 
 import (
 	"cmp"
+	"errors"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -9,11 +12,13 @@ import (
 )
 
 const (
-	// replacementName is a data directory inside a data directory.
+	// replacementName is a data directory inside a data directory, and a file that marks its data.
 	replacementName = "replacement"
 	// replacedName receives the replaced data inside the replacement, so that a crash leaves none of it in use.
 	replacedName = "replaced"
 )
+
+var replacementFormat = disk.Format{Name: "cervane-replacement", Version: 1}
 
 // OpenReplacement returns an empty store that InstallReplacement can put in the place of the one of options.
 func OpenReplacement(options Options) (*Store, error) {
@@ -21,7 +26,14 @@ func OpenReplacement(options Options) (*Store, error) {
 		return nil, err
 	}
 	options.Directory = getReplacementPath(options)
-	return Open(options)
+	store, err := Open(options)
+	if err != nil {
+		return nil, err
+	}
+	if err := store.directory.WriteMessage(replacementName, replacementFormat, &pb.ArchiveEmpty{}); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return store, nil
 }
 
 func getReplacementPath(options Options) string {

@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"io"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cervane/cervane/internal/replication/storage/disk"
 	"github.com/cervane/cervane/internal/replication/storage/history"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 )
 
 // ErrNoSnapshot reports that the store has no snapshot yet.

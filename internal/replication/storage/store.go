@@ -14,11 +14,12 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/cervane/cervane/internal/replication/storage/disk"
 	"github.com/cervane/cervane/internal/replication/storage/history"
 	"github.com/cervane/cervane/internal/replication/storage/raftlog"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 var (
@@ -81,6 +82,8 @@ type Options struct {
 type Store struct {
 	Log     *raftlog.Log
 	History *history.History
+	// IsReplacement is true if the data stems from InstallReplacement.
+	IsReplacement bool
 
 	group     string
 	lock      io.Closer
@@ -117,6 +120,7 @@ func (s *Store) recoverState(root disk.Directory, options Options) (err error) {
 	if err := s.checkIdentity(options); err != nil {
 		return err
 	}
+	s.IsReplacement = s.directory.HasEntry(replacementName)
 	logDirectory, logError := disk.CreateDirectory(root.FS, s.directory.GetPath(logName))
 	filesDirectory, filesError := disk.CreateDirectory(root.FS, s.directory.GetPath(filesName))
 	// After a process crash, the manifest that is readable need not be durable

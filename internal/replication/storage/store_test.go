@@ -10,11 +10,12 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage"
 	"github.com/cervane/cervane/internal/replication/storage/disk"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // createDirectory returns a closed data directory with a snapshot and later entries.

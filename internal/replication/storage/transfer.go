@@ -5,10 +5,11 @@ import (
 	"fmt"
 	"io"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/cervane/cervane/internal/replication/storage/disk"
 	"github.com/cervane/cervane/internal/replication/storage/history"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // exportFormat is a manifest followed by the contents of its files.

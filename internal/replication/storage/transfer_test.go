@@ -7,9 +7,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/cervane/cervane/internal/replication/storage"
 	"github.com/cervane/cervane/internal/replication/storage/disk"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func TestImportRejectsDamagedStream(t *testing.T) {

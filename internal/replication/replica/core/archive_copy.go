@@ -28,6 +28,13 @@ func (c *Core) GetReplaceableLog() (last *pb.ArchivePosition, isReplaceable bool
 	return &pb.ArchivePosition{Index: c.last.index, Term: c.last.term}, !c.HasLog() || lacksCommit
 }
 
+// hasCurrentArchiveCopy reports whether the replica's log stems from the log archive and has every known commit. A
+// successor then answers for its predecessor.
+func (c *Core) hasCurrentArchiveCopy() bool {
+	own := &pb.SavedCommit{Term: c.last.term, TimeMs: c.getLoggedTimeMS()}
+	return c.store.IsReplacement && c.loss.committed.isReachedBy(own.Term, own.TimeMs) && SelectLaterCommit(own, c.loss.saved) == own
+}
+
 // LoadArchiveCopy writes a copy into the empty store. receive returns the parts after header, and then io.EOF.
 func LoadArchiveCopy(store *storage.Store, header *pb.ArchiveCopyPart_Header, receive func() (*pb.ArchiveCopyPart, error)) error {
 	if header.GetSnapshotIndex() != 0 {

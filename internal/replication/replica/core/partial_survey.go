@@ -90,7 +90,7 @@ func (c *Core) getLogState() pb.LogState {
 	switch {
 	case c.fence.isLifted || c.fence.requiredTerm != 0 && c.last.coversLog(c.fence.requiredLog):
 		return pb.LogState_LOG_STATE_VERIFIED
-	case c.config.IsUnservedSuccessor:
+	case c.config.IsUnservedSuccessor && !c.hasCurrentArchiveCopy():
 		return pb.LogState_LOG_STATE_REPLACED
 	case c.voting.hasLostEntries:
 		return pb.LogState_LOG_STATE_INCOMPLETE
