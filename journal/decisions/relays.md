@@ -48,6 +48,12 @@ The p99 is 1.1 s without a fault.
 A leader that was also cut off from the log archive waited for its lease of 1 s, which gave a gap of 1.1 s and a p99 of 2.1 to 2.2 s, also with five replicas. The
 archive's traffic is now relayed too, and the gap is 0.8 s. At a load average of 170 on the machine, the p99 was 1.4 s without a fault and 2.2 s with the cut, with or without the archive.
 
+On 32 free cores, with 14 ledgers, the archive and 2,000 cycles/s but no delay between sites, three runs of `cervane scenario cut-link` had a p99 of 1,104 to 1,182 ms and
+a maximum of 1,876 ms. Those of `flap-link` had 1,156 to 1,183 ms and 1,859 ms.
+
+**Cost on the direct path.** None that shows. Three alternating runs of `cervane scenario stale-graph-30` on those cores took 120.9 to 132.0 CPU seconds without relays, and 118.6 to 122.2
+with them. The p99 was 1,107 to 1,114 ms in all six.
+
 A link that drops packets in one direction stalls TCP in both, so the fault injection has one action for both. The simulation loses messages in one direction too.
 
 ## The finder's probe
