@@ -102,7 +102,7 @@ func (n *Node) runRebuild() {
 			if _, isReplaceable := n.core.GetReplaceableLog(); isLoaded && isReplaceable {
 				n.cancel(ErrRebuilt)
 			}
-			if err != nil && isReplaceable && n.rebuild.failure == nil {
+			if err != nil && isReplaceable && n.rebuild.failure == nil && !n.awaitsBootstrap() {
 				n.config.Logger.Error("cannot load the log archive's copy", "error", err)
 			}
 			n.rebuild = rebuildState{isExhausted: err == nil && !isLoaded, failure: err}
