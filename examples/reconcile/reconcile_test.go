@@ -86,9 +86,9 @@ func TestExampleRefusesASplitAmount(t *testing.T) {
 }
 
 func TestExampleReconcilesAcrossReconnect(t *testing.T) {
+	cluster := clustertest.Start(t, "replica_count=1")
 	ctx, cancel := context.WithTimeout(t.Context(), 2*clustertest.WaitTimeout)
 	defer cancel()
-	cluster := clustertest.Start(t, "replica_count=1")
 	api := cluster.NewOperatorClient()
 	for ledger, participant := range []string{"acme", "cedar", "birch"} {
 		_, err := api.Deposit(ctx,
@@ -101,8 +101,9 @@ func TestExampleReconcilesAcrossReconnect(t *testing.T) {
 	postCounterDebt(ctx, t, api, "before", 10_000, 10_000)
 	first.waitForLine("ledger 1: -10000 with birch for invoice-1")
 	_, restart := cluster.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "gateway"})
-	first.waitForLine("reconnecting")
+	// If the kill meets a ListDays call, the example sees the end of its stream only after the gateway's return.
 	restart()
+	first.waitForLine("reconnecting")
 	postCounterDebt(ctx, t, api, "after", 5000, 15_000)
 	_, err := api.CloseDayAndWait(ctx, &pb.CloseDayRequest{Date: "2026-03-02"})
 	require.NoError(t, err)
