@@ -28,3 +28,10 @@ The interface of `debts` is still wide, at about 180 symbols with fields and con
 A script made the whole change, so it could be repeated on top of other work. Before and after it, 24 random runs of 14 entries, in versions 2 to 7, with and without
 workers and with restarts, gave equal hashes of all history writes, responses, snapshots and four queries. Each entry also sent nine commands and both kinds of batch in every role.
 The script's first result made two accessors call themselves, which that comparison and the linter both found.
+
+`BenchmarkMarket/serial` gave these processor times for a posting, in µs. The three builds ran at once on one core each, and changed cores between runs.
+Other work overloaded the machine about fivefold, so only the comparison counts, and it shows no difference beyond the noise.
+
+| Release 0.4.0 | With the close's payments and calendar | With the tables in packages too |
+|---|---|---|
+| 11.1, 12.4, 13.5 | 11.1, 12.2, 13.1 | 10.9, 11.6, 13.1 |
