@@ -106,6 +106,21 @@ then the third too, before the first had caught up. The group reported "2 of 3 m
 both voting records proved it. Such a replica no longer counts as empty. A first version compared only positions, and `TestElectedDiskOfAnotherHistoryWaitsForTheOperator`
 showed that a longer log of another history then passed. The peer must also have the record's term ID.
 
+## The remaining rollback bugs
+
+With the log archive in place, each expected failure of this family was read again.
+
+| Bug | Result |
+|---|---|
+| Every holder is rolled back and rebooted; two replicas return to images of their memory | Stay. The archive is one more witness, and cannot be a mandatory one without breaking P |
+| Rollbacks without term IDs | Stays, for logs from before version 6 and terms over 1,024 elections ago |
+| A returned disk restarts before its quarantine; two acceptances with most clocks ahead | Stay. They stop a group until `accept-loss`, and need four faults or more. No fix was tried |
+| A watermark outlasts an acceptance on slow clocks | Stays. Raising the group's time to the lost commit would cure it, but would also adopt the time of a lost history whose clocks were ahead |
+| Estimates of a loss that version 4 accepted | Gone with the loss report |
+
+A group that awaits a replica loads the archive's copy first if a witness knows a commit that no running replica has. It still needs the decision,
+and so do successors after a rebuild: the archive cannot tell a group that has stopped from one that has gone on without it.
+
 ## Measurements
 
 Four ledgers at 200 cycles/s, round trips of 2, 30 and 30 ms, one run each.
