@@ -1,12 +1,14 @@
 package recovery
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/objectstore"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/storage"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 var backupTime = time.Date(2027, time.January, 4, 0, 0, 0, 0, time.UTC)
@@ -47,5 +49,33 @@ func TestRestoreFollowsRightClockAndBackupOfFastOne(t *testing.T) {
 		if firstIndex, err := backup.reserveFirstIndex(t.Context(), backupTime, 0, now); err == nil {
 			t.Errorf("time=%s: first_index=%d, expected an error", now, firstIndex)
 		}
+	}
+}
+
+// Only first_index refuses the undone cursor of a client that sends no cluster_id.
+func TestKnownIssueSecondRestoreRefusesAnUndoneCursorWithoutAClusterID(t *testing.T) {
+	t.Parallel()
+	const entryCount = 1_000_000
+	for name, testCase := range map[string]struct {
+		isSameCopy  bool
+		secondDelay time.Duration
+	}{
+		"another copy on a slow clock":         {secondDelay: time.Minute},
+		"clock just after the first restore's": {isSameCopy: true, secondDelay: time.Hour + time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			backup := createEmptyBackup(t)
+			earlierIndex, err := backup.reserveFirstIndex(t.Context(), backupTime, 0, backupTime.Add(time.Hour))
+			require.NoError(t, err)
+			if !testCase.isSameCopy {
+				backup = createEmptyBackup(t)
+			}
+			firstIndex, err := backup.reserveFirstIndex(t.Context(), backupTime, 0, backupTime.Add(testCase.secondDelay))
+			require.NoError(t, err)
+			if undoneCursor := earlierIndex + entryCount; firstIndex <= undoneCursor {
+				err = fmt.Errorf("first_index=%d, expected more than the undone cursor=%d", firstIndex, undoneCursor)
+			}
+			knownissue.ExpectFailure(t, "expected more than the undone cursor", err)
+		})
 	}
 }

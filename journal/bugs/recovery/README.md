@@ -36,7 +36,7 @@
 - [After a second restore, cycles spent a withdrawal's funds again](reapply-second-restore-funds.md)
 - [A debt that a reapplied payment settled stayed held](reapply-settled-debt-held.md)
 - [`cluster reapply` timed out on a slow ledger](reapply-slow-ledger.md)
-- [A restore on a slow clock can accept an undone cursor](restore-clock.md)
+- [A restore on a slow clock can accept an undone cursor](restore-clock.md) (known issue)
 - [A close in a backup waited for every ledger to be resumed](restored-close-waits-for-paused-ledger.md)
 - [A restored cluster got no loss report for its own backup](second-loss-report.md)
 - [A second loss report lifted a suspension on an added ledger](second-report-lifts-suspension.md)

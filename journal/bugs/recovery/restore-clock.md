@@ -53,4 +53,4 @@ so neither was kept. A right clock one second after a restore gives the same inp
 
 ## Later
 
-A client now [sends the cluster's ID with its cursor](../../decisions/continuous-backup.md), so the refusal needs no clock.
+A client now [sends the cluster's ID with its cursor](../../decisions/continuous-backup.md), so the refusal needs no clock. Both cases remain for a client that sends no ID.
