@@ -119,7 +119,9 @@ func sendScript(t *testing.T, operator *client.Client, prefix string) []recorded
 	}))(t)
 	for _, id := range []string{"netted", "never-posted"} {
 		cycle := requireValue(operator.SubmitCycle(ctx, buildScriptCycle(prefix, id)))(t)
-		if id == "netted" && cycle.Status == pb.CycleStatus_CYCLE_STATUS_REFUSED && *releasePrefix == "" {
+		isTaken := cycle.Reason == pb.RefusalReason_REFUSAL_REASON_CONTENTION ||
+			cycle.Reason == pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
+		if id == "netted" && isTaken && *releasePrefix == "" {
 			// On a busy machine the finder can be first. Only stored data needs the client's cycle.
 			waitUntilSettled(t, operator, &pb.GetObligationRequest{Ledger: 2, Debtor: prefix + "creditor", Id: id})
 		} else if isSettled := cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED; isSettled != (id == "netted") {

@@ -512,3 +512,15 @@ func TestRunningBalanceOfLargeSetOffsStaysInRange(t *testing.T) {
 		}
 	}
 }
+
+func TestClosePaysDebtorThatHasUsedItsRequestIDs(t *testing.T) {
+	t.Parallel()
+	const idCount = 40
+	f := newFixture(t)
+	firstCursor := f.index + idCount
+	for cursor := firstCursor; cursor < firstCursor+idCount; cursor++ {
+		f.applyText(1, fmt.Sprintf(`configure_account {request_id: "close-1-%d-0" participant: "alice"}`, cursor))
+	}
+	f.closeDayWithPayments(monday)
+	f.requireOpenDebts(1)
+}

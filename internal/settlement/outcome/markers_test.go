@@ -34,6 +34,7 @@ func TestRefusalWithoutTheShardOutlivesHistory(t *testing.T) {
 	submission := preparePair(cluster, "cycle", 1, 2)
 	newIsolatedGateway(t, cluster).requireAnswer(submission, answerDerivedRefusal)
 	expireLedgerHistory(cluster)
+	newIsolatedGateway(t, cluster).requireAnswer(halveAmount(submission), answerDerivedRefusal)
 	newGateway(t, cluster).requireAnswer(submission, answerAbandoned)
 	if balance := cluster.GetLedger(1).GetAccount("alice").Balance; balance != 100 {
 		t.Errorf("alice has balance=%d, expected 100", balance)
@@ -54,6 +55,7 @@ func TestSubmissionDuringAnOutageDoesNotWaitForTheShardsReturn(t *testing.T) {
 func TestRefusalIsSeenWithoutTheLedgersOfItsCycle(t *testing.T) {
 	t.Parallel()
 	cluster, original := prepareRefusal(t)
+	newIsolatedGateway(t, cluster, 1, 2).requireAnswer(preparePair(cluster, "cycle", 3, 4), answerDerivedRefusal)
 	newIsolatedGateway(t, cluster, 1, 2).requireAnswer(original, answerDerivedRefusal)
 }
 
