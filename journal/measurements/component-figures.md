@@ -111,3 +111,88 @@ A gateway holds the payments and the open debts of each ledger that it works on.
 
 `cervane bench tiered --rate 15000 --duration 45s --close-at 22s` closes a day under traffic. In six runs beside a cluster without a close,
 the close took 14 to 18 s, left the p99 latency unchanged, and raised the run's CPU time by 10 to 16%.
+
+## Outage of one ledger
+
+`go test ./internal/lab/sim -v -run Sweep -sweep`
+
+| Outage of a whole ledger | Release is in time up to | Outcome is in time up to | Worst start |
+|---|---|---|---|
+| Its processes are down | 54.2 s | 56.2 s | Just after the first timeout |
+| It runs, but is cut off | 55.4 s | 56.3 s | Just after the first timeout |
+
+## Netting window
+
+| Window | A generated minute: of the bound | Legs for each discharge | World-trade over 60 s: of the bound |
+|---|---|---|---|
+| 200 ms | 98.2% | 1.23 | |
+| **350 ms** (default) | 98.2% | 1.12 | 90.9% |
+| 2 s | 98.2% | 1.12 | 94.1% |
+| 15 s | | | 97.2% |
+| 60 s | 98.2% | 1.15 | 100.0% |
+
+## Offline planning
+
+| Backlog, on 6 cores of a busy machine | Of the circulation | Of the hop-limited bound | Time |
+|---|---|---|---|
+| Chains of unequal amounts: 300,000 debts, 100,000 firms | 90.7% | 99.8% | 13-15 s |
+| Such chains: 3 million debts, 400,000 firms | 96.3% | No tighter bound | 237 s |
+| 200,000 random debts among 20,000 firms | 67.8% | 99.5% | 11 s |
+| 90,000 debts whose cycles all have 9 hops | 0% | The bound is 0 | 0.7-1.3 s |
+| Generated day of 3 million obligations | 98.8% | Not computed | 34 s, 0.95 GiB |
+
+## Netting
+
+`B` stands for `go run ./bench/netting`, which runs the finder in virtual time against ledgers that check every leg. `W`
+stands for `-file world-trade.csv`: a year of trade between 166 countries, 17,088 debts (CEPII). The baseline nets the
+shortest cycle after each posting.
+
+| Case | Command | Result |
+|---|---|---|
+| `tiered`, 400,000 firms | `B -shape tiered -rate 120000 -duration 15s -seed 77 -baseline` | 99.55% of the baseline, in 2.4 legs a discharge against 3.1 |
+| `tiered`, 40,000 firms | `B -shape tiered -rate 12000 -participants 40000 -duration 30s -baseline` | 100.0% of the baseline |
+| `sparse`, 40,000 firms | `B -shape sparse -rate 10000 -participants 40000 -duration 40s -baseline` | 100.0% of the baseline |
+| `sparse`, 400,000 firms | `B -shape sparse -rate 100000 -duration 80s -workers 5` | 92,900 discharged/s after the first minute, in 6.7 legs each |
+| World-trade as a backlog | `B W -as-backlog -bound -baseline` | 99.99% of the bound; the baseline clears 91% |
+| The same, funded at 25% | `B W -as-backlog -bound -liquidity .25` | 99.8% of the bound with those balances |
+| 423,000 generated obligations, funded at 25% | `cervane net`, on `workload generate --duration 50s --seed 12 --liquidity 0.25` | 89.5% of the bound with those balances |
+
+performance.md has the figures of a whole cluster.
+
+With 30 changes/s, `cervane bench peak` had 0.085% of its cycles refused as stale over an hour.
+The generator aims its changes at debts posted within the last second. A change that is inside its ledger's commit delay
+when the cycle is planned cannot be seen in time.
+
+## Memory of open obligations
+
+Posts are accepted whether or not netting keeps up, until a limit on open obligations. Beyond it they get the
+retryable `OVERLOADED` and change nothing. A gateway refuses likewise beyond 100,000 unanswered writes to a ledger.
+
+| Live heap, with a pair for each debt | For each open obligation | For a full ledger of 25 million |
+|---|---|---|
+| A ledger's replica, with short IDs | 242 bytes | 6.3 GB |
+| The same with the longest ID, reference and counterparty ID | 1,265 bytes | 33 GB |
+| A finder | 168 bytes | 5 GB for each such ledger |
+
+`go test ./internal/settlement/ledger ./internal/netting/finder -run DocumentedMemory -v` measures the middle column with 100,000
+and 400,000 debts; the last is computed from its limits. A process also needs room for garbage, snapshots and a finder's plans.
+
+## Scenarios
+
+Each result is one run of the standard profile, on 32 cores that had other load.
+
+| Name | Run | Result |
+|---|---|---|
+| `contention-scarce` | 20,000 cycles in flight for 15 s, one participant in a third of them; accounts hold two cycles' worth | 38,363 settled and 78,784 refused, nearly all as stale; none starved; every outcome within 16 s |
+| `contention-capped` | The same with ample balances and low escrow caps, which behave like locks | 62,494 settled and 26,626 refused; none starved; every outcome within 14 s |
+| `contention-ample` | The same without any shortage, for comparison | 249,260 settled and none refused; every outcome within 2 s |
+| `watcher-lag-20s`, `-60s`, `-10m` | Late reveals under that lag, with the guard | All 1,000 settle; 0, 145 and 2,793 escrows are OVERDUE meanwhile |
+| `watcher-lag-unguarded` | 20 s of lag, without the guard | All 1,000 settle |
+| `watcher-lag-measured` | 40 s of lag that began before admission, without the guard | The stagger grows to 87 s; all 1,000 settle |
+| `watcher-lag-control` | 40 s of sudden lag, without the guard | 930 cycles split, and the audit reports each |
+| `stale-graph-30`, `-3000` | 2,000 found cycles/s for 20 s, with that many changes a second around busy participants | 0.13% and 9.9% are refused as stale; no overdraft, and no debt paid twice or after its cancellation |
+| `cut-link`, `flap-link` | 2,000 found cycles/s in three sites without added delay. Each link in turn is down for 16 s, or down and up for 2 s each | The p99 from posting to SETTLED is 1.2 s, and the maximum 1.9 s; no cycle is refused for the cut |
+
+The watcher lag scenarios give every ledger a commit delay of 2 s and set `first_timeout` to 5 s. A burst of 1,000
+cycles then reveals as little as 0.7 s before its first timeout, and every coordinator is killed for good while those
+claims wait to commit. `watcher-lag-control` succeeds only if the audit fails.
