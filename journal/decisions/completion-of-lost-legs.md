@@ -28,7 +28,8 @@ terms and, in its journal, the secret. Nobody knows the lost deposits, transfers
 - A cycle is completed on all its legs on the ledger or on none. Cycles are tried in the order of their outcomes, and again while any succeeds.
 
 **Limits.** A cycle that was wholly on the lost ledger has no surviving secret. Nobody has paid or been paid for it, so its debts are only reopened, and are netted
-again. A partly paid lost debt returns with only its paid part; the member posts the rest under a new ID. A run holds all lost cycles in memory.
+again. A partly paid lost debt returns with only its paid part. Its repeated post opens the rest as `ID.rest` (at first it got `ID_CONFLICT`, which lost the rest);
+reopening the settled debt would have needed a new event in statements and the audit. The cycles that a shard has lost too cannot be found, so the run then fails. A run holds all lost cycles in memory.
 
 **Measured** on 4 ledgers, 3 replicas and 4 cores, with opening balances of 0.15 of the gross debts, and all processes killed 12 s after the backup's last copy:
 `accept-loss` took 48 s and completed 80,397 legs. 48 lacked their funds, and 793 were of cycles on that ledger alone. Conservation held. Cycles that were in flight

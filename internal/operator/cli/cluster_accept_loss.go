@@ -61,7 +61,8 @@ rolled back. For a ledger, the command then runs "cluster complete-legs".`,
 		if err != nil && len(decisions) == 0 {
 			return err
 		}
-		completed, completionErr := completeLostLegs(command.Context(), command.ErrOrStderr(), access, decisions)
+		// Without GROUP, the shards accept an unproven loss together with the ledgers, in order to resume service.
+		completed, completionErr := completeLostLegs(command, access, decisions, len(groupNames) == 0)
 		var result any = completed
 		if len(groupNames) > 0 {
 			result = completed[0]

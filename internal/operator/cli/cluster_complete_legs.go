@@ -1,12 +1,12 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -21,8 +21,8 @@ func newClusterCompleteLegsCommand() *cobra.Command {
 		Short: "Complete the legs of settled cycles that a ledger has lost",
 		Long: `After "cluster accept-loss", a ledger may lack its legs of cycles that the other
 ledgers have paid. This command pays each such leg where the funds allow, at most
-once, and lists the rest by member; --json lists each leg. It needs every shard
-and the other ledgers of those cycles.
+once, and lists the rest by member; --json lists each leg and debt. It needs every
+shard and the other ledgers of those cycles.
 
 "cluster accept-loss" runs it. Repeat it if that has failed, or after repeating
 lost deposits. Until one run succeeds, or until "ledger resume", the ledger makes
@@ -35,11 +35,11 @@ no payment and closes no day.`,
 		if !isLedger {
 			return fmt.Errorf("group %q: expected a ledger-N of this cluster", groupNames[0])
 		}
-		report, err := completion.CompleteLegs(command.Context(), access, ledger)
-		if err != nil {
+		report, err := completion.CompleteLegs(command.Context(), access, ledger, false)
+		if report == nil {
 			return err
 		}
-		return printResult(command, report, func(writer io.Writer) { writeCompletionReport(writer, access, report) })
+		return errors.Join(err, printResult(command, report, func(writer io.Writer) { writeCompletionReport(writer, access, report) }))
 	})
 	return command
 }
@@ -56,30 +56,46 @@ type completedDecision struct {
 	Completion *completion.Report `json:"completion,omitempty"`
 }
 
-// completeLostLegs runs the completion of each ledger in decisions. The results are valid even after an error.
-func completeLostLegs(ctx context.Context, warnings io.Writer, access *cluster.Access, decisions []cluster.LossDecision) ([]completedDecision, error) {
-	results, failures := make([]completedDecision, len(decisions)), []error{}
+// completeLostLegs runs the completions of the ledgers in decisions concurrently. The results are valid even after an error.
+func completeLostLegs(
+	command *cobra.Command, access *cluster.Access, decisions []cluster.LossDecision, resumesIfUnsure bool,
+) ([]completedDecision, error) {
+	results, failures := make([]completedDecision, len(decisions)), make([]error, len(decisions))
+	var runs sync.WaitGroup
 	for index, decision := range decisions {
 		results[index].LossDecision = decision
-		ledger, isLedger := parseLedgerGroup(decision.Group)
-		if !isLedger {
-			continue
+		if ledger, isLedger := parseLedgerGroup(decision.Group); isLedger {
+			runs.Go(func() {
+				results[index].Completion, failures[index] = completion.CompleteLegs(command.Context(), access, ledger, resumesIfUnsure)
+			})
 		}
-		var err error
-		switch results[index].Completion, err = completion.CompleteLegs(ctx, access, ledger); {
+	}
+	runs.Wait()
+	for index, result := range results {
+		switch err := failures[index]; {
 		case errors.Is(err, completion.ErrOldVersion):
-			fmt.Fprintf(warnings, "%v, and then \"cervane cluster complete-legs %s\".\n", err, decision.Group)
-		case err != nil && !errors.Is(err, completion.ErrNoLoss):
-			failures = append(failures, fmt.Errorf(`%[1]s makes no payment until "cervane cluster complete-legs %[1]s" succeeds, `+
-				`or until "cervane ledger resume %[2]d" skips it: %[3]w`, decision.Group, ledger, err))
+			fmt.Fprintf(command.ErrOrStderr(), "%v, and then \"cervane cluster complete-legs %s\".\n", err, result.Group)
+			failures[index] = nil
+		case errors.Is(err, completion.ErrNoLoss):
+			failures[index] = nil
+		case err != nil && result.Completion == nil:
+			failures[index] = fmt.Errorf(`%[1]s makes no payment until "cervane cluster complete-legs %[1]s" succeeds, `+
+				`or until "cervane ledger resume" skips it: %[2]w`, result.Group, err)
 		}
 	}
 	return results, errors.Join(failures...)
 }
 
 func writeCompletionReport(writer io.Writer, access *cluster.Access, report *completion.Report) {
-	fmt.Fprintf(writer, "ledger-%d: %d lost legs completed, %d still missing.\n", report.Ledger, report.CompletedLegCount,
-		len(report.MissingLegs)-report.UndoneLegCount)
+	missing := strconv.Itoa(len(report.MissingLegs)-report.UndoneLegCount) + " still missing"
+	if len(report.ShardsWithLoss) > 0 {
+		missing = `but others may be missing, because a shard has lost the same interval; "cervane audit" lists them`
+	}
+	fmt.Fprintf(writer, "ledger-%d: %d lost legs completed, %s.\n", report.Ledger, report.CompletedLegCount, missing)
+	if len(report.RestoredDebts) > 0 {
+		fmt.Fprintf(writer, "%d lost debts are restored with only their paid part. Members must repeat their lost posts: the rest opens as ID.rest.\n",
+			len(report.RestoredDebts))
+	}
 	if report.UndoneLegCount > 0 {
 		fmt.Fprintf(writer, "%d more belong to cycles that no other ledger has paid. Those are undone, and their debts were opened again.\n",
 			report.UndoneLegCount)

@@ -37,11 +37,16 @@ type completer struct {
 	ledgers []*groupclient.Ledger
 	shards  []*groupclient.Shard
 	target  *groupclient.Ledger
+	// lastLoss is the latest accepted loss of target.
+	lastLoss *pb.AcceptedLoss
 }
 
 // CompleteLegs claims, on ledger, each leg of a claimed cycle that it has lost and whose funds and debts it has. It then
 // lets the ledger move money again. It needs every shard, and the other ledgers of those cycles. It may be repeated.
-func CompleteLegs(ctx context.Context, access *cluster.Access, ledger uint32) (*Report, error) {
+//
+// If Report.ShardsWithLoss is not empty, legs may be missing that it cannot find. Unless resumesIfUnsure is set, it then
+// leaves the ledger as it is after the other legs, and returns both the report and an error.
+func CompleteLegs(ctx context.Context, access *cluster.Access, ledger uint32, resumesIfUnsure bool) (*Report, error) {
 	settings := access.Config.Settings
 	if err := swap.ValidateLedger(ledger, settings.LedgerCount); err != nil {
 		return nil, err
@@ -60,16 +65,39 @@ func CompleteLegs(ctx context.Context, access *cluster.Access, ledger uint32) (*
 	if err != nil {
 		return nil, err
 	}
-	if err := c.restoreDebts(ctx, lost); err != nil {
+	restored, err := c.restoreDebts(ctx, lost)
+	if err != nil {
 		return nil, err
 	}
 	if err := c.completeCycles(ctx, lost); err != nil {
 		return nil, err
 	}
+	report := buildReport(ledger, lost)
+	if report.RestoredDebts, report.ShardsWithLoss = restored, c.findShardsWithLoss(ctx); len(report.ShardsWithLoss) > 0 && !resumesIfUnsure {
+		return report, fmt.Errorf(`shards %v have lost cycles of the same interval, so ledger=%d may lack legs that cannot be completed. `+
+			`"cervane audit" lists the unpaid members. Restore the cluster from a backup, or accept that with "cervane ledger resume %[2]d"`,
+			report.ShardsWithLoss, ledger)
+	}
 	if _, err := c.executeCommands(ctx, []*pb.CompletionCommand{{Kind: &pb.CompletionCommand_Finish{Finish: true}}}); err != nil {
 		return nil, err
 	}
-	return buildReport(ledger, lost), nil
+	return report, nil
+}
+
+// findShardsWithLoss returns the shards with an accepted loss that overlaps the ledger's last one.
+func (c *completer) findShardsWithLoss(ctx context.Context) (numbers []uint32) {
+	for index, shard := range c.shards {
+		var losses []*pb.AcceptedLoss
+		for _, status := range shard.Client.GetStatus(ctx) {
+			losses = append(losses, status.GetAcceptedLosses()...)
+		}
+		if slices.ContainsFunc(losses, func(loss *pb.AcceptedLoss) bool {
+			return loss.StartMs <= c.lastLoss.EndMs && loss.EndMs >= c.lastLoss.StartMs
+		}) {
+			numbers = append(numbers, uint32(index+1))
+		}
+	}
+	return numbers
 }
 
 // readLossInterval returns the span of the ledger's accepted losses, on its own clock.
@@ -87,7 +115,9 @@ func (c *completer) readLossInterval(ctx context.Context) (startMS, endMS int64,
 			if endMS == 0 || loss.StartMs < startMS {
 				startMS = loss.StartMs
 			}
-			endMS = max(endMS, loss.EndMs)
+			if loss.EndMs > endMS {
+				endMS, c.lastLoss = loss.EndMs, loss
+			}
 		}
 	}
 	if endMS == 0 {
@@ -97,7 +127,7 @@ func (c *completer) readLossInterval(ctx context.Context) (startMS, endMS int64,
 }
 
 // restoreDebts opens each lost debt with the amount that the legs of lost have paid of it. No other group knows more.
-func (c *completer) restoreDebts(ctx context.Context, lost []*lostCycle) error {
+func (c *completer) restoreDebts(ctx context.Context, lost []*lostCycle) ([]RestoredDebt, error) {
 	type debtKey struct{ debtor, id string }
 	var commands []*pb.CompletionCommand
 	debts := map[debtKey]*pb.PostCommand{}
@@ -114,8 +144,14 @@ func (c *completer) restoreDebts(ctx context.Context, lost []*lostCycle) error {
 		}
 	}
 	// A debt that the ledger rejects keeps its legs from being completed, which the report then tells.
-	_, err := c.executeCommands(ctx, commands)
-	return err
+	results, err := c.executeCommands(ctx, commands)
+	restored := []RestoredDebt{}
+	for index, result := range results {
+		if debt := commands[index].GetRestoreDebt(); result.Error == nil && !result.Duplicate {
+			restored = append(restored, RestoredDebt{Debtor: debt.Debtor, ID: debt.Id, Creditor: debt.Creditor, Amount: debt.Amount})
+		}
+	}
+	return restored, err
 }
 
 // completeCycles sets the result of each of lost that has a claim. A cycle may need the funds of a later one, because

@@ -61,24 +61,28 @@ func (f *fixture) settleCycle(submission *pb.CycleSubmission) {
 	})
 }
 
-// loseWrites lets ledger 1 continue from the copy that precedes write.
-func (f *fixture) loseWrites(write func()) {
+// loseWrites lets each of groups continue from the copy that precedes write.
+func (f *fixture) loseWrites(groups []string, write func()) {
 	f.t.Helper()
 	require.NoError(f.t, f.WaitUntilAttached(f.t.Context()))
 	startArchive := f.StopProcess(config.NodeID{Role: config.RoleArchive, Member: 1}, false)
 	write()
-	_, restart := f.InjectFault(fault.Fault{Action: fault.ActionWipe, Target: "ledger/1"})
-	restart()
+	for _, group := range groups {
+		_, restart := f.InjectFault(fault.Fault{Action: fault.ActionWipe, Target: strings.ReplaceAll(group, "-", "/")})
+		restart()
+	}
 	startArchive()
-	clustertest.WaitUntil(f.t, func() error {
-		_, err := f.AcceptLoss(f.t.Context(), []string{"ledger-1"}, nil)
-		return err
-	})
+	for _, group := range groups {
+		clustertest.WaitUntil(f.t, func() error {
+			_, err := f.AcceptLoss(f.t.Context(), []string{group}, nil)
+			return err
+		})
+	}
 }
 
 func (f *fixture) completeLegs(completedLegCount int, members ...completion.Member) {
 	f.t.Helper()
-	report, err := completion.CompleteLegs(f.t.Context(), f.Access, 1)
+	report, err := completion.CompleteLegs(f.t.Context(), f.Access, 1, false)
 	require.NoError(f.t, err)
 	if report.CompletedLegCount != completedLegCount || report.UndoneLegCount != 2 ||
 		!reflect.DeepEqual(report.Members, append([]completion.Member{}, members...)) {
@@ -114,7 +118,7 @@ func TestLostLegsAreCompletedOnceAndTheOthersListed(t *testing.T) {
 	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "first_timeout=5s")
 	f := &fixture{Cluster: started, t: t, api: started.NewOperatorClient()}
-	if _, err := completion.CompleteLegs(t.Context(), f.Access, 1); !errors.Is(err, completion.ErrNoLoss) {
+	if _, err := completion.CompleteLegs(t.Context(), f.Access, 1, false); !errors.Is(err, completion.ErrNoLoss) {
 		t.Fatalf("err=%v before any loss, expected ErrNoLoss", err)
 	}
 	f.depositFunds(1, "alice", 10*amount)
@@ -124,7 +128,7 @@ func TestLostLegsAreCompletedOnceAndTheOthersListed(t *testing.T) {
 	both := []uint32{1, 2}
 	f.settleCycle(f.postRing("copied", both, "alice", "bob"))
 	copiedDebts, unfunded := f.postRing("copied-debts", both, "alice", "bob"), (*pb.CycleSubmission)(nil)
-	f.loseWrites(func() {
+	f.loseWrites([]string{"ledger-1"}, func() {
 		f.settleCycle(copiedDebts)
 		f.settleCycle(f.postRing("lost-debts", both, "alice", "bob"))
 		f.settleCycle(f.postRing("set-off", []uint32{1, 1, 2}, "alice", "frank", "carol"))
@@ -150,6 +154,13 @@ func TestLostLegsAreCompletedOnceAndTheOthersListed(t *testing.T) {
 		t.Errorf("unpaid_legs=%+v, expected one of erin on ledger=1", unpaid)
 	}
 
+	repeated := &pb.PostObligationRequest{Ledger: 1, Debtor: "alice", Id: "lost-debts", Creditor: "bob", Amount: amount + 40}
+	_, err = f.api.PostObligation(t.Context(), repeated)
+	require.NoError(t, err)
+	if debt, err := f.api.GetObligation(t.Context(), &pb.GetObligationRequest{Ledger: 1, Debtor: "alice", Id: "lost-debts.rest"}); debt.GetAmount() != 40 {
+		t.Errorf("remainder={%v} and err=%v, expected amount=40", debt, err)
+	}
+
 	f.depositFunds(1, "dave", amount)
 	f.completeLegs(1)
 	if cycle, err := f.api.SubmitCycle(t.Context(), unfunded); cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
@@ -159,5 +170,27 @@ func TestLostLegsAreCompletedOnceAndTheOthersListed(t *testing.T) {
 	f.expectBalances(map[string]int64{"alice": 5 * amount, "bob": 4 * amount, "dave": 0, "erin": amount})
 	if report, violations := f.runAudit(); len(violations) != 1 || !strings.Contains(violations[0], "one-ledger") || report.Counts.CompletedLegs != 5 {
 		t.Errorf("violations=%q and completed_legs=%d, expected only the undone cycle and 5", violations, report.Counts.CompletedLegs)
+	}
+}
+
+func TestLedgerStaysSuspendedIfAShardHasLostTheSameInterval(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "first_timeout=5s")
+	f := &fixture{Cluster: started, t: t, api: started.NewOperatorClient()}
+	f.depositFunds(1, "alice", amount)
+	f.depositFunds(2, "bob", amount)
+	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() { f.settleCycle(f.postRing("split", []uint32{1, 2}, "alice", "bob")) })
+	for _, resumesIfUnsure := range []bool{false, true} {
+		report, err := completion.CompleteLegs(t.Context(), f.Access, 1, resumesIfUnsure)
+		if report == nil || !slices.Equal(report.ShardsWithLoss, []uint32{1}) || (err == nil) != resumesIfUnsure {
+			t.Fatalf("resumes_if_unsure=%t gives report=%+v and err=%v, expected shards_with_loss=[1]", resumesIfUnsure, report, err)
+		}
+		clustertest.WaitUntil(t, func() error {
+			status, err := f.api.GetClusterStatus(t.Context(), &pb.GetClusterStatusRequest{})
+			if err == nil && (status.Ledgers[0].Status == nil || status.Ledgers[0].Status.AwaitsCompletion == resumesIfUnsure) {
+				return fmt.Errorf("status={%v}, expected awaits_completion=%t", status.Ledgers[0].Status, !resumesIfUnsure)
+			}
+			return err
+		})
 	}
 }

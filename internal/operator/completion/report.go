@@ -37,6 +37,18 @@ type Report struct {
 	// Members has each party of the other MissingLegs, in order of name.
 	Members     []Member     `json:"members"`
 	MissingLegs []MissingLeg `json:"missing_legs"`
+	// RestoredDebts are the lost debts that this run has opened.
+	RestoredDebts []RestoredDebt `json:"restored_debts"`
+	// ShardsWithLoss have lost cycles of the same interval, whose legs are in none of the other fields.
+	ShardsWithLoss []uint32 `json:"shards_with_loss,omitempty"`
+}
+
+// RestoredDebt has the amount that lost legs had paid of it. A repetition of its post opens the rest, as ID + ".rest".
+type RestoredDebt struct {
+	Debtor   string `json:"debtor"`
+	ID       string `json:"id"`
+	Creditor string `json:"creditor"`
+	Amount   int64  `json:"amount"`
 }
 
 // Member sums the missing legs of one member, in minor units.

@@ -25,6 +25,7 @@ const (
 // lostCycle is a shard's cycle of which the ledger has no claim.
 type lostCycle struct {
 	*pb.Cycle
+	shard *groupclient.Shard
 	// claim is nil unless another ledger has claimed a leg.
 	claim *pb.LostLegs
 	// result is that of the last command with claim.
@@ -101,36 +102,66 @@ func (c *completer) listDecidedCycles(ctx context.Context, startMS, endMS int64)
 			}
 			timesMS[ledger] = result.TimeMs
 		}
-		cycles, err = c.listUnclaimedCycles(ctx, startMS, endMS)
+		cycles, err = c.rereadCycles(ctx, cycles)
 	}
 	return nil, err
 }
 
-// listUnclaimedCycles returns the cycles of the interval that may have a claim, but have none on the ledger.
+// rereadCycles returns the present state of those of cycles that are still unclaimed. Those of a shard are adjacent.
+func (c *completer) rereadCycles(ctx context.Context, cycles []*lostCycle) (unclaimed []*lostCycle, err error) {
+	for len(cycles) > 0 {
+		shard, query := cycles[0].shard, &pb.CyclesQuery{}
+		for ; len(cycles) > 0 && cycles[0].shard == shard && len(query.SubmissionIds) < pageSize; cycles = cycles[1:] {
+			query.SubmissionIds = append(query.SubmissionIds, cycles[0].SubmissionId)
+		}
+		result, err := queryShard(ctx, shard, &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Cycles{Cycles: query}})
+		if err != nil {
+			return nil, err
+		}
+		page, err := c.selectUnclaimedCycles(ctx, shard, result.Cycles)
+		if err != nil {
+			return nil, err
+		}
+		unclaimed = append(unclaimed, page...)
+	}
+	return unclaimed, nil
+}
+
+// selectUnclaimedCycles returns those of cycles that may have a claim, but have none on the ledger. It modifies cycles.
+func (c *completer) selectUnclaimedCycles(ctx context.Context, shard *groupclient.Shard, cycles []*pb.Cycle) (unclaimed []*lostCycle, err error) {
+	cycles = slices.DeleteFunc(cycles, func(cycle *pb.Cycle) bool {
+		return cycle.Status == pb.CycleStatus_CYCLE_STATUS_REFUSED || cycle.Status == pb.CycleStatus_CYCLE_STATUS_REFUNDED || !hasLedger(cycle, c.target.Number)
+	})
+	if len(cycles) == 0 {
+		return nil, nil
+	}
+	result, err := readSubmissions(ctx, c.target, cycles)
+	for index, record := range result.GetSubmissions() {
+		// An expired record may have had a claim.
+		if !swap.HasLegInState(record, pb.LegClaimed) && !record.Expired && cycles[index].FirstTimeoutMs >= result.CompleteFromMs {
+			unclaimed = append(unclaimed, &lostCycle{Cycle: cycles[index], shard: shard})
+		}
+	}
+	return unclaimed, err
+}
+
+// listUnclaimedCycles applies selectUnclaimedCycles to every cycle of the interval.
 func (c *completer) listUnclaimedCycles(ctx context.Context, startMS, endMS int64) (unclaimed []*lostCycle, err error) {
 	indexes := map[string]int{}
-	addPage := func(cycles []*pb.Cycle) error {
-		cycles = slices.DeleteFunc(cycles, func(cycle *pb.Cycle) bool {
-			isUnsettled := cycle.Status == pb.CycleStatus_CYCLE_STATUS_REFUSED || cycle.Status == pb.CycleStatus_CYCLE_STATUS_REFUNDED
-			return isUnsettled || cycle.SubmittedAtMs > endMS+clockMarginMS || !hasLedger(cycle, c.target.Number)
-		})
-		result, err := readSubmissions(ctx, c.target, cycles)
-		for index, record := range result.GetSubmissions() {
-			cycle := cycles[index]
-			// An expired record may have had a claim.
-			if swap.HasLegInState(record, pb.LegClaimed) || record.Expired || cycle.FirstTimeoutMs < result.CompleteFromMs {
-				continue
-			}
-			if earlier, isListed := indexes[cycle.SubmissionId]; isListed {
-				unclaimed[earlier].Cycle = cycle
-			} else {
-				indexes[cycle.SubmissionId], unclaimed = len(unclaimed), append(unclaimed, &lostCycle{Cycle: cycle})
-			}
-		}
-		return err
-	}
 	for _, shard := range c.shards {
-		if err := visitCycles(ctx, shard, startMS-clockMarginMS, addPage); err != nil {
+		err := visitCycles(ctx, shard, startMS-clockMarginMS, func(cycles []*pb.Cycle) error {
+			cycles = slices.DeleteFunc(cycles, func(cycle *pb.Cycle) bool { return cycle.SubmittedAtMs > endMS+clockMarginMS })
+			page, err := c.selectUnclaimedCycles(ctx, shard, cycles)
+			for _, cycle := range page {
+				if earlier, isListed := indexes[cycle.SubmissionId]; isListed {
+					unclaimed[earlier] = cycle
+				} else {
+					indexes[cycle.SubmissionId], unclaimed = len(unclaimed), append(unclaimed, cycle)
+				}
+			}
+			return err
+		})
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -1,9 +1,13 @@
 package ledger_test
 
 import (
+	"crypto/sha256"
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -138,6 +142,45 @@ func TestInvalidCompletionHasNoEffect(t *testing.T) {
 				t.Errorf("result={%v}, expected an error", result)
 			}
 			f.expectFunds("alice", 100, 0, 0)
+		})
+	}
+}
+
+func TestRepeatedPostOfARestoredDebtOpensItsUnpaidPart(t *testing.T) {
+	t.Parallel()
+	longID := strings.Repeat("x", swap.MaxIDBytes)
+	for name, testCase := range map[string]struct {
+		id, remainderID string
+		isPaid          bool
+	}{
+		"settled": {"lost", "lost.rest", true},
+		"open":    {"lost", "lost.rest", false},
+		"long ID": {longID, fmt.Sprintf("%x.rest", sha256.Sum256([]byte(longID))), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFundedFixture(t)
+			f.acceptLoss(firstTimeoutMS)
+			f.requireAccepted(buildRestoreDebt("alice", testCase.id, "bob", 60))
+			if testCase.isPaid {
+				f.expectCompletion(buildLostLegs(buildLastLeg("s", testCase.id, 60)), unrefused, false)
+			}
+			f.restartLedger()
+			expectPost := func(amount int64, isDuplicate bool) {
+				t.Helper()
+				post := &pb.PostCommand{Debtor: "alice", Id: testCase.id, Creditor: "bob", Amount: amount, Reference: "invoice"}
+				checked := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Posts{Posts: &pb.PostsQuery{Posts: []*pb.PostCommand{post}}}})
+				if result := f.requireAccepted(post); result.Duplicate != isDuplicate || checked.PostResults[0].Error != nil {
+					t.Fatalf("amount=%d has result={%v} and check={%v}, expected duplicate=%t", amount, result, checked.PostResults[0], isDuplicate)
+				}
+			}
+			expectPost(60, true)
+			expectPost(100, false)
+			expectPost(100, true)
+			if debt := f.getObligation("alice", testCase.remainderID); debt.Amount != 40 || debt.Reference != "invoice" {
+				t.Errorf("remainder={%v}, expected amount=40 and the reference of the post", debt)
+			}
+			f.expectCode(&pb.PostCommand{Debtor: "alice", Id: testCase.id, Creditor: "bob", Amount: 101}, pb.ErrorCode_ERROR_CODE_ID_CONFLICT)
+			f.expectCode(&pb.PostCommand{Debtor: "alice", Id: testCase.id, Creditor: "carol", Amount: 100}, pb.ErrorCode_ERROR_CODE_ID_CONFLICT)
 		})
 	}
 }

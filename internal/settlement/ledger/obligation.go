@@ -77,11 +77,11 @@ func (l *Ledger) postObligation(write *preparedWrite, gatewayRejection *pb.Error
 
 	debtor := l.accounts.CompleteNumber(write.Parties[debts.SideDebtor], post.Debtor)
 	if open, isOpen := l.findPostedObligation(write, debtor); isOpen {
-		return l.repeatOpenPost(post, open)
+		return l.postRemainder(post, l.repeatOpenPost(post, open), gatewayRejection)
 	}
 	if record, isUsed := l.history.GetID(key); isUsed {
 		if repeated := l.repeatPost(post, record); repeated != nil {
-			return repeated
+			return l.postRemainder(post, repeated, gatewayRejection)
 		}
 	}
 	if gatewayRejection != nil {

@@ -43,6 +43,24 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 					"id=%q of debtor=%q has closed on ledger=%d with other fields", post.ID, post.Debtor, ledgerID)
 			}
 		}
-		return nil
+		return acceptRestoredPosts(history, query.Posts, result.PostResults)
 	}
+}
+
+// acceptRestoredPosts replaces each of results that is a conflict with a restored debt; see postRemainder.
+func acceptRestoredPosts(history machine.HistoryReader, posts []*pb.PostCommand, results []*pb.LedgerResult) error {
+	for index, message := range posts {
+		if results[index].Error.GetCode() != pb.ErrorCode_ERROR_CODE_ID_CONFLICT {
+			continue
+		}
+		post := wire.ConvertPost(message)
+		record, isRestored, err := history.GetID(getRestoredDebtKey(&post))
+		if err != nil {
+			return err
+		}
+		if isRestored {
+			results[index] = &pb.LedgerResult{Duplicate: post.Amount <= int64(record.Digest)}
+		}
+	}
+	return nil
 }
