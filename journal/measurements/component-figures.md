@@ -177,22 +177,47 @@ retryable `OVERLOADED` and change nothing. A gateway refuses likewise beyond 100
 `go test ./internal/settlement/ledger ./internal/netting/finder -run DocumentedMemory -v` measures the middle column with 100,000
 and 400,000 debts; the last is computed from its limits. A process also needs room for garbage, snapshots and a finder's plans.
 
-## Scenarios
+## Storage
 
-Each result is one run of the standard profile, on 32 cores that had other load.
+The range of three runs on a shared, busy AMD EPYC virtual machine with 32 cores and ext4. CPU time includes flushes,
+merges and the kernel. The page cache was warm.
 
-| Name | Run | Result |
+| Operation | Cost | Benchmark |
 |---|---|---|
-| `contention-scarce` | 20,000 cycles in flight for 15 s, one participant in a third of them; accounts hold two cycles' worth | 38,363 settled and 78,784 refused, nearly all as stale; none starved; every outcome within 16 s |
-| `contention-capped` | The same with ample balances and low escrow caps, which behave like locks | 62,494 settled and 26,626 refused; none starved; every outcome within 14 s |
-| `contention-ample` | The same without any shortage, for comparison | 249,260 settled and none refused; every outcome within 2 s |
-| `watcher-lag-20s`, `-60s`, `-10m` | Late reveals under that lag, with the guard | All 1,000 settle; 0, 145 and 2,793 escrows are OVERDUE meanwhile |
-| `watcher-lag-unguarded` | 20 s of lag, without the guard | All 1,000 settle |
-| `watcher-lag-measured` | 40 s of lag that began before admission, without the guard | The stagger grows to 87 s; all 1,000 settle |
-| `watcher-lag-control` | 40 s of sudden lag, without the guard | 930 cycles split, and the audit reports each |
-| `stale-graph-30`, `-3000` | 2,000 found cycles/s for 20 s, with that many changes a second around busy participants | 0.13% and 9.9% are refused as stale; no overdraft, and no debt paid twice or after its cancellation |
-| `cut-link`, `flap-link` | 2,000 found cycles/s in three sites without added delay. Each link in turn is down for 16 s, or down and up for 2 s each | The p99 from posting to SETTLED is 1.2 s, and the maximum 1.9 s; no cycle is refused for the cut |
+| Put of 60-250 bytes, 2.2 million keys | 3.8-4.0 us CPU | `Keys/tables -benchtime 18000x` |
+| Get that misses | 0.38-0.40 us CPU | the same |
+| Get that hits a table | 9-14 us CPU | the same |
+| Appending records with S2 | 1.8-1.9 us CPU per KB | `Records/segments -benchtime 18000x` |
+| Saving a 1 KiB entry, 45 logs at once | 172-184 us CPU | `Log/segments -benchtime 1000x` |
+| Capturing the history for a snapshot | at most 0.3-0.7 ms | `Restart -benchtime 75000x` |
+| Opening 1.7 GiB of history with 9 million keys | 47-66 ms | the same |
 
-The watcher lag scenarios give every ledger a commit delay of 2 s and set `first_timeout` to 5 s. A burst of 1,000
-cycles then reveals as little as 0.7 s before its first timeout, and every coordinator is killed for good while those
-claims wait to commit. `watcher-lag-control` succeeds only if the audit fails.
+    CGO_ENABLED=0 go test ./internal/replication/storage -run '^$' -bench Keys/tables -benchtime 18000x
+
+## Import
+
+3,000,000 rows take 19 s and 640 MB, and as long when repeated (standard profile, 32-core AMD EPYC shared with other
+load). The file is from `cervane workload generate --backlog 3000000 --rate 1 --duration 1s`.
+
+## API
+
+`go test ./internal/server/gateway -run '^$' -bench StoredDay -benchtime 10x` stores 3 million obligations of 40,000
+participants on the standard profile, settles 2 million of them, and times each look-up through the SDK. These figures
+are from one run on a lightly loaded 32-core AMD EPYC machine.
+
+| Through one gateway | Rate | Gateway CPU |
+|---|---|---|
+| Posts on one `Writer` | 405,000/s | 3.6 µs each |
+| Cycles of 4 hops on one `Submitter` | 30,600/s | 15.5 µs each |
+
+| First page or single record | Mean | Slowest of 10 |
+|---|---|---|
+| `GetAccount`, `GetObligation`, `GetCycle` | 3 to 6 ms | 8 ms |
+| Unfiltered lists, recent cycles, overdue legs, a participant's accounts, `GetClusterStatus` | 3 to 6 ms | 9 ms |
+| Obligations by ID alone; a participant's open ones; the busiest participant's settled ones | 7 to 13 ms | 26 ms |
+| Statement of an ordinary participant | 12 ms | 20 ms |
+| Statement of the busiest participant | 85 ms | 101 ms |
+| An ordinary participant's obligations, closed ones included | 71 ms | 82 ms |
+| An ordinary participant's cycles | 117 ms | 131 ms |
+
+The last two scan history, which has no index by participant. Each page scans a bounded part of it.
