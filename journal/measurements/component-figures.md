@@ -141,28 +141,6 @@ the close took 14 to 18 s, left the p99 latency unchanged, and raised the run's 
 | 90,000 debts whose cycles all have 9 hops | 0% | The bound is 0 | 0.7-1.3 s |
 | Generated day of 3 million obligations | 98.8% | Not computed | 34 s, 0.95 GiB |
 
-## Netting
-
-`B` stands for `go run ./bench/netting`, which runs the finder in virtual time against ledgers that check every leg. `W`
-stands for `-file world-trade.csv`: a year of trade between 166 countries, 17,088 debts (CEPII). The baseline nets the
-shortest cycle after each posting.
-
-| Case | Command | Result |
-|---|---|---|
-| `tiered`, 400,000 firms | `B -shape tiered -rate 120000 -duration 15s -seed 77 -baseline` | 99.55% of the baseline, in 2.4 legs a discharge against 3.1 |
-| `tiered`, 40,000 firms | `B -shape tiered -rate 12000 -participants 40000 -duration 30s -baseline` | 100.0% of the baseline |
-| `sparse`, 40,000 firms | `B -shape sparse -rate 10000 -participants 40000 -duration 40s -baseline` | 100.0% of the baseline |
-| `sparse`, 400,000 firms | `B -shape sparse -rate 100000 -duration 80s -workers 5` | 92,900 discharged/s after the first minute, in 6.7 legs each |
-| World-trade as a backlog | `B W -as-backlog -bound -baseline` | 99.99% of the bound; the baseline clears 91% |
-| The same, funded at 25% | `B W -as-backlog -bound -liquidity .25` | 99.8% of the bound with those balances |
-| 423,000 generated obligations, funded at 25% | `cervane net`, on `workload generate --duration 50s --seed 12 --liquidity 0.25` | 89.5% of the bound with those balances |
-
-performance.md has the figures of a whole cluster.
-
-With 30 changes/s, `cervane bench peak` had 0.085% of its cycles refused as stale over an hour.
-The generator aims its changes at debts posted within the last second. A change that is inside its ledger's commit delay
-when the cycle is planned cannot be seen in time.
-
 ## Memory of open obligations
 
 Posts are accepted whether or not netting keeps up, until a limit on open obligations. Beyond it they get the
@@ -221,3 +199,9 @@ are from one run on a lightly loaded 32-core AMD EPYC machine.
 | An ordinary participant's cycles | 117 ms | 131 ms |
 
 The last two scan history, which has no index by participant. Each page scans a bounded part of it.
+
+## Stale cycles
+
+With 30 changes/s, `cervane bench peak` had 0.085% of its cycles refused as stale over an hour.
+The generator aims its changes at debts posted within the last second. A change that is inside its ledger's commit delay
+when the cycle is planned cannot be seen in time.
