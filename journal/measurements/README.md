@@ -6,8 +6,10 @@
 - [The check after the ledger's partitions](check-after-the-partitions.md)
 - [The check after the rewrite of the data path](check-after-the-rewrite.md)
 - [The check after the finder's sweep](check-after-the-sweep.md)
+- [Every cluster benchmark up to release 0.3.0](cluster-results-0.3.0.md)
 - [From the baseline to ten times the peak](cluster-throughput.md)
 - [Recovery from competing CPU load](competing-load.md)
+- [Figures of single components](component-figures.md)
 - [Coordinator throughput](coordinator-throughput.md)
 - [What the fixes of version 4 cost in speed](cost-of-version-4.md)
 - [What the fixes of versions 4 and 5 cost in speed](cost-of-version-5.md)
