@@ -91,6 +91,7 @@
 #define APPEND_TO_BLOCKED 6
 #define VOTE_OF_BLOCKED 7
 #define TRUST_ONE_DISK 8
+#define TRUST_ARCHIVE_COPY 9
 #define TRUST_UNCONFIRMED_RECORD 11
 #define RECORD_OMITS_COMMIT 12
 #define RECORD_OMITS_TERM 13
@@ -401,6 +402,10 @@ inline lose_record() {
   restart_member(); damaged = m; M.last = entry; M.term = entries[entry].term; \
   M.has_voted = false; forget_lost_commits() }
 
+#define LOAD_ARCHIVE_COPY(entry) d_step { \
+  M.is_successor && M.last == 0 && M.required_term == 0 -> \
+  M.last = entry; M.term = entries[entry].term; M.is_successor = (FLAW != TRUST_ARCHIVE_COPY); clear_answers(m) }
+
 proctype run_member(byte m) provided (!has_checked_liveness) {
 end:
   do
@@ -410,6 +415,8 @@ end:
        has_replaced = true; restart_member(); restart_count--; lose_record();
        M.is_successor = true; M.last = 0; M.term = 0; M.has_voted = false
      }
+  /* The log archive has the initial entry if the group has been detached since, and otherwise every commit. */
+  :: LOAD_ARCHIVE_COPY(1) :: LOAD_ARCHIVE_COPY(committed)
   :: d_step { CHANGES_RELEASE && HAS_JUST_RESTARTED -> M.is_old = !M.is_old }
   :: d_step { HAS_JUST_RESTARTED && reboot_count < MAX_REBOOT_COUNT -> lose_record() }
   :: d_step { HAS_JUST_RESTARTED && stale_member == m -> copy_record(M.record, stale_record); stale_member = 0 }

@@ -118,8 +118,12 @@ With the log archive in place, each expected failure of this family was read aga
 | A watermark outlasts an acceptance on slow clocks | Stays. Raising the group's time to the lost commit would cure it, but would also adopt the time of a lost history whose clocks were ahead |
 | Estimates of a loss that version 4 accepted | Gone with the loss report |
 
-A group that awaits a replica loads the archive's copy first if a witness knows a commit that no running replica has. It still needs the decision,
-and so do successors after a rebuild: the archive cannot tell a group that has stopped from one that has gone on without it.
+A group that awaits a replica loads the archive's copy first if a witness knows a commit that no running replica has. It still needs the decision:
+the archive cannot tell a group that has stopped from one that has gone on without it.
+
+At first, three successors also needed a decision after a complete rebuild. Letting any successor with the archive's copy answer for its predecessor cured that,
+and reopened measurement 3 for an archive in the site that was cut off (`fence-trusts-archive-copy`). The copy now stands in only if a majority has lost
+its disks. That case trusts the archive and the witnesses like any other rebuild, and `spec/archive.pml` covers it.
 
 ## Measurements
 

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -22,9 +23,13 @@ func TestRollbackIsNoticedByAWitnessThatReturnsLater(t *testing.T) {
 func rollBackWithoutWitnesses(t *testing.T, restartsAgain bool) {
 	started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "archive_count=0")
 	api, copies := started.NewOperatorClient(), t.TempDir()
+	// The disk includes the marker, in which a slow query of the witnesses can store a later commit.
+	getDisk := func(id config.NodeID) string { return filepath.Dir(started.GetDataDirectory(id)) }
+	ctx, cancel := context.WithTimeout(t.Context(), 2*clustertest.WaitTimeout)
+	defer cancel()
 	release := killNodes(started, firstLedgerIDs)
 	for _, id := range firstLedgerIDs {
-		require.NoError(t, os.CopyFS(filepath.Join(copies, id.String()), os.DirFS(started.GetDataDirectory(id))))
+		require.NoError(t, os.CopyFS(filepath.Join(copies, id.String()), os.DirFS(getDisk(id))))
 	}
 	release()
 	waitForWatermark(t, started, api, depositOnFirstLedger(t, api, "first").GetTimeMs())
@@ -34,14 +39,14 @@ func rollBackWithoutWitnesses(t *testing.T, restartsAgain bool) {
 	release = killNodes(started, firstLedgerIDs)
 	removeVotingRecords(t, started, firstLedgerIDs)
 	for _, id := range firstLedgerIDs {
-		require.NoError(t, os.RemoveAll(started.GetDataDirectory(id)))
-		require.NoError(t, os.Rename(filepath.Join(copies, id.String()), started.GetDataDirectory(id)))
+		require.NoError(t, os.RemoveAll(getDisk(id)))
+		require.NoError(t, os.Rename(filepath.Join(copies, id.String()), getDisk(id)))
 	}
 	release()
-	require.NoError(t, started.WaitUntilReady(t.Context(), firstLedgerIDs...))
+	require.NoError(t, started.WaitUntilReady(ctx, firstLedgerIDs...))
 	if restartsAgain {
 		killNodes(started, firstLedgerIDs)()
-		require.NoError(t, started.WaitUntilReady(t.Context(), firstLedgerIDs...))
+		require.NoError(t, started.WaitUntilReady(ctx, firstLedgerIDs...))
 	}
 
 	releaseWitnesses()

@@ -144,6 +144,8 @@ const (
 	LogState_LOG_STATE_INCOMPLETE LogState = 2
 	// It is a successor, and knows nothing about its predecessor's entries.
 	LogState_LOG_STATE_REPLACED LogState = 3
+	// It is a successor with the log archive's copy, which has every known commit.
+	LogState_LOG_STATE_REBUILT LogState = 4
 )
 
 // Enum value maps for LogState.
@@ -153,12 +155,14 @@ var (
 		1: "LOG_STATE_VERIFIED",
 		2: "LOG_STATE_INCOMPLETE",
 		3: "LOG_STATE_REPLACED",
+		4: "LOG_STATE_REBUILT",
 	}
 	LogState_value = map[string]int32{
 		"LOG_STATE_UNVERIFIED": 0,
 		"LOG_STATE_VERIFIED":   1,
 		"LOG_STATE_INCOMPLETE": 2,
 		"LOG_STATE_REPLACED":   3,
+		"LOG_STATE_REBUILT":    4,
 	}
 )
 
@@ -2975,12 +2979,13 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x14MEMBER_ROLE_FOLLOWER\x10\x01\x12\x19\n" +
 	"\x15MEMBER_ROLE_CANDIDATE\x10\x02\x12\x1c\n" +
 	"\x18MEMBER_ROLE_LEADER_ELECT\x10\x03\x12\x16\n" +
-	"\x12MEMBER_ROLE_LEADER\x10\x04*n\n" +
+	"\x12MEMBER_ROLE_LEADER\x10\x04*\x85\x01\n" +
 	"\bLogState\x12\x18\n" +
 	"\x14LOG_STATE_UNVERIFIED\x10\x00\x12\x16\n" +
 	"\x12LOG_STATE_VERIFIED\x10\x01\x12\x18\n" +
 	"\x14LOG_STATE_INCOMPLETE\x10\x02\x12\x16\n" +
-	"\x12LOG_STATE_REPLACED\x10\x032\xfa\x04\n" +
+	"\x12LOG_STATE_REPLACED\x10\x03\x12\x15\n" +
+	"\x11LOG_STATE_REBUILT\x10\x042\xfa\x04\n" +
 	"\fGroupService\x12H\n" +
 	"\x06Submit\x12\x1d.cervane.v1.GroupCommandBatch\x1a\x1b.cervane.v1.GroupReplyBatch(\x010\x01\x129\n" +
 	"\x05Query\x12\x16.cervane.v1.GroupQuery\x1a\x16.cervane.v1.GroupChunk0\x01\x12J\n" +

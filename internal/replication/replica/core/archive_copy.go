@@ -28,8 +28,7 @@ func (c *Core) GetReplaceableLog() (last *pb.ArchivePosition, isReplaceable bool
 	return &pb.ArchivePosition{Index: c.last.index, Term: c.last.term}, !c.HasLog() || lacksCommit
 }
 
-// hasCurrentArchiveCopy reports whether the replica's log stems from the log archive and has every known commit. A
-// successor then answers for its predecessor.
+// hasCurrentArchiveCopy reports whether the replica's log stems from the log archive and has every known commit.
 func (c *Core) hasCurrentArchiveCopy() bool {
 	own := &pb.SavedCommit{Term: c.last.term, TimeMs: c.getLoggedTimeMS()}
 	return c.store.IsReplacement && c.loss.committed.isReachedBy(own.Term, own.TimeMs) && SelectLaterCommit(own, c.loss.saved) == own

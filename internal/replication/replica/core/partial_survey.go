@@ -90,7 +90,9 @@ func (c *Core) getLogState() pb.LogState {
 	switch {
 	case c.fence.isLifted || c.fence.requiredTerm != 0 && c.last.coversLog(c.fence.requiredLog):
 		return pb.LogState_LOG_STATE_VERIFIED
-	case c.config.IsUnservedSuccessor && !c.hasCurrentArchiveCopy():
+	case c.config.IsUnservedSuccessor && c.hasCurrentArchiveCopy():
+		return pb.LogState_LOG_STATE_REBUILT
+	case c.config.IsUnservedSuccessor:
 		return pb.LogState_LOG_STATE_REPLACED
 	case c.voting.hasLostEntries:
 		return pb.LogState_LOG_STATE_INCOMPLETE
@@ -113,13 +115,24 @@ func (c *Core) selectSilent() memberSet {
 }
 
 // selectReplaced returns the successors in the survey that lack their predecessors' logs. It includes this replica.
-func (c *Core) selectReplaced() (replaced memberSet) {
+//
+// The log archive misses the commits of a detached group. So its copy stands in for a predecessor only if a majority
+// has lost its disks, and not beside a rebooted replica, whose disk may have been rolled back.
+func (c *Core) selectReplaced() memberSet {
+	if c.loss.isAccepted {
+		return 0
+	}
+	var byState [pb.LogState_LOG_STATE_REBUILT + 1]memberSet
 	for index, log := range c.listSurveyedLogs() {
-		if log != nil && !c.loss.isAccepted && getAnsweredLogState(log) == pb.LogState_LOG_STATE_REPLACED {
-			replaced |= selectMember(uint64(index + 1))
+		if state := getAnsweredLogState(log); log != nil && state >= 0 && int(state) < len(byState) {
+			byState[state] |= selectMember(uint64(index + 1))
 		}
 	}
-	return replaced
+	replaced, rebuilt := byState[pb.LogState_LOG_STATE_REPLACED], byState[pb.LogState_LOG_STATE_REBUILT]
+	if lost := replaced | rebuilt | byState[pb.LogState_LOG_STATE_INCOMPLETE]; 2*len(lost.listIDs()) > c.config.MemberCount {
+		return replaced
+	}
+	return replaced | rebuilt
 }
 
 // hasHolderOfEveryCommit reports whether each quorum includes a surveyed replica that still has what it acknowledged. It
@@ -128,7 +141,7 @@ func (c *Core) hasHolderOfEveryCommit() bool {
 	var missingCount, incompleteCount, unverifiedCount int
 	for _, log := range c.listSurveyedLogs() {
 		switch state := getAnsweredLogState(log); {
-		case log == nil || state == pb.LogState_LOG_STATE_REPLACED:
+		case log == nil || state == pb.LogState_LOG_STATE_REPLACED || state == pb.LogState_LOG_STATE_REBUILT:
 			missingCount++
 		case state == pb.LogState_LOG_STATE_INCOMPLETE:
 			incompleteCount++

@@ -91,6 +91,39 @@ func TestSuccessorDoesNotAnswerForAnAwaitedPredecessor(t *testing.T) {
 	}
 }
 
+// rebuildSuccessor starts the successor of m on a copy from the log archive.
+func (g *testGroup) rebuildSuccessor(m *testMember, archivedDisk vfs.FS) *testMember {
+	g.config.IsUnservedSuccessor = true
+	defer func() { g.config.IsUnservedSuccessor = false }()
+	successor := g.rebootOnDisk(m, archivedDisk)
+	successor.store.IsReplacement = true
+	return successor
+}
+
+// The group has committed while it was detached, and no witness knows that.
+func TestStaleArchiveCopyDoesNotAnswerForAnAwaitedPredecessor(t *testing.T) {
+	t.Parallel()
+	g := startRecordingGroup(t)
+	leader, _ := g.getRoles()
+	g.runFor(time.Second)
+	archivedDisk := g.copyDisk(leader)
+	holder, rolledBack, lagging, _ := g.rollBackOneHolder()
+	lagging = g.rebootOnDisk(lagging, lagging.disk)
+	successor := g.rebuildSuccessor(holder, archivedDisk)
+	g.runFor(longAbsence)
+	g.expectDataLoss("may have held the only copy", successor, rolledBack, lagging)
+}
+
+func TestRebuiltMajorityOfSuccessorsNeedsNoDecision(t *testing.T) {
+	t.Parallel()
+	g := startRecordingGroup(t)
+	for index, disk := range g.copyDisks() {
+		g.rebuildSuccessor(g.members[index], disk)
+	}
+	g.runFor(2 * time.Second)
+	g.expectServing(1, g.members...)
+}
+
 func TestSuccessorOfVerifiedPeersNeedsNoDecision(t *testing.T) {
 	t.Parallel()
 	for name, restartedIDs := range map[string][]uint64{"running": nil, "one restarts": {1}, "both restart": {1, 2}} {
