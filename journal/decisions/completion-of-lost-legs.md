@@ -18,7 +18,7 @@ terms and, in its journal, the secret. Nobody knows the lost deposits, transfers
 **Rules.**
 
 - From the first entry after an accepted loss, the ledger makes no payment (deposits go on) and closes no day. The finder would otherwise net the reopened debts within a second,
-  and a closer would fence the days of the lost legs. `accept-loss` runs the completion at once, and that ends the state. So does `ledger resume`.
+  and a closer would fence the days of the lost legs. `accept-loss` runs the completion at once, and that ends the state unless a leg lacks funds: in a test that resumed regardless, the finder netted the debts of 379 of 388 such legs before their deposits were repeated. `ledger resume` always ends it.
 - Meanwhile the ledger reports its loss time as unknown. The shard therefore leaves a revealed cycle in flight, instead of logging `PARTIAL` a second after
   the ledger's return, and it logs `SETTLED` once the leg is completed.
 - Exactly once rests on the ledger's own record of the submission, which the command reads in the same entry. It is applied only from the cycle's

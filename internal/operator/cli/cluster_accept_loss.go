@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -57,6 +58,9 @@ rolled back. For a ledger, the command then runs "cluster complete-legs".`,
 		decisions, err := access.AcceptLoss(command.Context(), groupNames, absentNames)
 		if isLoaded && len(groupNames) > 0 && errors.Is(err, replica.ErrNoLoss) {
 			decisions, err = []cluster.LossDecision{{Group: groupNames[0], Evidence: "it had lost its disks; no witness knows a write after its copy"}}, nil
+		}
+		if len(groupNames) > 0 && errors.Is(err, replica.ErrNoLoss) && strings.HasPrefix(groupNames[0], "ledger-") {
+			return fmt.Errorf(`%w; if an earlier acceptance was interrupted, run "cervane cluster complete-legs %s"`, err, groupNames[0])
 		}
 		if err != nil && len(decisions) == 0 {
 			return err

@@ -25,7 +25,7 @@ once, and lists the rest by member; --json lists each leg and debt. It needs eve
 shard and the other ledgers of those cycles.
 
 "cluster accept-loss" runs it. Repeat it if that has failed, or after repeating
-lost deposits. Until one run succeeds, or until "ledger resume", the ledger makes
+lost deposits. Until no leg lacks funds, or until "ledger resume", the ledger makes
 no payment and closes no day.`,
 		Example: `  cervane cluster complete-legs ledger-3 --cluster production`,
 		Args:    cobra.ExactArgs(1),

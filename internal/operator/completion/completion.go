@@ -39,13 +39,15 @@ type completer struct {
 	target  *groupclient.Ledger
 	// lastLoss is the latest accepted loss of target.
 	lastLoss *pb.AcceptedLoss
+	// awaitsCompletion is that of target at the start of the run.
+	awaitsCompletion bool
 }
 
 // CompleteLegs claims, on ledger, each leg of a claimed cycle that it has lost and whose funds and debts it has. It then
 // lets the ledger move money again. It needs every shard, and the other ledgers of those cycles. It may be repeated.
 //
-// If Report.ShardsWithLoss is not empty, legs may be missing that it cannot find. Unless resumesIfUnsure is set, it then
-// leaves the ledger as it is after the other legs, and returns both the report and an error.
+// It returns both the report and an error, and the ledger still makes no payment, if a leg lacks funds.
+// It does the same if Report.ShardsWithLoss is not empty, unless resumesIfUnsure is set.
 func CompleteLegs(ctx context.Context, access *cluster.Access, ledger uint32, resumesIfUnsure bool) (*Report, error) {
 	settings := access.Config.Settings
 	if err := swap.ValidateLedger(ledger, settings.LedgerCount); err != nil {
@@ -77,6 +79,11 @@ func CompleteLegs(ctx context.Context, access *cluster.Access, ledger uint32, re
 		return report, fmt.Errorf(`shards %v have lost cycles of the same interval, so ledger=%d may lack legs that cannot be completed. `+
 			`"cervane audit" lists the unpaid members. Restore the cluster from a backup, or accept that with "cervane ledger resume %[2]d"`,
 			report.ShardsWithLoss, ledger)
+	}
+	if c.awaitsCompletion && slices.ContainsFunc(report.MissingLegs, func(leg MissingLeg) bool { return leg.Cause == CauseFunds }) {
+		// The finder would net the debts of those legs in other cycles, and the legs could then never be completed.
+		return report, fmt.Errorf(`ledger=%d makes no payment while lost legs lack funds. Deposit those and run `+
+			`"cervane cluster complete-legs ledger-%[1]d", or leave the cycles split with "cervane ledger resume %[1]d"`, ledger)
 	}
 	if _, err := c.executeCommands(ctx, []*pb.CompletionCommand{{Kind: &pb.CompletionCommand_Finish{Finish: true}}}); err != nil {
 		return nil, err
@@ -110,6 +117,7 @@ func (c *completer) readLossInterval(ctx context.Context) (startMS, endMS int64,
 	if result.Version < machine.VersionLegCompletion {
 		return 0, 0, fmt.Errorf("%s %w", c.target.Name, ErrOldVersion)
 	}
+	c.awaitsCompletion = result.Status.GetAwaitsCompletion()
 	for _, status := range c.target.Client.GetStatus(ctx) {
 		for _, loss := range status.GetAcceptedLosses() {
 			if endMS == 0 || loss.StartMs < startMS {

@@ -83,7 +83,9 @@ func (f *fixture) loseWrites(groups []string, write func()) {
 func (f *fixture) completeLegs(completedLegCount int, members ...completion.Member) {
 	f.t.Helper()
 	report, err := completion.CompleteLegs(f.t.Context(), f.Access, 1, false)
-	require.NoError(f.t, err)
+	if report == nil || (err != nil) != (len(members) > 0) {
+		f.t.Fatalf("report=%+v and err=%v, expected an error only while a leg lacks funds", report, err)
+	}
 	if report.CompletedLegCount != completedLegCount || report.UndoneLegCount != 2 ||
 		!reflect.DeepEqual(report.Members, append([]completion.Member{}, members...)) {
 		f.t.Fatalf("report=%+v, expected completed_leg_count=%d, undone_leg_count=2 and members=%+v", report, completedLegCount, members)
@@ -148,6 +150,10 @@ func TestLostLegsAreCompletedOnceAndTheOthersListed(t *testing.T) {
 	debt, err := f.api.GetObligation(t.Context(), &pb.GetObligationRequest{Ledger: 1, Debtor: "grace", Id: "one-ledger"})
 	if debt.GetState() != pb.ObligationState_OBLIGATION_STATE_OPEN {
 		t.Errorf("the undone cycle has obligation={%v} and err=%v, expected an open one", debt, err)
+	}
+	_, err = f.api.Withdraw(t.Context(), &pb.FundsRequest{Ledger: 1, Participant: "alice", Amount: 1, RequestId: "withdrawal"})
+	if client.GetError(err).GetCode() != pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED {
+		t.Errorf("a withdrawal has err=%v while a leg lacks funds, expected PAYMENTS_SUSPENDED", err)
 	}
 	report, _ := f.runAudit()
 	if unpaid := report.UnpaidLegs; len(unpaid) != 1 || unpaid[0].Payee != "erin" || unpaid[0].Ledger != 1 || unpaid[0].Amount != amount {
