@@ -244,3 +244,15 @@ func TestGroupsWithoutAnArchiveContinueFromTheBackup(t *testing.T) {
 		t.Errorf("Deposit on the intact ledger = %v, %v; expected a duplicate", result, err)
 	}
 }
+
+func TestContinuousBackupCoversAnAddedArchive(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "replica_count=1")
+	enableBackup(t, started.Access, objectstore.Location{Address: t.TempDir()})
+	waitForCut(t, started.Access)
+	addNodes(t, started.Access, cluster.Addition{
+		Role: config.RoleArchive, StartTimeout: clustertest.WaitTimeout, NodeTimeout: clustertest.WaitTimeout,
+		OnWritten: func([]config.Node) {}, OnRestarted: func(config.NodeID) {},
+	})
+	waitForCut(t, started.Access)
+}

@@ -185,12 +185,18 @@ func (a *Access) writeAddedNode(node config.Node, file config.NodeFile) error {
 }
 
 // chooseHosts returns nodeCount distinct hosts: the requested ones, or else those with the fewest nodes.
+// A host that has only log archives is the last choice, because it must not fail together with a replica.
 func chooseHosts(cluster *config.Cluster, requested []string, nodeCount int) ([]string, error) {
 	if len(requested) == 0 {
 		hosts, nodesByHost := GroupByHost(cluster)
-		slices.SortStableFunc(hosts, func(left, right string) int {
-			return len(nodesByHost[left]) - len(nodesByHost[right])
-		})
+		getRank := func(host string) int {
+			isOtherRole := func(node config.Node) bool { return node.ID.Role != config.RoleArchive }
+			if !slices.ContainsFunc(nodesByHost[host], isOtherRole) {
+				return len(cluster.Nodes)
+			}
+			return len(nodesByHost[host])
+		}
+		slices.SortStableFunc(hosts, func(left, right string) int { return getRank(left) - getRank(right) })
 		return hosts[:nodeCount], nil
 	}
 	if len(requested) != nodeCount {

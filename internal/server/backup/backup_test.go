@@ -449,3 +449,21 @@ func TestCutOfSeveralArchivesIsConsistent(t *testing.T) {
 	_, err := f.readLastIndexes(time.Time{})
 	require.NoError(t, err)
 }
+
+func TestLocationThatIsMountedLateGetsEveryChunk(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendEntries(time.Second, ledger, shard)
+	f.copyArchives()
+	mounted := f.objects.Store
+	mountPoint, err := objectstore.Open(objectstore.Location{Address: t.TempDir()})
+	require.NoError(t, err)
+	f.objects.Store = mountPoint
+	f.restartCopier()
+	f.appendEntries(time.Second, ledger, shard)
+	f.copyArchives()
+
+	f.objects.Store = mounted
+	f.appendEntries(time.Second, ledger, shard)
+	f.copyArchives()
+	f.requireState(time.Time{}, 30, 30)
+}

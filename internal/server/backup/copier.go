@@ -83,11 +83,7 @@ func (c *Copier) CopyArchives(ctx context.Context) error {
 	if time.Since(c.pinnedAt) > maxPinDuration {
 		c.Close()
 	}
-	isNew, err := c.config.Repository.ClaimLocation(ctx)
-	if err == nil && (isNew || c.storedChunks == nil) {
-		err = c.readRepository(ctx)
-	}
-	if err != nil {
+	if err := c.refreshRepository(ctx); err != nil {
 		return err
 	}
 	sealed, err := c.sealArchives(ctx)
@@ -110,6 +106,20 @@ func (c *Copier) CopyArchives(ctx context.Context) error {
 		return sealed.cutErr
 	}
 	return c.pruneRepository(ctx)
+}
+
+// refreshRepository reads the repository again unless it still has the latest manifest. Another copy of the backup can
+// take the place of the known one, as when a file system is mounted after the archive has started.
+func (c *Copier) refreshRepository(ctx context.Context) error {
+	isNew, err := c.config.Repository.ClaimLocation(ctx)
+	if err != nil {
+		return err
+	}
+	names, err := c.config.Repository.objects.ListObjects(ctx, manifestDirectory)
+	if err != nil || !isNew && c.storedChunks != nil && slices.Contains(names, c.latest.name) {
+		return err
+	}
+	return c.readRepository(ctx)
 }
 
 // sealedArchives holds an open checkpoint of each archive.

@@ -18,7 +18,7 @@ import (
 func (e *Environment) startBackup(store *archivestore.Store) {
 	runner := &backup.Runner{
 		CredentialsDirectory: e.CredentialsDirectory, ClusterID: e.Cluster.ID, Logger: e.Logger,
-		GetSettings:   func() config.Settings { return *e.GetSettings() },
+		GetSettings:   func() config.Settings { return e.network.GetCluster().Settings },
 		GetConnection: func(archive config.NodeID) grpc.ClientConnInterface { return e.network.GetConnection(archive) },
 	}
 	pb.RegisterBackupServiceServer(e.Server, &backup.Service{

@@ -25,6 +25,8 @@ type Closer struct {
 	name string
 	// Every day up to closedDate is known to be closed.
 	closedDate uint32
+	// closedDigests is the result of GetClosedDigests.
+	closedDigests string
 	// partlyResumedAtMS is when awaitsResumption first saw a resumed ledger, on the clock of ledger 1, or 0.
 	partlyResumedAtMS int64
 	// hasReloadedTimeZone is true once the closer has compared the stored offsets with its machine's data.
@@ -50,6 +52,10 @@ func NewCloser(environment Environment, name string) *Closer {
 
 // GetClosedDate returns the last date that the closer has seen closed, or 0.
 func (c *Closer) GetClosedDate() uint32 { return c.closedDate }
+
+// GetClosedDigests concatenates the index digests of GetClosedDate, each of which covers the ledger's earlier days. It
+// changes with each closed day, and when a ledger has lost one.
+func (c *Closer) GetClosedDigests() string { return c.closedDigests }
 
 // AwaitsTimeConfirmation reports whether, at the last AdvanceCutOffs, dates closed only by a command.
 func (c *Closer) AwaitsTimeConfirmation() bool { return c.awaitsTimeConfirmation }
@@ -80,6 +86,11 @@ func (c *Closer) readProgress(ctx context.Context) (p progress, err *pb.Error) {
 	if err != nil {
 		return p, err
 	}
+	// Each state includes the day before the requested date, so it shows a ledger that has lost a closed day.
+	if c.closedDate != 0 && p.calendar.mergeDay(c.closedDate).Phase != pb.DayClosed {
+		c.closedDate = 0
+		return c.readProgress(ctx)
+	}
 	for _, date := range p.calendar.listDates() {
 		day := p.calendar.mergeDay(date)
 		if day.Phase == pb.DayClosed && len(p.unclosed) == 0 {
@@ -90,6 +101,10 @@ func (c *Closer) readProgress(ctx context.Context) (p progress, err *pb.Error) {
 		if day.Phase >= pb.DayCutOff {
 			p.cutOffDate = date
 		}
+	}
+	c.closedDigests = ""
+	for _, state := range p.calendar.States {
+		c.closedDigests += string(state.FindDay(c.closedDate).GetSeal().GetIndexSha256())
 	}
 	for _, day := range p.unclosed {
 		// A day covers the ledgers that are added before it is fenced, because its cycles may use them.

@@ -63,3 +63,18 @@ func TestDayThatOneSnapshotHasFencedEndsOnTheOtherLedgers(t *testing.T) {
 	f.advanceCloses()
 	f.requireStatements("0 +100 100 unpaid=100rent", "0 0 unpaid=100")
 }
+
+func TestDayThatALedgerHasLostIsClosedAgain(t *testing.T) {
+	for lostIndex := range 2 {
+		f, copied := newFixture(t), newFixture(t)
+		f.closeDay(monday)
+		f.closeDay(monday + 1)
+		f.ledgers[lostIndex], f.histories[lostIndex] = copied.ledgers[lostIndex], copied.histories[lostIndex]
+		f.advanceCloses()
+		f.advanceCloses()
+		days := f.readCalendar().States[lostIndex].GetDays()
+		if len(days) != 2 || days[0].Phase != pb.DayClosed || days[1].Phase != pb.DayClosed {
+			t.Errorf("ledger=%d has days=%v, expected two closed ones", lostIndex+1, days)
+		}
+	}
+}

@@ -26,7 +26,7 @@ type indexKey struct {
 	ledger uint32
 }
 
-// dayArchive reads the ledgers' archives. It caches only what is closed, which never changes.
+// dayArchive reads the ledgers' archives. It caches only what is closed, which changes only after a ledger's loss of data.
 type dayArchive struct {
 	environment closing.Environment
 
@@ -35,6 +35,17 @@ type dayArchive struct {
 	closedDays []*pb.BusinessDay
 	calendar   *closing.Calendar
 	indexes    map[indexKey]*archive.Index
+	// closedDigests is the last argument of observeDigests.
+	closedDigests string
+}
+
+// observeDigests empties the cache if the result of closing.Closer.GetClosedDigests has changed.
+func (a *dayArchive) observeDigests(closedDigests string) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if closedDigests != a.closedDigests {
+		a.closedDigests, a.closedDays, a.calendar, a.indexes = closedDigests, nil, nil, nil
+	}
 }
 
 // listClosedDays returns the closed days, which are current unless they reach lastDate. That may be empty.

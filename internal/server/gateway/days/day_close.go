@@ -108,6 +108,7 @@ func (s *Service) AdvanceClosesPeriodically(ctx context.Context) {
 	s.repeatCloseStep(ctx, cutOffs, func() (bool, *pb.Error) {
 		isInProgress, err := closer.AdvanceStatements(ctx)
 		s.closedDate.Set(float64(int64(closer.GetClosedDate()) * swap.DayMS / 1000))
+		s.archive.observeDigests(closer.GetClosedDigests())
 		return isInProgress, err
 	})
 }
