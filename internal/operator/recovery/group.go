@@ -9,7 +9,6 @@ import (
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/replication/archivestore"
-	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -54,7 +53,7 @@ func LoadGroups(
 		if _, err := latest.ImportIntoArchive(ctx, access.GetConnection(archive)); err != nil {
 			return fmt.Errorf("%w; start or replace %s", err, archive)
 		}
-		if err := waitUntilLoaded(ctx, group, latest.Last); err != nil {
+		if err := waitUntilLoaded(ctx, group.GetStatus, statuses, latest.Last); err != nil {
 			return fmt.Errorf("%s: %w", latest.Group, err)
 		}
 		onLoaded(latest.Group, latest.Time)
@@ -63,7 +62,11 @@ func LoadGroups(
 }
 
 func isServing(status *pb.MemberStatus) bool {
-	return status.Role != pb.MemberRole_MEMBER_ROLE_UNREACHABLE && !status.Fenced && status.LeaderId != 0
+	return !isUnreachable(status) && !status.Fenced && status.LeaderId != 0
+}
+
+func isUnreachable(status *pb.MemberStatus) bool {
+	return status.Role == pb.MemberRole_MEMBER_ROLE_UNREACHABLE
 }
 
 // hasLog reports whether a replica's log is at least as recent as last.
@@ -73,15 +76,19 @@ func hasLog(statuses []*pb.MemberStatus, last archivestore.Position) bool {
 	})
 }
 
-func waitUntilLoaded(ctx context.Context, group *replica.Client, last archivestore.Position) error {
+// waitUntilLoaded does not wait for a replica that was unreachable in initialStatuses, before the import.
+func waitUntilLoaded(
+	ctx context.Context, getStatuses func(context.Context) []*pb.MemberStatus, initialStatuses []*pb.MemberStatus, last archivestore.Position,
+) error {
 	for deadline := time.Now().Add(loadStartTimeout); time.Now().Before(deadline); {
 		if err := wait.SleepFor(ctx, pollInterval); err != nil {
 			return err
 		}
-		statuses := group.GetStatus(ctx)
+		statuses := getStatuses(ctx)
 		// A replica restarts after it has loaded the copy.
 		isPending := func(status *pb.MemberStatus) bool {
-			return status.IsRebuilding || status.DataLoss != "" && !hasLog([]*pb.MemberStatus{status}, last)
+			isRestarting := isUnreachable(status) && !isUnreachable(initialStatuses[slices.Index(statuses, status)])
+			return isRestarting || status.IsRebuilding || status.DataLoss != "" && !hasLog([]*pb.MemberStatus{status}, last)
 		}
 		if slices.ContainsFunc(statuses, (*pb.MemberStatus).GetIsRebuilding) {
 			deadline = time.Now().Add(loadStartTimeout)
@@ -89,5 +96,5 @@ func waitUntilLoaded(ctx context.Context, group *replica.Client, last archivesto
 			return nil
 		}
 	}
-	return fmt.Errorf(`no replica has loaded the backup's copy within %s; see "cervane cluster status", and repeat the command`, loadStartTimeout)
+	return fmt.Errorf(`a replica has not loaded the backup's copy within %s; see "cervane cluster status", and repeat the command`, loadStartTimeout)
 }
