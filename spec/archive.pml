@@ -27,6 +27,14 @@
 #ifndef HAS_WITNESS
 #define HAS_WITNESS 1
 #endif
+/* 0: a group that has lost every disk and witness serves from any copy. */
+#ifndef NEEDS_PROOF
+#define NEEDS_PROOF 1
+#endif
+/* 0: a running archive receives no request of a detached group, as in a partition. */
+#ifndef SEES_DETACHMENT
+#define SEES_DETACHMENT 1
+#endif
 
 #define ALL_REPLICAS 7
 #define has_bit(set, index) (((set) >> (index)) & 1)
@@ -52,7 +60,9 @@ byte committed_set, fenced_set;
 byte archived_entry, archive_term, confirmed_entry;
 /* True once the group has confirmed an entry while it was detached, or has reused a term after a rollback. */
 bool was_detached, has_reused_term;
-bool is_history_kept = true, is_loss_explained = true, is_never_rebuilt = true;
+/* True from an attachment until the archive restarts, pauses or sees a detachment. */
+bool is_copy_proven;
+bool is_rebuild_complete = true, is_history_kept = true, is_loss_explained = true, is_never_rebuilt = true;
 
 /* Scratch variables, which are zero between steps. */
 byte replica, index, reachable_set, written_set, entry, new_term;
@@ -97,7 +107,9 @@ inline append_to_archive() {
 			(!CHECKS_TERM || entry_term[led_entry[replica]] >= archive_term) ->
 		archive_term = entry_term[led_entry[replica]];
 		archived_entry = (is_prefix(entry, archived_entry) -> archived_entry : entry);
-		acknowledged_entry[replica] = (!NEEDS_OWN_TERM || entry == led_entry[replica] -> entry : 0)
+		acknowledged_entry[replica] = (!NEEDS_OWN_TERM || entry == led_entry[replica] -> entry : 0);
+		/* lease.pml shows that the archive has every applied entry at an attachment. */
+		is_copy_proven = is_copy_proven || entry == led_entry[replica] && has_bit(committed_set, replica) && is_prefix(confirmed_entry, entry)
 	:: else
 	fi
 }
@@ -105,7 +117,8 @@ inline append_to_archive() {
 inline confirm_entry() {
 	if
 	:: entry = acknowledged_entry[replica]
-	:: entry = led_entry[replica]; was_detached = was_detached || WAITS_FOR_ARCHIVE
+	:: entry = led_entry[replica]; was_detached = was_detached || WAITS_FOR_ARCHIVE;
+		is_copy_proven = is_copy_proven && !SEES_DETACHMENT
 	fi;
 	is_history_kept = is_prefix(confirmed_entry, entry) || is_prefix(entry, confirmed_entry);
 	confirmed_entry = (is_prefix(confirmed_entry, entry) -> entry : confirmed_entry)
@@ -144,8 +157,15 @@ active proctype run_group() {
 		:: reboot_replica()
 		:: may_load(replica) -> load_copy()
 		/* A restarted archive knows only the terms of its entries. */
-		:: archive_term = entry_term[archived_entry]
+		:: archive_term = entry_term[archived_entry]; is_copy_proven = false
 		fi;
+#ifdef CHECK_PROOF
+		/* The result of losing every disk and witness in this state. An unproven copy waits for the operator. */
+		is_rebuild_complete = NEEDS_PROOF && !is_copy_proven || has_reused_term || is_prefix(confirmed_entry, archived_entry);
+		assert(is_rebuild_complete);
+#else
+		is_copy_proven = false;
+#endif
 		is_loss_explained = was_detached || has_reused_term || !HAS_WITNESS || !has_loss || may_load(0) || may_load(1) || may_load(2);
 		replica = 0; index = 0; reachable_set = 0; written_set = 0; entry = 0; new_term = 0; may_lead = false;
 		assert(is_history_kept);

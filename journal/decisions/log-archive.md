@@ -96,9 +96,38 @@ With 3 million open debts, all replicas of a destroyed ledger were ready after 2
 has them all (4 cores, one run each). A rebuild copies the ledger's whole history, and replays up to as many bytes of entries. It has not
 been timed with months of used IDs.
 
+## Proof that a copy is complete
+
+The first version served any copy that no witness contradicted. An independent test stopped the archive for 3 s and then destroyed all three
+hosts, and with them every witness. Each group served the stale copy (a balance of 100 where 1,000 was confirmed), and nothing recorded it.
+Without an archive the cluster stayed fenced. A copy now needs one of two proofs.
+
+- The archive's: the group was attached in this run of the process, no later request has reported an applied index beyond the last lease,
+  and the process has not paused for a lease. This is kept in memory on purpose, because a restart is a gap. A leader reports an attachment only once the archive has this proof.
+- The witnesses': each answers within 10 s, and has kept its file since before the copy's last entry. This covers a power failure of the whole cluster that destroys one group.
+
+| Option for an unproven copy | Result |
+|---|---|
+| Do not load it until `accept-loss` | The replica restarts after the load and sees no loss, so a mark is needed anyway. |
+| Store an unreachable commit bound in the marker | Peers pass bounds on, so one late replica would fence or stop a group that has a proof. |
+| Mark the copy, and count it like an empty log in the survey | Chosen. The mark names the last entry, so the next entry ends it. |
+
+A test had killed the archive together with all other nodes, destroyed those, and expected a rebuild without a command. The archive cannot tell
+that from the lost case, so the test now keeps the archive running.
+
+## A late archive
+
+Three hosts rebooted with old disks, and the archive, which had every write, missed the 2 s of the witness query. The group elected a leader on
+the old log, served it, and stopped when the archive answered. Its new term outranked the copy, so `accept-loss` kept the old log.
+
+A fenced majority without voting records now waits up to 10 s for its archive. An unlimited wait would make the archive necessary for each start.
+After a longer silence, a replica that has stopped for a lost commit takes the copy if its own log has no later request of a gateway or an
+operator. The group has answered reads from the old log by then, so the operator must still accept the loss. If both histories have such writes, the replicas' log stays.
+
 ## Still open
 
-Only a witness can show that a group continued while it was detached. If the group then loses a majority of its disks, and each such witness
-stays silent for 10 s, the group serves the archive's older copy until one answers. Without an archive, it would have stayed fenced.
-Waiting for every witness would let any dead node, such as a standby finder, block each rebuild, and with it the refunds of that ledger.
-A gateway or finder now answers as a witness while it waits for its settings. Before that, a start of the whole cluster met this case in one of four runs.
+An archive that is partitioned from a group sees what it would see if the group's machines had lost power: silence after a valid lease.
+If the group continues, then loses a majority of its disks before the partition ends, and each informed witness is lost or silent for 10 s,
+it serves the older copy until one answers. Closed connections would prove more, but a destroyed machine closes none, so the ordinary
+loss of machines would need a command.
+A gateway or finder answers as a witness while it waits for its settings. Before that, a start of the whole cluster met this case in one of four runs.

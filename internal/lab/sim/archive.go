@@ -139,7 +139,7 @@ func (m *member) pollArchiveCopy() bool {
 	if last, isReplaceable := m.core.GetReplaceableLog(); isReplaceable {
 		m.callArchive(func(reply func(func())) {
 			var parts []*pb.ArchiveCopyPart
-			m.world.requireNoError(m.world.archive.archive.SendCopy(m.group.name, last, func(part *pb.ArchiveCopyPart) error {
+			m.world.requireNoError(m.world.archive.archive.SendCopy(m.world.now, m.group.name, last, func(part *pb.ArchiveCopyPart) error {
 				parts = append(parts, &pb.ArchiveCopyPart{Header: part.Header, SnapshotData: bytes.Clone(part.SnapshotData), Entries: part.Entries})
 				return nil
 			}))
@@ -151,7 +151,7 @@ func (m *member) pollArchiveCopy() bool {
 
 func (m *member) loadArchiveCopy(parts []*pb.ArchiveCopyPart) {
 	w := m.world
-	if _, isReplaceable := m.core.GetReplaceableLog(); !isReplaceable || len(parts) == 0 {
+	if len(parts) == 0 || !m.core.AcceptsArchiveCopy(parts[0].Header) {
 		return
 	}
 	m.stopIncarnation(false)

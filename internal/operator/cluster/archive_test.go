@@ -19,9 +19,13 @@ import (
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/node"
 	"github.com/cervane/cervane/internal/server/transport"
+	"github.com/cervane/cervane/internal/server/witness"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
 )
@@ -68,21 +72,168 @@ func TestDestroyedGroupsAreRebuiltUnderLoad(t *testing.T) {
 	}
 }
 
-func TestEveryGroupIsRebuiltAfterAStopOfTheCluster(t *testing.T) {
-	t.Parallel()
-	directory, overrides := t.TempDir(), []string{"ledger_count=2", "finder_count=0"}
-	started := clustertest.StartInDirectory(t, directory, overrides...)
-	requireAttached(t, started.Access)
-	requireNextBalance(t, started.NewOperatorClient(), "first", 100)
-	requireAttached(t, started.Access)
-	started.Kill()
-	for _, id := range started.Config.Settings.ListNodeIDs() {
-		if id != firstArchiveID {
-			require.NoError(t, os.RemoveAll(filepath.Dir(started.GetDataDirectory(id))))
-			require.NoError(t, os.RemoveAll(started.GetRecordPath(id)))
+// listNodesExceptArchive returns the nodes of every role but the log archive.
+func listNodesExceptArchive(started *clustertest.Cluster) []config.NodeID {
+	return slices.DeleteFunc(started.Config.Settings.ListNodeIDs(), func(id config.NodeID) bool { return id == firstArchiveID })
+}
+
+// destroyNodes kills ids, and removes their disks and their files in memory.
+func destroyNodes(t *testing.T, started *clustertest.Cluster, ids []config.NodeID) (release func()) {
+	t.Helper()
+	release = killNodes(started, ids)
+	for _, id := range ids {
+		require.NoError(t, os.RemoveAll(filepath.Dir(started.GetDataDirectory(id))))
+	}
+	removeRebootedFiles(t, started, ids)
+	return release
+}
+
+// removeRebootedFiles removes the voting records and the witness files in memory.
+func removeRebootedFiles(t *testing.T, started *clustertest.Cluster, ids []config.NodeID) {
+	t.Helper()
+	for _, id := range ids {
+		require.NoError(t, os.RemoveAll(started.GetRecordPath(id)))
+		require.NoError(t, os.RemoveAll(node.GetRecordPath(witness.FileName+started.Config.ID, id, 0)))
+	}
+}
+
+func acceptEveryLoss(t *testing.T, started *clustertest.Cluster) {
+	t.Helper()
+	for _, group := range []string{"ledger-1", "coordinator-1"} {
+		if _, err := started.AcceptLoss(t.Context(), []string{group}, nil); !errors.Is(err, replica.ErrNoLoss) || group == "ledger-1" {
+			require.NoError(t, err)
 		}
 	}
-	requireNextBalance(t, clustertest.StartInDirectory(t, directory, overrides...).NewOperatorClient(), "second", 200)
+}
+
+func TestEveryGroupIsRebuiltWhileTheArchiveRuns(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=2", "finder_count=0")
+	requireNextBalance(t, started.NewOperatorClient(), "first", 100)
+	requireAttached(t, started.Access)
+	destroyNodes(t, started, listNodesExceptArchive(started))()
+	started.RequireReady()
+	requireNextBalance(t, started.NewOperatorClient(), "second", 200)
+}
+
+func TestWitnessesConfirmTheCopyOfARestartedArchive(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
+	requireNextBalance(t, started.NewOperatorClient(), "first", 100)
+	requireAttached(t, started.Access)
+	startLedger := destroyNodes(t, started, firstLedgerIDs)
+	killNodes(started, started.Config.Settings.ListNodeIDs())()
+	startLedger()
+	started.RequireReady()
+	requireNextBalance(t, started.NewOperatorClient(), "second", 200)
+}
+
+func TestUnprovenCopyNeedsAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	for _, action := range []fault.Action{fault.ActionKill, fault.ActionPause} {
+		t.Run(string(action), func(t *testing.T) {
+			t.Parallel()
+			started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
+			api := started.NewOperatorClient()
+			requireNextBalance(t, api, "archived", 100)
+			requireAttached(t, started.Access)
+			_, resumeArchive := started.InjectFault(fault.Fault{Action: action, Target: "archive"})
+			clustertest.WaitUntil(t, func() error { return checkDetachedAndLagging(t.Context(), api) })
+			time.Sleep(2 * core.ArchiveLeaseDuration)
+			requireNextBalance(t, api, "lost", 200)
+			release := destroyNodes(t, started, listNodesExceptArchive(started))
+			resumeArchive()
+			release()
+			waitForDataLoss(t, started.Access, "not every witness confirms its copy")
+			killNodes(started, firstLedgerIDs)()
+			waitForDataLoss(t, started.Access, "not every witness confirms its copy")
+			acceptEveryLoss(t, started)
+			started.RequireReady()
+			// A paused archive may still read the second deposit from its socket.
+			if action == fault.ActionKill {
+				requireNextBalance(t, started.NewOperatorClient(), "after the acceptance", 200)
+			}
+			group := started.NewGroupClient(config.RoleLedger, 1)
+			defer group.Close()
+			if losses := group.GetStatus(t.Context())[0].AcceptedLosses; len(losses) != 1 || losses[0].StartMs == 0 {
+				t.Errorf("accepted_losses=%v, expected one that starts at the end of the copy", losses)
+			}
+		})
+	}
+}
+
+// rollBackAllButArchive reboots the other nodes with disks that lack the second of two deposits. The archive has both,
+// and stays paused until resumeArchive.
+func rollBackAllButArchive(t *testing.T) (started *clustertest.Cluster, resumeArchive func()) {
+	t.Helper()
+	started = clustertest.Start(t, "ledger_count=1", "finder_count=0")
+	ids, copies := listNodesExceptArchive(started), t.TempDir()
+	requireNextBalance(t, started.NewOperatorClient(), "first", 100)
+	release := killNodes(started, ids)
+	for _, id := range ids {
+		require.NoError(t, os.CopyFS(filepath.Join(copies, id.String()), os.DirFS(filepath.Dir(started.GetDataDirectory(id)))))
+	}
+	release()
+	started.RequireReady()
+	requireNextBalance(t, started.NewOperatorClient(), "second", 200)
+	requireAttached(t, started.Access)
+	time.Sleep(core.ArchiveLeaseDuration)
+	release = destroyNodes(t, started, ids)
+	for _, id := range ids {
+		require.NoError(t, os.Rename(filepath.Join(copies, id.String()), filepath.Dir(started.GetDataDirectory(id))))
+	}
+	_, resumeArchive = started.InjectFault(fault.Fault{Action: fault.ActionPause, Target: "archive"})
+	release()
+	return started, resumeArchive
+}
+
+func TestRebootedGroupWaitsForALateArchive(t *testing.T) {
+	t.Parallel()
+	started, resumeArchive := rollBackAllButArchive(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+	defer cancel()
+	if started.WaitUntilReady(ctx, firstLedgerIDs...) == nil {
+		t.Error("the ledger serves its old log, expected it to wait for the archive")
+	}
+	resumeArchive()
+	started.RequireReady()
+	requireNextBalance(t, started.NewOperatorClient(), "third", 300)
+}
+
+func TestArchiveReplacesALogThatHasContinuedWithoutAClientsWrite(t *testing.T) {
+	t.Parallel()
+	for writeCount, expectedBalance := range map[int]int64{0: 300, 2: 400} {
+		t.Run(fmt.Sprint("write_count=", writeCount), func(t *testing.T) {
+			t.Parallel()
+			started, resumeArchive := rollBackAllButArchive(t)
+			ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
+			defer cancel()
+			require.NoError(t, started.WaitUntilReady(ctx, listNodesExceptArchive(started)...))
+			for index := range writeCount {
+				depositOnFirstLedger(t, started.NewOperatorClient(), fmt.Sprint("on the old log ", index))
+			}
+			resumeArchive()
+			waitForLostCommit(t, started)
+			acceptEveryLoss(t, started)
+			started.RequireReady()
+			requireNextBalance(t, started.NewOperatorClient(), "after the acceptance", expectedBalance)
+		})
+	}
+}
+
+// waitForLostCommit returns once every replica reports that its group has continued without a commit.
+func waitForLostCommit(t *testing.T, started *clustertest.Cluster) {
+	t.Helper()
+	ids := slices.DeleteFunc(started.Config.Settings.ListNodeIDs(), func(id config.NodeID) bool { return !id.Role.IsReplicated() })
+	clustertest.WaitUntil(t, func() error {
+		statuses := started.GetNodeStatuses(t.Context(), ids)
+		for _, id := range ids {
+			if reason := statuses[id].GetNotReadyReason(); !strings.Contains(reason, "lost data") {
+				return fmt.Errorf("%s has not_ready_reason=%q, expected a loss", id, reason)
+			}
+		}
+		return nil
+	})
 }
 
 func TestRolledBackGroupIsRebuiltAndKeepsItsOldFiles(t *testing.T) {
@@ -271,7 +422,7 @@ func TestOnlyAGroupsReplicasReadItsArchivedLog(t *testing.T) {
 	}
 }
 
-func TestKnownIssueStaleArchiveIsNoticedWithoutAWitness(t *testing.T) {
+func TestStaleArchiveIsNoticedWithoutAWitness(t *testing.T) {
 	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
 	api := started.NewOperatorClient()
@@ -279,30 +430,30 @@ func TestKnownIssueStaleArchiveIsNoticedWithoutAWitness(t *testing.T) {
 	requireAttached(t, started.Access)
 	startArchive := started.StopProcess(firstArchiveID, false)
 	requireNextBalance(t, api, "lost", 200)
-	startWitnesses := killNodes(started, slices.DeleteFunc(started.Config.Settings.ListNodeIDs(), func(id config.NodeID) bool {
-		return id.Role == config.RoleLedger || id == firstArchiveID
-	}))
-	startLedger := killNodes(started, firstLedgerIDs)
-	for _, id := range firstLedgerIDs {
-		require.NoError(t, os.RemoveAll(filepath.Dir(started.GetDataDirectory(id))))
-	}
-	removeVotingRecords(t, started, firstLedgerIDs)
+	killNodes(started, slices.DeleteFunc(listNodesExceptArchive(started), func(id config.NodeID) bool { return id.Role == config.RoleLedger }))
+	startLedger := destroyNodes(t, started, firstLedgerIDs)
 	startArchive()
 	startLedger()
+	waitForDataLoss(t, started.Access, "not every witness confirms its copy")
+}
+
+func TestKnownIssuePartitionedArchiveIsNoticedWithoutAWitness(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
+	api := started.NewOperatorClient()
+	requireNextBalance(t, api, "archived", 100)
+	requireAttached(t, started.Access)
+	_, endPartition := started.InjectFault(fault.Fault{Action: fault.ActionPartition, Target: "archive"})
+	requireNextBalance(t, api, "lost", 200)
+	release := destroyNodes(t, started, listNodesExceptArchive(started))
+	endPartition()
+	release()
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
 	defer cancel()
 	var failure error
-	if started.WaitUntilReady(ctx, firstLedgerIDs...) == nil {
+	if started.WaitUntilReady(ctx) == nil && depositOnFirstLedger(t, started.NewOperatorClient(), "next").GetAccount().GetBalance() != 300 {
 		failure = errors.New("the ledger serves without a confirmed deposit")
 	}
-
-	startWitnesses()
-	clustertest.WaitUntil(t, func() error {
-		if reason := started.GetNodeStatuses(t.Context(), firstLedgerIDs)[firstLedgerIDs[0]].GetNotReadyReason(); !strings.Contains(reason, "lost data") {
-			return fmt.Errorf("not_ready_reason=%q, expected a loss once the witnesses answer", reason)
-		}
-		return nil
-	})
 	knownissue.ExpectFailure(t, "serves without a confirmed deposit", failure)
 }
 

@@ -37,6 +37,8 @@ type Archive struct {
 	isStopped bool
 	// nextExpiry is at or before the end of every lease.
 	nextExpiry time.Duration
+	// observedAt is the latest time at which the process is known to have run.
+	observedAt time.Duration
 }
 
 // session is what the archive knows of a group's leader.
@@ -47,6 +49,9 @@ type session struct {
 	matchIndex uint64
 	// leaseEndsAt is 0 while the group is detached.
 	leaseEndsAt time.Duration
+	// leasedIndex is the end of the chain at its last append under a lease. It is 0 if the group may have applied a later
+	// entry: it has reported one, or the archive was not running to receive that report.
+	leasedIndex uint64
 }
 
 // New takes a store that has just been opened. incarnation is random.
@@ -62,6 +67,7 @@ func (a *Archive) HandleRequest(now time.Duration, group string, request *pb.Arc
 	if a.isStopped {
 		return nil, ErrStopped
 	}
+	a.detectPause(now)
 	if err := a.expireLeases(now); err != nil {
 		return nil, err
 	}
@@ -81,7 +87,12 @@ func (a *Archive) HandleRequest(now time.Duration, group string, request *pb.Arc
 		}
 		response.IsAppended, state = err == nil, a.store.GetGroup(group)
 	}
-	response.Committed = getCommittedPosition(state)
+	if leader.leaseEndsAt != 0 {
+		leader.leasedIndex = state.Tail.Index
+	} else if request.AppliedIndex > leader.leasedIndex {
+		leader.leasedIndex = 0
+	}
+	response.Committed, response.IsCopyProven = getCommittedPosition(state), leader.leasedIndex != 0
 	response.IsComplete, response.NeedsSnapshot, response.SnapshotIndex = state.IsComplete, state.NeedsSnapshot, state.SnapshotIndex
 	response.LeaseToken = &pb.ArchiveLeaseToken{Incarnation: a.incarnation, IssuedAtNs: int64(now)}
 	return response, nil
@@ -91,7 +102,11 @@ func getCommittedPosition(state archivestore.GroupState) *pb.ArchivePosition {
 	if !state.HasChain {
 		return nil
 	}
-	return &pb.ArchivePosition{Index: state.Committed.Index, Term: state.Committed.Term, TermId: state.Committed.TermID}
+	return encodePosition(state.Committed)
+}
+
+func encodePosition(position archivestore.Position) *pb.ArchivePosition {
+	return &pb.ArchivePosition{Index: position.Index, Term: position.Term, TermId: position.TermID}
 }
 
 func convertPosition(position *pb.ArchivePosition) archivestore.Position {
@@ -108,7 +123,7 @@ func (a *Archive) appendEntries(now time.Duration, state archivestore.GroupState
 		if err := a.store.StartChain(state.Name, convertPosition(start.Base)); err != nil {
 			return err
 		}
-		leader.matchIndex, leader.leaseEndsAt = start.Base.GetIndex(), 0
+		leader.matchIndex, leader.leaseEndsAt, leader.leasedIndex = start.Base.GetIndex(), 0, 0
 	}
 	if request.Entries.FirstIndex > leader.matchIndex+1 {
 		return archivestore.ErrChainMismatch
@@ -148,6 +163,32 @@ func (a *Archive) expireLeases(now time.Duration) error {
 	return nil
 }
 
+// ObserveTime records that the process runs at now. The caller repeats it several times in each lease.
+func (a *Archive) ObserveTime(now time.Duration) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.detectPause(now)
+}
+
+func (a *Archive) detectPause(now time.Duration) {
+	if now-a.observedAt > leaseDuration {
+		for _, leader := range a.sessions {
+			leader.leasedIndex = 0
+		}
+	}
+	a.observedAt = max(a.observedAt, now)
+}
+
+// isCopyProven reports whether group was attached until its last request, as far as an archive can know: a group that is
+// cut off from it for its whole detachment sends no request either.
+func (a *Archive) isCopyProven(now time.Duration, group string) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.detectPause(now)
+	leader := a.sessions[group]
+	return leader != nil && leader.leasedIndex != 0
+}
+
 // Stop makes the archive refuse every further request, after which a group need not wait for the end of its lease.
 func (a *Archive) Stop() {
 	a.mutex.Lock()
@@ -156,7 +197,8 @@ func (a *Archive) Stop() {
 }
 
 // SendCopy passes the parts of the group's copy to send, unless the archive has none that is later than last in Raft's order.
-func (a *Archive) SendCopy(group string, last *pb.ArchivePosition, send func(*pb.ArchiveCopyPart) error) error {
+func (a *Archive) SendCopy(now time.Duration, group string, last *pb.ArchivePosition, send func(*pb.ArchiveCopyPart) error) error {
+	isProven := a.isCopyProven(now, group)
 	stored, err := a.store.OpenCopy(group)
 	if errors.Is(err, archivestore.ErrNoCopy) {
 		return nil
@@ -168,8 +210,8 @@ func (a *Archive) SendCopy(group string, last *pb.ArchivePosition, send func(*pb
 		return nil
 	}
 	err = send(&pb.ArchiveCopyPart{Header: &pb.ArchiveCopyPart_Header{
-		SnapshotIndex: stored.SnapshotIndex, CommitIndex: stored.Committed.Index,
-		Last: &pb.ArchivePosition{Index: stored.Tail.Index, Term: stored.Tail.Term},
+		SnapshotIndex: stored.SnapshotIndex, Committed: encodePosition(stored.Committed), Last: encodePosition(stored.Tail.Position),
+		LastAppendTimeMs: stored.LastAppendTime.UnixMilli(), IsProven: isProven,
 	}})
 	if err == nil && stored.SnapshotIndex != 0 {
 		err = sendSnapshot(stored, send)

@@ -44,7 +44,7 @@ func sendRequest(t *testing.T, archive *Archive, now time.Duration, request *pb.
 
 func readCopy(t *testing.T, archive *Archive, last *pb.ArchivePosition) (content string) {
 	t.Helper()
-	require.NoError(t, archive.SendCopy(testGroup, last, func(part *pb.ArchiveCopyPart) error {
+	require.NoError(t, archive.SendCopy(0, testGroup, last, func(part *pb.ArchiveCopyPart) error {
 		for _, entry := range part.GetEntries().GetEntries() {
 			content += string(entry.Data)
 		}
@@ -122,6 +122,53 @@ func TestLeaseCountsFromTheIssueOfItsToken(t *testing.T) {
 			require.NoError(t, err)
 			if actual := archive.store.GetGroup(testGroup).IsAttached; actual != testCase.isAttached {
 				t.Errorf("is_attached=%t, expected %t", actual, testCase.isAttached)
+			}
+		})
+	}
+}
+
+func TestCopyIsProvenOnlyIfTheGroupWasAttachedUntilItsLastRequest(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		name                           string
+		isNeverAttached, isPaused      bool
+		probedAppliedIndex             uint64
+		isReattached, isExpectedProven bool
+	}{
+		{name: "silent group", isExpectedProven: true},
+		{name: "leader without a quorum", probedAppliedIndex: 3, isExpectedProven: true},
+		{name: "never attached", isNeverAttached: true},
+		{name: "paused archive", isPaused: true},
+		{name: "detached leader", probedAppliedIndex: 4},
+		{name: "attached again", probedAppliedIndex: 4, isReattached: true, isExpectedProven: true},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			t.Parallel()
+			const endTime = 3 * leaseDuration
+			archive, response := startArchive(t)
+			renewal := buildAppend(2, 3, "c")
+			if !testCase.isNeverAttached {
+				renewal.LeaseToken = response.LeaseToken
+			}
+			sendRequest(t, archive, 0, renewal)
+			for now := time.Duration(0); now < endTime && !testCase.isPaused; now += pauseCheckInterval {
+				archive.ObserveTime(now)
+			}
+			if testCase.probedAppliedIndex != 0 {
+				response = sendRequest(t, archive, endTime, &pb.ArchiveRequest{Term: 2, AppliedIndex: testCase.probedAppliedIndex})
+			}
+			if testCase.isReattached {
+				renewal = buildAppend(2, 1, "a", "b", "c", "d")
+				renewal.LeaseToken = response.LeaseToken
+				sendRequest(t, archive, endTime, renewal)
+			}
+			isProven := false
+			require.NoError(t, archive.SendCopy(endTime, testGroup, nil, func(part *pb.ArchiveCopyPart) error {
+				isProven = isProven || part.GetHeader().GetIsProven()
+				return nil
+			}))
+			if isProven != testCase.isExpectedProven {
+				t.Errorf("is_proven=%t, expected %t", isProven, testCase.isExpectedProven)
 			}
 		})
 	}

@@ -16,6 +16,7 @@ func (n *Node) queryWitnesses() {
 	if n.isUnpermitted && n.store.History.IsRestorePending() {
 		return
 	}
+	n.waitForArchiveAfterReboot()
 	report, silent := n.config.QueryWitnesses(n.ctx)
 	if n.config.Permit == PermitRestore {
 		// The groups of a backup capture their snapshots at different times.

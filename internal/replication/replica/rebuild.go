@@ -7,8 +7,10 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -25,9 +27,11 @@ const (
 	copyPollInterval = time.Second
 	// copyHeaderTimeout bounds the wait for the first answer of the archive.
 	copyHeaderTimeout = 5 * time.Second
-	// rebuildWitnessTimeout bounds the wait for silent witnesses. Only a witness can show that the group had
-	// continued while it was detached.
+	// rebuildWitnessTimeout bounds the wait for silent witnesses, which may know that the group had continued while it
+	// was detached.
 	rebuildWitnessTimeout = 10 * time.Second
+	// archiveStartTimeout bounds the wait of a rebooted group for its archive, from the start of the replica.
+	archiveStartTimeout = 10 * time.Second
 )
 
 // ErrRebuilt stops a replica that has replaced its data with the log archive's copy. The caller starts it again, with
@@ -96,10 +100,11 @@ func (n *Node) runRebuild() {
 			continue
 		}
 		interval = copyPollInterval
-		isLoaded, err := n.stageArchiveCopy(last)
+		header, err := n.stageArchiveCopy(last)
+		isLoaded := header != nil
 		n.driveCore(func(core.Instant) {
 			// The others may have rebuilt the group meanwhile, and this replica may have voted in it.
-			if _, isReplaceable := n.core.GetReplaceableLog(); isLoaded && isReplaceable {
+			if isLoaded && n.core.AcceptsArchiveCopy(header) {
 				n.cancel(ErrRebuilt)
 			}
 			if err != nil && isReplaceable && n.rebuild.failure == nil && !n.awaitsBootstrap() {
@@ -113,8 +118,9 @@ func (n *Node) runRebuild() {
 	}
 }
 
-// stageArchiveCopy writes the archive's copy beside the replica's data, if that copy is later than last.
-func (n *Node) stageArchiveCopy(last *pb.ArchivePosition) (isLoaded bool, err error) {
+// stageArchiveCopy writes the archive's copy beside the replica's data, if that copy is later than last and may
+// replace the log. Otherwise the header is nil.
+func (n *Node) stageArchiveCopy(last *pb.ArchivePosition) (*pb.ArchiveCopyPart_Header, error) {
 	link := n.getArchiveLink()
 	var witnesses sync.WaitGroup
 	defer witnesses.Wait()
@@ -124,56 +130,87 @@ func (n *Node) stageArchiveCopy(last *pb.ArchivePosition) (isLoaded bool, err er
 	defer watchdog.Stop()
 	stream, err := link.routes[directRouteIndex].FetchCopy(ctx, last)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	first, err := stream.Recv()
 	if errors.Is(err, io.EOF) {
-		return false, nil
+		return nil, nil
 	} else if err != nil {
-		return false, err
+		return nil, err
+	}
+	header, isAccepted, isWitnessed := first.Header, false, false
+	if n.driveCore(func(core.Instant) { isAccepted = n.core.AcceptsArchiveCopy(header) }); !isAccepted {
+		return nil, nil
 	}
 	n.setRebuildState(rebuildState{})
-	n.config.Logger.Warn("rebuilding from the log archive", "last", last, "copy", first.Header)
-	witnesses.Go(func() { n.waitForWitnesses(ctx) })
+	n.config.Logger.Warn("rebuilding from the log archive", "last", last, "copy", header)
+	witnesses.Go(func() { isWitnessed = n.waitForWitnesses(ctx, header.GetLastAppendTimeMs()) })
 	store, err := storage.OpenReplacement(n.config.getStorageOptions())
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	err = core.LoadArchiveCopy(store, first.Header, func() (*pb.ArchiveCopyPart, error) {
+	err = core.LoadArchiveCopy(store, header, func() (*pb.ArchiveCopyPart, error) {
 		watchdog.Reset(transferStallTimeout)
 		if n.isCaughtUp.Load() {
 			cancel()
 		}
 		return stream.Recv()
 	})
-	if err = errors.Join(err, store.Close()); err != nil {
-		return false, err
+	if err == nil {
+		watchdog.Stop()
+		if witnesses.Wait(); !header.GetIsProven() && !isWitnessed {
+			err = store.MarkUnproven(header.GetLast())
+		}
 	}
-	watchdog.Stop()
-	witnesses.Wait()
-	return true, nil
+	if err = errors.Join(err, store.Close()); err != nil {
+		return nil, err
+	}
+	return header, nil
 }
 
-// waitForWitnesses returns once each witness has answered, so that the survey after the rebuild hears it too.
-func (n *Node) waitForWitnesses(ctx context.Context) {
-	if n.config.ListWitnesses == nil {
+// waitForArchiveAfterReboot precedes a query of the witnesses. If their disks are old too, only the archive knows of the
+// later commits, and a leader that is elected without its answer serves the old log.
+func (n *Node) waitForArchiveAfterReboot() {
+	n.coreMutex.Lock()
+	link, mayBeRolledBack := n.archive, n.core.MayBeRolledBack()
+	n.coreMutex.Unlock()
+	if link == nil || !mayBeRolledBack {
 		return
+	}
+	ctx, cancel := context.WithDeadline(link.ctx, n.startedAt.Add(archiveStartTimeout))
+	defer cancel()
+	if stream, err := link.routes[directRouteIndex].Ping(ctx, &pb.ArchiveEmpty{}, grpc.WaitForReady(true)); err == nil {
+		// The query follows after any result.
+		_, _ = stream.Recv()
+	}
+}
+
+// waitForWitnesses returns once each witness has answered, so that the survey after the rebuild hears it too. It reports
+// whether all have kept their files since before copyTimeMS, so that the survey finds any later confirmed commit.
+func (n *Node) waitForWitnesses(ctx context.Context, copyTimeMS int64) (isWitnessed bool) {
+	if n.config.ListWitnesses == nil {
+		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, rebuildWitnessTimeout)
 	defer cancel()
+	var hasGap atomic.Bool
 	for silent := n.config.ListWitnesses(); ; {
 		var calls sync.WaitGroup
 		for index, witness := range silent {
 			calls.Go(func() {
-				if _, err := witness(ctx, &pb.WitnessQuery{}); err == nil {
-					silent[index] = nil
+				report, err := witness(ctx, &pb.WitnessQuery{})
+				if err != nil {
+					return
+				}
+				if silent[index] = nil; report.RecordingSinceMs == 0 || report.RecordingSinceMs > copyTimeMS {
+					hasGap.Store(true)
 				}
 			})
 		}
 		calls.Wait()
 		silent = slices.DeleteFunc(silent, func(witness Witness) bool { return witness == nil })
 		if len(silent) == 0 || !wait.SleepUnlessDone(ctx, lossPollInterval) {
-			return
+			return len(silent) == 0 && !hasGap.Load()
 		}
 	}
 }

@@ -30,10 +30,15 @@ func OpenReplacement(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := store.directory.WriteMessage(replacementName, replacementFormat, &pb.ArchiveEmpty{}); err != nil {
+	if err := store.directory.WriteMessage(replacementName, replacementFormat, &pb.ArchivePosition{}); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	return store, nil
+}
+
+// MarkUnproven records in a result of OpenReplacement that the group may have confirmed entries after last.
+func (s *Store) MarkUnproven(last *pb.ArchivePosition) error {
+	return s.directory.WriteMessage(replacementName, replacementFormat, last)
 }
 
 func getReplacementPath(options Options) string {

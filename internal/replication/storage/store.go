@@ -84,6 +84,8 @@ type Store struct {
 	History *history.History
 	// IsReplacement is true if the data stems from InstallReplacement.
 	IsReplacement bool
+	// UnprovenLast is the argument of MarkUnproven, or has index 0.
+	UnprovenLast *pb.ArchivePosition
 
 	group     string
 	lock      io.Closer
@@ -120,7 +122,10 @@ func (s *Store) recoverState(root disk.Directory, options Options) (err error) {
 	if err := s.checkIdentity(options); err != nil {
 		return err
 	}
-	s.IsReplacement = s.directory.HasEntry(replacementName)
+	s.UnprovenLast = &pb.ArchivePosition{}
+	if s.IsReplacement, err = s.directory.ReadMessage(replacementName, replacementFormat, s.UnprovenLast); err != nil {
+		return err
+	}
 	logDirectory, logError := disk.CreateDirectory(root.FS, s.directory.GetPath(logName))
 	filesDirectory, filesError := disk.CreateDirectory(root.FS, s.directory.GetPath(filesName))
 	// After a process crash, the manifest that is readable need not be durable

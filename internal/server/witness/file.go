@@ -36,6 +36,8 @@ type commitFile struct {
 	logger    *slog.Logger
 	// loaded is the content at the node's start. Later replies may be from a group that has lost those commits.
 	loaded map[string]*pb.SavedCommit
+	// recordingSinceMS is the wall time of the first start whose commits the file still has.
+	recordingSinceMS int64
 
 	mutex sync.Mutex
 	// The values of the maps in latest are never modified, only replaced.
@@ -59,6 +61,10 @@ func loadCommitFile(dataDirectory, memoryPath, clusterID string, logger *slog.Lo
 	f.mergeStored(onDisk, err)
 	f.mergeStored(inMemory, inMemory.UnmarshalVT(f.memory.ReadPayload()))
 	f.loaded, f.isDirty = maps.Clone(f.latest.Commits), inMemory.ClusterId == clusterID
+	if f.latest.RecordingSinceMs == 0 {
+		f.latest.RecordingSinceMs, f.isDirty = time.Now().UnixMilli(), true
+	}
+	f.recordingSinceMS = f.latest.RecordingSinceMs
 	return f
 }
 
@@ -73,6 +79,7 @@ func (f *commitFile) mergeStored(stored *pb.StoredWitnessCommits, readErr error)
 		f.latest.Commits[group] = core.SelectLaterCommit(f.latest.Commits[group], commit)
 	}
 	maps.Copy(f.latest.Terms, stored.Terms)
+	f.latest.RecordingSinceMs = max(f.latest.RecordingSinceMs, stored.RecordingSinceMs)
 }
 
 // observeCommit ignores a bound without a term, which no accepted loss would supersede.
@@ -140,11 +147,11 @@ func (f *commitFile) recordChange() {
 	f.hasMemoryFailed = err != nil
 }
 
-// savePeriodically saves once more when ctx ends, and then removes the file in memory.
+// savePeriodically saves at once, and once more when ctx ends, and then removes the file in memory.
 func (f *commitFile) savePeriodically(ctx context.Context) error {
 	hasFailed := false
-	for isRunning := true; isRunning; {
-		isRunning = wait.SleepUntilMultiple(ctx, saveInterval)
+	for isFirst, isRunning := true, true; isRunning; isFirst = false {
+		isRunning = isFirst || wait.SleepUntilMultiple(ctx, saveInterval)
 		f.mutex.Lock()
 		isDue, stored := f.isDirty || hasFailed, proto.CloneOf(f.latest)
 		f.isDirty = false

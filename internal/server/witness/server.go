@@ -150,6 +150,7 @@ func (s *Server) GetWitnessReport(ctx context.Context, query *pb.WitnessQuery) (
 	s.mutex.Unlock()
 	report.SavedCommit, report.Terms = s.file.loaded[caller.GetGroupName()], s.file.listTerms(caller.GetGroupName())
 	report.SteadyTimeNs, report.IsReplaying = int64(s.UpdateClock()), isReplaying
+	report.RecordingSinceMs = s.file.recordingSinceMS
 	if member != nil {
 		if median := member.GetMedianTime(); median != 0 {
 			report.SteadyTimeNs, report.IsGroupTime = int64(median), true

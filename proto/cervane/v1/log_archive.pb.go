@@ -298,7 +298,9 @@ type ArchiveRequest struct {
 	CommittedTimeMs int64 `protobuf:"varint,6,opt,name=committed_time_ms,json=committedTimeMs,proto3" json:"committed_time_ms,omitempty"`
 	// A token that the leader had received before it proposed an entry with renews_archive_lease. That entry is
 	// committed, and is in this request or an earlier one.
-	LeaseToken    *ArchiveLeaseToken `protobuf:"bytes,7,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
+	LeaseToken *ArchiveLeaseToken `protobuf:"bytes,7,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
+	// The leader's last applied entry, also in a probe.
+	AppliedIndex  uint64 `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +384,13 @@ func (x *ArchiveRequest) GetLeaseToken() *ArchiveLeaseToken {
 	return nil
 }
 
+func (x *ArchiveRequest) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
 type ArchiveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The highest term of a leader that the archive knows.
@@ -398,7 +407,9 @@ type ArchiveResponse struct {
 	SnapshotIndex uint64             `protobuf:"varint,7,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
 	LeaseToken    *ArchiveLeaseToken `protobuf:"bytes,8,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
 	// The archive's process appends nothing more, so no group has to wait for the end of its lease. No other field is set.
-	IsStopping    bool `protobuf:"varint,9,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	IsStopping bool `protobuf:"varint,9,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// ArchiveCopyPart.Header.is_proven, if the group were lost now.
+	IsCopyProven  bool `protobuf:"varint,10,opt,name=is_copy_proven,json=isCopyProven,proto3" json:"is_copy_proven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +503,13 @@ func (x *ArchiveResponse) GetLeaseToken() *ArchiveLeaseToken {
 func (x *ArchiveResponse) GetIsStopping() bool {
 	if x != nil {
 		return x.IsStopping
+	}
+	return false
+}
+
+func (x *ArchiveResponse) GetIsCopyProven() bool {
+	if x != nil {
+		return x.IsCopyProven
 	}
 	return false
 }
@@ -657,8 +675,12 @@ type ArchiveCopyPart_Header struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if the entries start at the group's first one.
 	SnapshotIndex uint64           `protobuf:"varint,1,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
-	CommitIndex   uint64           `protobuf:"varint,2,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	Committed     *ArchivePosition `protobuf:"bytes,2,opt,name=committed,proto3" json:"committed,omitempty"`
 	Last          *ArchivePosition `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	// The archive's wall time at the arrival of last.
+	LastAppendTimeMs int64 `protobuf:"varint,4,opt,name=last_append_time_ms,json=lastAppendTimeMs,proto3" json:"last_append_time_ms,omitempty"`
+	// The archive has run without a gap since the group was last attached, and has seen it apply no later entry.
+	IsProven      bool `protobuf:"varint,5,opt,name=is_proven,json=isProven,proto3" json:"is_proven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,11 +722,11 @@ func (x *ArchiveCopyPart_Header) GetSnapshotIndex() uint64 {
 	return 0
 }
 
-func (x *ArchiveCopyPart_Header) GetCommitIndex() uint64 {
+func (x *ArchiveCopyPart_Header) GetCommitted() *ArchivePosition {
 	if x != nil {
-		return x.CommitIndex
+		return x.Committed
 	}
-	return 0
+	return nil
 }
 
 func (x *ArchiveCopyPart_Header) GetLast() *ArchivePosition {
@@ -712,6 +734,20 @@ func (x *ArchiveCopyPart_Header) GetLast() *ArchivePosition {
 		return x.Last
 	}
 	return nil
+}
+
+func (x *ArchiveCopyPart_Header) GetLastAppendTimeMs() int64 {
+	if x != nil {
+		return x.LastAppendTimeMs
+	}
+	return 0
+}
+
+func (x *ArchiveCopyPart_Header) GetIsProven() bool {
+	if x != nil {
+		return x.IsProven
+	}
+	return false
 }
 
 var File_cervane_v1_log_archive_proto protoreflect.FileDescriptor
@@ -738,7 +774,7 @@ const file_cervane_v1_log_archive_proto_rawDesc = "" +
 	"issuedAtNs\"}\n" +
 	"\x11ArchiveChainStart\x12/\n" +
 	"\x04base\x18\x01 \x01(\v2\x1b.cervane.v1.ArchivePositionR\x04base\x127\n" +
-	"\breplaced\x18\x02 \x01(\v2\x1b.cervane.v1.ArchivePositionR\breplaced\"\xdd\x02\n" +
+	"\breplaced\x18\x02 \x01(\v2\x1b.cervane.v1.ArchivePositionR\breplaced\"\x82\x03\n" +
 	"\x0eArchiveRequest\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x124\n" +
@@ -748,7 +784,8 @@ const file_cervane_v1_log_archive_proto_rawDesc = "" +
 	"\tcommitted\x18\x05 \x01(\v2\x1b.cervane.v1.ArchivePositionR\tcommitted\x12*\n" +
 	"\x11committed_time_ms\x18\x06 \x01(\x03R\x0fcommittedTimeMs\x12>\n" +
 	"\vlease_token\x18\a \x01(\v2\x1d.cervane.v1.ArchiveLeaseTokenR\n" +
-	"leaseToken\"\xed\x02\n" +
+	"leaseToken\x12#\n" +
+	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\"\x93\x03\n" +
 	"\x0fArchiveResponse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -762,17 +799,21 @@ const file_cervane_v1_log_archive_proto_rawDesc = "" +
 	"\vlease_token\x18\b \x01(\v2\x1d.cervane.v1.ArchiveLeaseTokenR\n" +
 	"leaseToken\x12\x1f\n" +
 	"\vis_stopping\x18\t \x01(\bR\n" +
-	"isStopping\"*\n" +
+	"isStopping\x12$\n" +
+	"\x0eis_copy_proven\x18\n" +
+	" \x01(\bR\fisCopyProven\"*\n" +
 	"\x14ArchiveSnapshotChunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xae\x02\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\x92\x03\n" +
 	"\x0fArchiveCopyPart\x12:\n" +
 	"\x06header\x18\x01 \x01(\v2\".cervane.v1.ArchiveCopyPart.HeaderR\x06header\x12#\n" +
 	"\rsnapshot_data\x18\x02 \x01(\fR\fsnapshotData\x124\n" +
-	"\aentries\x18\x03 \x01(\v2\x1a.cervane.v1.ArchiveEntriesR\aentries\x1a\x83\x01\n" +
+	"\aentries\x18\x03 \x01(\v2\x1a.cervane.v1.ArchiveEntriesR\aentries\x1a\xe7\x01\n" +
 	"\x06Header\x12%\n" +
-	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\x12!\n" +
-	"\fcommit_index\x18\x02 \x01(\x04R\vcommitIndex\x12/\n" +
-	"\x04last\x18\x03 \x01(\v2\x1b.cervane.v1.ArchivePositionR\x04last2\xaf\x02\n" +
+	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\x129\n" +
+	"\tcommitted\x18\x02 \x01(\v2\x1b.cervane.v1.ArchivePositionR\tcommitted\x12/\n" +
+	"\x04last\x18\x03 \x01(\v2\x1b.cervane.v1.ArchivePositionR\x04last\x12-\n" +
+	"\x13last_append_time_ms\x18\x04 \x01(\x03R\x10lastAppendTimeMs\x12\x1b\n" +
+	"\tis_proven\x18\x05 \x01(\bR\bisProven2\xaf\x02\n" +
 	"\x11LogArchiveService\x12<\n" +
 	"\x04Ping\x12\x18.cervane.v1.ArchiveEmpty\x1a\x18.cervane.v1.ArchiveEmpty0\x01\x12E\n" +
 	"\x06Append\x12\x1a.cervane.v1.ArchiveRequest\x1a\x1b.cervane.v1.ArchiveResponse(\x010\x01\x12L\n" +
@@ -820,20 +861,21 @@ var file_cervane_v1_log_archive_proto_depIdxs = []int32{
 	3,  // 8: cervane.v1.ArchiveResponse.lease_token:type_name -> cervane.v1.ArchiveLeaseToken
 	10, // 9: cervane.v1.ArchiveCopyPart.header:type_name -> cervane.v1.ArchiveCopyPart.Header
 	2,  // 10: cervane.v1.ArchiveCopyPart.entries:type_name -> cervane.v1.ArchiveEntries
-	1,  // 11: cervane.v1.ArchiveCopyPart.Header.last:type_name -> cervane.v1.ArchivePosition
-	0,  // 12: cervane.v1.LogArchiveService.Ping:input_type -> cervane.v1.ArchiveEmpty
-	5,  // 13: cervane.v1.LogArchiveService.Append:input_type -> cervane.v1.ArchiveRequest
-	7,  // 14: cervane.v1.LogArchiveService.SaveSnapshot:input_type -> cervane.v1.ArchiveSnapshotChunk
-	1,  // 15: cervane.v1.LogArchiveService.FetchCopy:input_type -> cervane.v1.ArchivePosition
-	0,  // 16: cervane.v1.LogArchiveService.Ping:output_type -> cervane.v1.ArchiveEmpty
-	6,  // 17: cervane.v1.LogArchiveService.Append:output_type -> cervane.v1.ArchiveResponse
-	0,  // 18: cervane.v1.LogArchiveService.SaveSnapshot:output_type -> cervane.v1.ArchiveEmpty
-	8,  // 19: cervane.v1.LogArchiveService.FetchCopy:output_type -> cervane.v1.ArchiveCopyPart
-	16, // [16:20] is the sub-list for method output_type
-	12, // [12:16] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	1,  // 11: cervane.v1.ArchiveCopyPart.Header.committed:type_name -> cervane.v1.ArchivePosition
+	1,  // 12: cervane.v1.ArchiveCopyPart.Header.last:type_name -> cervane.v1.ArchivePosition
+	0,  // 13: cervane.v1.LogArchiveService.Ping:input_type -> cervane.v1.ArchiveEmpty
+	5,  // 14: cervane.v1.LogArchiveService.Append:input_type -> cervane.v1.ArchiveRequest
+	7,  // 15: cervane.v1.LogArchiveService.SaveSnapshot:input_type -> cervane.v1.ArchiveSnapshotChunk
+	1,  // 16: cervane.v1.LogArchiveService.FetchCopy:input_type -> cervane.v1.ArchivePosition
+	0,  // 17: cervane.v1.LogArchiveService.Ping:output_type -> cervane.v1.ArchiveEmpty
+	6,  // 18: cervane.v1.LogArchiveService.Append:output_type -> cervane.v1.ArchiveResponse
+	0,  // 19: cervane.v1.LogArchiveService.SaveSnapshot:output_type -> cervane.v1.ArchiveEmpty
+	8,  // 20: cervane.v1.LogArchiveService.FetchCopy:output_type -> cervane.v1.ArchiveCopyPart
+	17, // [17:21] is the sub-list for method output_type
+	13, // [13:17] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_log_archive_proto_init() }

@@ -269,8 +269,10 @@ type WitnessReport struct {
 	Terms []*WitnessedTerm `protobuf:"bytes,9,rep,name=terms,proto3" json:"terms,omitempty"`
 	// Set only in a replica's marker file: it has replaced another one, and has never caught up.
 	IsUnservedSuccessor bool `protobuf:"varint,10,opt,name=is_unserved_successor,json=isUnservedSuccessor,proto3" json:"is_unserved_successor,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The wall time since which the node has kept its witness file.
+	RecordingSinceMs int64 `protobuf:"varint,20,opt,name=recording_since_ms,json=recordingSinceMs,proto3" json:"recording_since_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WitnessReport) Reset() {
@@ -371,6 +373,13 @@ func (x *WitnessReport) GetIsUnservedSuccessor() bool {
 		return x.IsUnservedSuccessor
 	}
 	return false
+}
+
+func (x *WitnessReport) GetRecordingSinceMs() int64 {
+	if x != nil {
+		return x.RecordingSinceMs
+	}
+	return 0
 }
 
 // WitnessedTerm is a term in which a group has committed an entry. After a rollback, the same term has another ID.
@@ -537,10 +546,12 @@ type StoredWitnessCommits struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The key is the name of a group.
-	Commits       map[string]*SavedCommit    `protobuf:"bytes,2,rep,name=commits,proto3" json:"commits,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Terms         map[string]*WitnessedTerms `protobuf:"bytes,3,rep,name=terms,proto3" json:"terms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Commits map[string]*SavedCommit    `protobuf:"bytes,2,rep,name=commits,proto3" json:"commits,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Terms   map[string]*WitnessedTerms `protobuf:"bytes,3,rep,name=terms,proto3" json:"terms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The wall time of the file's creation.
+	RecordingSinceMs int64 `protobuf:"varint,10,opt,name=recording_since_ms,json=recordingSinceMs,proto3" json:"recording_since_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoredWitnessCommits) Reset() {
@@ -592,6 +603,13 @@ func (x *StoredWitnessCommits) GetTerms() map[string]*WitnessedTerms {
 		return x.Terms
 	}
 	return nil
+}
+
+func (x *StoredWitnessCommits) GetRecordingSinceMs() int64 {
+	if x != nil {
+		return x.RecordingSinceMs
+	}
+	return 0
 }
 
 // StoredPermit is the content of a replica's permit file.
@@ -1831,8 +1849,10 @@ type MemberReport struct {
 	RecordedLog *RecordedLog `protobuf:"bytes,55,opt,name=recorded_log,json=recordedLog,proto3" json:"recorded_log,omitempty"`
 	// Set in an answer: the sender confirms the asker's record, and its log has all of recorded_log.
 	HasRecordedLog bool `protobuf:"varint,56,opt,name=has_recorded_log,json=hasRecordedLog,proto3" json:"has_recorded_log,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set in an answer: the sender's log is a copy from the log archive that may lack confirmed entries.
+	HasUnprovenCopy bool `protobuf:"varint,60,opt,name=has_unproven_copy,json=hasUnprovenCopy,proto3" json:"has_unproven_copy,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MemberReport) Reset() {
@@ -2092,6 +2112,13 @@ func (x *MemberReport) GetRecordedLog() *RecordedLog {
 func (x *MemberReport) GetHasRecordedLog() bool {
 	if x != nil {
 		return x.HasRecordedLog
+	}
+	return false
+}
+
+func (x *MemberReport) GetHasUnprovenCopy() bool {
+	if x != nil {
+		return x.HasUnprovenCopy
 	}
 	return false
 }
@@ -2741,7 +2768,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"cervane.v1\x1a\x16cervane/v1/types.proto\"\\\n" +
 	"\fWitnessQuery\x12&\n" +
 	"\x0frestart_time_ms\x18\x01 \x01(\x03R\rrestartTimeMs\x12$\n" +
-	"\x0erestart_age_ms\x18\x02 \x01(\x03R\frestartAgeMs\"\xd7\x03\n" +
+	"\x0erestart_age_ms\x18\x02 \x01(\x03R\frestartAgeMs\"\x85\x04\n" +
 	"\rWitnessReport\x12*\n" +
 	"\x11committed_time_ms\x18\x01 \x01(\x03R\x0fcommittedTimeMs\x12$\n" +
 	"\x0esteady_time_ns\x18\x02 \x01(\x03R\fsteadyTimeNs\x12%\n" +
@@ -2753,7 +2780,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\fsaved_commit\x18\b \x01(\v2\x17.cervane.v1.SavedCommitR\vsavedCommit\x12/\n" +
 	"\x05terms\x18\t \x03(\v2\x19.cervane.v1.WitnessedTermR\x05terms\x122\n" +
 	"\x15is_unserved_successor\x18\n" +
-	" \x01(\bR\x13isUnservedSuccessor\"^\n" +
+	" \x01(\bR\x13isUnservedSuccessor\x12,\n" +
+	"\x12recording_since_ms\x18\x14 \x01(\x03R\x10recordingSinceMs\"^\n" +
 	"\rWitnessedTerm\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12 \n" +
@@ -2763,12 +2791,14 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x05terms\x18\x01 \x03(\v2\x19.cervane.v1.WitnessedTermR\x05terms\":\n" +
 	"\vSavedCommit\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xec\x02\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x9a\x03\n" +
 	"\x14StoredWitnessCommits\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12G\n" +
 	"\acommits\x18\x02 \x03(\v2-.cervane.v1.StoredWitnessCommits.CommitsEntryR\acommits\x12A\n" +
-	"\x05terms\x18\x03 \x03(\v2+.cervane.v1.StoredWitnessCommits.TermsEntryR\x05terms\x1aS\n" +
+	"\x05terms\x18\x03 \x03(\v2+.cervane.v1.StoredWitnessCommits.TermsEntryR\x05terms\x12,\n" +
+	"\x12recording_since_ms\x18\n" +
+	" \x01(\x03R\x10recordingSinceMs\x1aS\n" +
 	"\fCommitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.cervane.v1.SavedCommitR\x05value:\x028\x01\x1aT\n" +
@@ -2874,7 +2904,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x02 \x01(\x03R\x05lagMs\"X\n" +
 	"\rAwaitedWrites\x12\x19\n" +
 	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12,\n" +
-	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\x91\v\n" +
+	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\xbd\v\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -2912,7 +2942,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\tlog_state\x185 \x01(\x0e2\x14.cervane.v1.LogStateR\blogState\x12'\n" +
 	"\x0fskipped_members\x186 \x01(\rR\x0eskippedMembers\x12:\n" +
 	"\frecorded_log\x187 \x01(\v2\x17.cervane.v1.RecordedLogR\vrecordedLog\x12(\n" +
-	"\x10has_recorded_log\x188 \x01(\bR\x0ehasRecordedLogB\x11\n" +
+	"\x10has_recorded_log\x188 \x01(\bR\x0ehasRecordedLog\x12*\n" +
+	"\x11has_unproven_copy\x18< \x01(\bR\x0fhasUnprovenCopyB\x11\n" +
 	"\x0f_logged_time_msB\x10\n" +
 	"\x0e_retained_termJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b,\x10-\"z\n" +
 	"\vRecordedLog\x12\x12\n" +

@@ -92,6 +92,13 @@ func (m *WitnessReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecordingSinceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordingSinceMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.IsUnservedSuccessor {
 		i--
 		if m.IsUnservedSuccessor {
@@ -345,6 +352,11 @@ func (m *StoredWitnessCommits) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecordingSinceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordingSinceMs))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Terms) > 0 {
 		for k := range m.Terms {
@@ -1446,6 +1458,18 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasUnprovenCopy {
+		i--
+		if m.HasUnprovenCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.HasRecordedLog {
 		i--
 		if m.HasRecordedLog {
@@ -2302,6 +2326,9 @@ func (m *WitnessReport) SizeVT() (n int) {
 	if m.IsUnservedSuccessor {
 		n += 2
 	}
+	if m.RecordingSinceMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecordingSinceMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2392,6 +2419,9 @@ func (m *StoredWitnessCommits) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + l
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.RecordingSinceMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordingSinceMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2897,6 +2927,9 @@ func (m *MemberReport) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasRecordedLog {
+		n += 3
+	}
+	if m.HasUnprovenCopy {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3488,6 +3521,25 @@ func (m *WitnessReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnservedSuccessor = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordingSinceMs", wireType)
+			}
+			m.RecordingSinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordingSinceMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4102,6 +4154,25 @@ func (m *StoredWitnessCommits) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Terms[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordingSinceMs", wireType)
+			}
+			m.RecordingSinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordingSinceMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7214,6 +7285,26 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasRecordedLog = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnprovenCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnprovenCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

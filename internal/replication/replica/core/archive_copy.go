@@ -4,16 +4,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cervane/cervane/internal/base/chunks"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// GetReplaceableLog reports whether the replica may replace its log with a copy from the log archive that is later
-// than last in Raft's order.
+// GetReplaceableLog reports whether the replica asks the log archive for a copy that is later than last in Raft's order.
+// AcceptsArchiveCopy decides on the answer.
 //
 // The archive may hold unconfirmed entries of a history that the group has abandoned. So its copy replaces only a log
 // that is empty or is known to lack a commit, and only while the group cannot continue without it. See spec/archive.pml.
@@ -23,15 +25,88 @@ func (c *Core) GetReplaceableLog() (last *pb.ArchivePosition, isReplaceable bool
 		return nil, false
 	}
 	required := c.getRequiredCommit()
-	// No log reaches LostCommitBound, and the replica's may hold later commits.
-	lacksCommit := required.TimeMS != LostCommitBound.TimeMS && !required.isReachedBy(c.last.term, c.getLoggedTimeMS())
+	if required.TimeMS == LostCommitBound.TimeMS {
+		// The terms of a group that has continued without a commit do not order its log and the copy.
+		return &pb.ArchivePosition{}, true
+	}
+	lacksCommit := !required.isReachedBy(c.last.term, c.getLoggedTimeMS())
 	return &pb.ArchivePosition{Index: c.last.index, Term: c.last.term}, !c.HasLog() || lacksCommit
+}
+
+// AcceptsArchiveCopy reports whether the copy of header may replace the replica's log. If the group has continued
+// without a commit of the copy, it may unless a client has written since. The operator must still accept that loss.
+func (c *Core) AcceptsArchiveCopy(header *pb.ArchiveCopyPart_Header) bool {
+	last, isReplaceable := c.GetReplaceableLog()
+	if !isReplaceable || last.Term != 0 || !c.HasLog() {
+		return isReplaceable
+	}
+	committed := header.GetCommitted()
+	return c.lacksArchivedCommit(committed) && !hasLaterLossEpoch(c.last.term, committed.GetTerm()) && !c.mayHaveClientWriteAfter(header)
+}
+
+// mayHaveClientWriteAfter reads the entries with a later term or time than the copy of header.
+func (c *Core) mayHaveClientWriteAfter(header *pb.ArchiveCopyPart_Header) bool {
+	isFromClient := func(request *pb.LoggedRequest) bool {
+		return machine.Role(request.Caller) == machine.RoleGateway || machine.Role(request.Caller) == machine.RoleAdmin
+	}
+	for index := c.last.index; index > 0; index-- {
+		entry := c.readStoredEntry(index)
+		if entry == nil {
+			return true
+		}
+		timeMS := decodeEntryTimeMS(entry.GetData())
+		if timeMS == 0 {
+			continue
+		}
+		if entry.GetTerm() <= header.GetLast().GetTerm() && timeMS <= header.GetLastAppendTimeMs() {
+			break
+		}
+		if logEntry, err := decodeEntry(entry.GetData()); err != nil || slices.ContainsFunc(logEntry.Requests, isFromClient) {
+			return true
+		}
+	}
+	return false
+}
+
+// MayBeRolledBack reports whether only a witness can show that the group's disks are old: a majority is fenced, and this
+// replica has a log but no voting record of an earlier run.
+func (c *Core) MayBeRolledBack() bool {
+	return c.HasLog() && c.isMajorityFenced() && (c.config.VotingRecord == nil || c.config.VotingRecord.ID == 0)
+}
+
+// hasUnprovenCopy reports whether the log is still a copy that may lack confirmed entries.
+func (c *Core) hasUnprovenCopy() bool {
+	last := c.store.UnprovenLast
+	return c.IsFenced() && c.HasLog() && c.last == logPosition{term: last.GetTerm(), index: last.GetIndex()}
+}
+
+// describeUnprovenCopies returns an empty string if the survey shows no loss without the unproven copies. Like an empty
+// log, such a copy does not answer for the entries that its replica has acknowledged.
+func (c *Core) describeUnprovenCopies() string {
+	var latestUnproven, latestOther logPosition
+	missingCount, covered := 0, c.selectCoveredByRecord()
+	for index, log := range c.listSurveyedLogs() {
+		if log.GetHasUnprovenCopy() {
+			latestUnproven = selectLaterLog(latestUnproven, getAnsweredLog(log))
+		} else {
+			latestOther = selectLaterLog(latestOther, getAnsweredLog(log))
+		}
+		if log != nil && (log.HasUnprovenCopy || log.LastTerm == 0) && !covered.hasMember(uint64(index+1)) {
+			missingCount++
+		}
+	}
+	if latestUnproven.term == 0 || 2*missingCount <= c.config.MemberCount && latestOther.coversLog(latestUnproven) {
+		return ""
+	}
+	return fmt.Sprintf("writes after %s may be missing: the archive was stopped or detached, and not every witness confirms its copy",
+		FormatTimeMS(c.getSurveyedTimeMS()))
 }
 
 // hasCurrentArchiveCopy reports whether the replica's log stems from the log archive and has every known commit.
 func (c *Core) hasCurrentArchiveCopy() bool {
 	own := &pb.SavedCommit{Term: c.last.term, TimeMs: c.getLoggedTimeMS()}
-	return c.store.IsReplacement && c.loss.committed.isReachedBy(own.Term, own.TimeMs) && SelectLaterCommit(own, c.loss.saved) == own
+	return c.store.IsReplacement && !c.hasUnprovenCopy() &&
+		c.loss.committed.isReachedBy(own.Term, own.TimeMs) && SelectLaterCommit(own, c.loss.saved) == own
 }
 
 // LoadArchiveCopy writes a copy into the empty store. receive returns the parts after header, and then io.EOF.
@@ -55,7 +130,7 @@ func LoadArchiveCopy(store *storage.Store, header *pb.ArchiveCopyPart_Header, re
 		} else if err != nil {
 			return err
 		}
-		if err := saveArchivedEntries(store, DecodeArchiveEntries(part.GetEntries()), header.GetCommitIndex()); err != nil {
+		if err := saveArchivedEntries(store, DecodeArchiveEntries(part.GetEntries()), header.GetCommitted().GetIndex()); err != nil {
 			return err
 		}
 	}

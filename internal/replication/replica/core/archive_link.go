@@ -154,7 +154,7 @@ func (c *Core) sendArchiveRequest(request *pb.ArchiveRequest) {
 	a := &c.archive
 	a.sequence++
 	a.waitingSince = min(a.waitingSince, c.now.Monotonic)
-	request.Term, request.Sequence = a.term, a.sequence
+	request.Term, request.Sequence, request.AppliedIndex = a.term, a.sequence, c.applied.Index
 	c.output.ArchiveRequests = append(c.output.ArchiveRequests, request)
 }
 
@@ -251,14 +251,20 @@ func (c *Core) ReceiveArchiveResponse(now Instant, response *pb.ArchiveResponse)
 	}
 }
 
+// lacksArchivedCommit is false for a compacted entry, unless its term has another ID.
+func (c *Core) lacksArchivedCommit(committed *pb.ArchivePosition) bool {
+	term, termErr := c.store.Log.Term(committed.GetIndex())
+	termID := c.findTermID(committed.GetIndex())
+	return committed.GetIndex() > c.last.index || termErr == nil && term != committed.GetTerm() ||
+		termID != 0 && committed.GetTermId() != 0 && termID != committed.GetTermId()
+}
+
 // matchArchivedChain selects the first entry to send. committed is nil if the archive has no chain.
 func (c *Core) matchArchivedChain(committed *pb.ArchivePosition) {
 	a := &c.archive
 	// A failure means that the entry is compacted, or beyond the log.
-	term, termErr := c.store.Log.Term(committed.GetIndex())
-	termID := c.findTermID(committed.GetIndex())
-	isConflicting := committed.GetIndex() > c.last.index || termErr == nil && term != committed.GetTerm() ||
-		termID != 0 && committed.GetTermId() != 0 && termID != committed.GetTermId()
+	_, termErr := c.store.Log.Term(committed.GetIndex())
+	isConflicting := c.lacksArchivedCommit(committed)
 	if isConflicting && !c.loss.isAccepted && !hasLaterLossEpoch(a.term, committed.GetTerm()) {
 		if a.conflictIndex == 0 {
 			a.conflictIndex = c.last.index + 1
@@ -359,7 +365,7 @@ func (c *Core) getArchiveStatus() *pb.ArchiveStatus {
 // isAttached is false as soon as the archive may have failed, although the group waits for the end of the lease.
 func (c *Core) isAttached() bool {
 	a, now := &c.archive, c.now.Monotonic
-	return now < c.lease.attachedUntil && a.response.GetIsComplete() && a.acknowledged.last.index >= c.lease.releaseIndex &&
+	return now < c.lease.attachedUntil && a.response.GetIsCopyProven() && a.acknowledged.last.index >= c.lease.releaseIndex &&
 		now-min(a.waitingSince, now) <= maxArchiveLatency
 }
 
@@ -376,6 +382,8 @@ func (c *Core) describeDetachment() string {
 		return "the archive is catching up"
 	case c.lease.isBackingOff(now):
 		return "the archive has stalled repeatedly, and the group backs off"
+	case now < c.lease.attachedUntil && !a.response.IsCopyProven:
+		return "the group is attaching"
 	default:
 		return fmt.Sprintf("the archive has not responded within %s", maxArchiveLatency)
 	}

@@ -191,6 +191,7 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 			IsRecordCurrent: c.isRecordCurrent(),
 			ConfirmsRecord:  asker.recordID != 0 && asker.recordID == question.GetRecordId(),
 			HasRecordedLog:  asker.isRecordCovered,
+			HasUnprovenCopy: c.hasUnprovenCopy(),
 			RetainedTerm:    new(c.getRetainedLog().term),
 			RetainedIndex:   c.getRetainedLog().index,
 			ComparedIndex:   comparedIndex,

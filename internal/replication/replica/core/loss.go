@@ -106,13 +106,17 @@ func (c *Core) getReportedSavedCommit() *pb.SavedCommit {
 // requestWitnessReport reports whether the survey waits for nodes outside the group. It needs them if a majority is
 // fenced, because every holder of a commit may then have lost it.
 func (c *Core) requestWitnessReport() bool {
+	return c.isMajorityFenced() && c.requestMissingWitnessReport()
+}
+
+func (c *Core) isMajorityFenced() bool {
 	fencedCount := 1
 	for _, other := range c.peers {
 		if other.answer.GetIsFenced() {
 			fencedCount++
 		}
 	}
-	return 2*fencedCount > c.config.MemberCount && c.requestMissingWitnessReport()
+	return 2*fencedCount > c.config.MemberCount
 }
 
 func (c *Core) lacksWitnessReport() bool {
@@ -175,7 +179,7 @@ func (c *Core) listSurveyedLogs() []*pb.MemberReport {
 	logs := make([]*pb.MemberReport, c.config.MemberCount)
 	logs[c.config.MemberID-1] = &pb.MemberReport{
 		LastTerm: c.last.term, LastIndex: c.last.index, LoggedTimeMs: new(c.getLoggedTimeMS()),
-		Incarnation: c.fence.incarnation, IsFenced: c.IsFenced(), LogState: c.getLogState(),
+		Incarnation: c.fence.incarnation, IsFenced: c.IsFenced(), LogState: c.getLogState(), HasUnprovenCopy: c.hasUnprovenCopy(),
 	}
 	for _, other := range c.peers {
 		logs[other.id-1] = other.answer
@@ -236,7 +240,7 @@ func (c *Core) describeDataLoss() string {
 		return fmt.Sprintf("member %d has the latest log, which does not reach the committed time_ms=%d and term=%d",
 			latestID, committed.TimeMS, committed.Term)
 	default:
-		return c.describeHistoryConflict()
+		return cmp.Or(c.describeHistoryConflict(), c.describeUnprovenCopies())
 	}
 }
 
