@@ -11,6 +11,7 @@ import (
 	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/wait"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 func (partitionedGateway) WatchAccount(context.Context, *pb.GetAccountRequest, *connect.ServerStream[pb.Account]) error {
@@ -50,6 +51,7 @@ func TestWatchLeavesAGatewayThatCannotServe(t *testing.T) {
 
 func TestFollowParticipantLeavesAGatewayThatMissesOneLedger(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	_, config := startServer(t, partitionedGateway{})
 	ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
 	defer cancel()

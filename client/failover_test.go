@@ -15,6 +15,7 @@ import (
 	"github.com/cervane/cervane/internal/base/require"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // partitionedGateway answers every post with UNAVAILABLE, and leaves its streams silent.
@@ -75,6 +76,7 @@ func followOneBatch(ctx context.Context, api *client.Client, _ *pb.PostObligatio
 }
 
 func TestClientLeavesAGatewayThatCannotServe(t *testing.T) {
+	longtest.SkipIfShort(t)
 	calls := map[string]func(context.Context, *client.Client, *pb.PostObligationRequest) error{
 		"unary": postMethods["unary"], "writer": postMethods["writer"], "follow": followOneBatch,
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/cervane/cervane/internal/base/require"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 const downlinkBytesPerSecond = 64_000
@@ -75,6 +76,7 @@ func startThrottledProxy(t *testing.T, targetAddress string) string {
 
 func TestFollowParticipantReceivesLargeBatchOnSlowDownlink(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	_, config := startServer(t, backlogGateway{})
 	config.Addresses = []string{startThrottledProxy(t, config.Addresses[0]), startThrottledProxy(t, config.Addresses[0])}
 	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // scriptedReply answers one call of PostObligations.
@@ -65,6 +66,7 @@ func runImportOfFile(t *testing.T, filePath string, replies []scriptedReply) (ou
 }
 
 func TestExampleRetriesACallWithoutAVerdict(t *testing.T) {
+	longtest.SkipIfShort(t)
 	replies := []scriptedReply{
 		{status: http.StatusGatewayTimeout, body: `{"code": "deadline_exceeded"}`},
 		{status: http.StatusGatewayTimeout, body: "<html>Gateway Timeout</html>"},
@@ -97,6 +99,7 @@ func TestExampleExitsWithAdviceOnFinalHTTPError(t *testing.T) {
 }
 
 func TestExampleRepeatsARejectedPostOnceAsANewAttempt(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const rejection = `{"error": {"retryable": false, "message": "suspended", "nextAttempt": 4}}`
 	for secondResult, isFailureExpected := range map[string]bool{`{}`: false, rejection: true} {
 		output, postCount, err := runImport(t, []scriptedReply{
@@ -111,6 +114,7 @@ func TestExampleRepeatsARejectedPostOnceAsANewAttempt(t *testing.T) {
 }
 
 func TestExampleRefusesAFileThatItCouldMisread(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const header = "id,ledger,creditor,amount"
 	for text, expectedMessage := range map[string]string{
 		header + "\na,1,birch,25.000\n":                      "line=2: amount='25.000'",

@@ -9,9 +9,11 @@ import (
 	"github.com/cervane/cervane/test/blackbox/driver"
 	"github.com/cervane/cervane/test/blackbox/record"
 	"github.com/cervane/cervane/test/blackbox/verify"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 func TestSmallClusterKeepsPromisesUnderFaults(t *testing.T) {
+	longtest.SkipIfShort(t)
 	o := options{
 		load: driver.Options{CyclesPerSecond: 40, Duration: 8 * time.Second, ParticipantCount: 100, Seed: 1},
 		settings: []string{

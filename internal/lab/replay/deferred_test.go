@@ -5,6 +5,7 @@ import (
 
 	"github.com/cervane/cervane/internal/lab/cases"
 	"github.com/cervane/cervane/internal/lab/replay"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // requireCompleteFigures checks the figures of a run on a fresh cluster against its audit.
@@ -23,6 +24,7 @@ func requireCompleteFigures(t *testing.T, report *replay.Report) {
 }
 
 func TestDeferredAuditKeepsTheFiguresOfPostedTraffic(t *testing.T) {
+	longtest.SkipIfShort(t)
 	result := runOnSmallCluster[struct{ Runs []cases.Run }](t, nil,
 		"bench", "scarce", "--seed=1", "--duration=4s", "--rate=1000", "--participants=2000", "--defer-audit")
 	report := result.Runs[0].Report
@@ -44,6 +46,7 @@ func TestDeferredAuditKeepsTheFiguresOfPostedTraffic(t *testing.T) {
 }
 
 func TestDeferredAuditOfAReplayWritesTheSameFiles(t *testing.T) {
+	longtest.SkipIfShort(t)
 	input := generateDay(t, `[{"at_ms": 1000, "duration_ms": 500, "action": "kill", "target": "coordinator/leader"}]`)
 	output := t.TempDir()
 	report := runOnSmallCluster[replay.Report](t, nil, "replay", input, "--output", output, "--defer-audit")

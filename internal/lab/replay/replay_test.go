@@ -16,6 +16,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/commands"
 	"github.com/cervane/cervane/internal/lab/replay"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 const (
@@ -150,6 +151,7 @@ func requireConsistentFiles(t *testing.T, input, output string, report replay.Re
 }
 
 func TestReplayAppliesEveryKindOfRow(t *testing.T) {
+	longtest.SkipIfShort(t)
 	input, output := writeFiles(t, t.TempDir(), map[string]string{
 		"obligations.csv": obligationHeader +
 			"1,A,B,1,10,0\n2,B,C,2,10,0\n3,C,A,3,10,2000\n3,C,A,3,10,2000\n" + // A ring, amended to 4 before it closes.
@@ -186,6 +188,7 @@ func TestReplayRefusesAnInvalidFileBeforeStarting(t *testing.T) {
 }
 
 func TestReplayPrintsTheCommandThatIgnoresUnknownColumns(t *testing.T) {
+	longtest.SkipIfShort(t)
 	input := writeFiles(t, t.TempDir(), map[string]string{
 		"obligations.csv": "Invoice,debtor,creditor,ledger,amount,Memo\n1,A,B,1,10,rent\n",
 	})
@@ -212,6 +215,7 @@ func TestWorkloadGenerateKeepsAnExistingDay(t *testing.T) {
 }
 
 func TestReplaySurvivesSIGKILLOfEveryProcessUnderLoad(t *testing.T) {
+	longtest.SkipIfShort(t)
 	input := generateDay(t, `[{"at_ms": 2000, "duration_ms": 500, "action": "kill", "target": "all"}]`)
 	output := t.TempDir()
 	report := runOnSmallCluster[replay.Report](t, nil, "replay", input, "--output", output)
@@ -224,12 +228,14 @@ func TestReplaySurvivesSIGKILLOfEveryProcessUnderLoad(t *testing.T) {
 }
 
 func TestReplayEndsWhenTheCoordinatorsNeverReturn(t *testing.T) {
+	longtest.SkipIfShort(t)
 	input, output := generateDay(t, `[{"at_ms": 3000, "action": "kill", "target": "coordinator"}]`), t.TempDir()
 	requireConsistentFiles(t, input, output,
 		runOnSmallCluster[replay.Report](t, shortTimeouts, "replay", input, "--output", output))
 }
 
 func TestReplayWaitsOnlyForParticipantsThatReturn(t *testing.T) {
+	longtest.SkipIfShort(t)
 	input, output := writeFiles(t, t.TempDir(), map[string]string{
 		"obligations.csv": obligationHeader + "1,Back,B,1,7,100\n2,B,Back,2,7,100\n" +
 			"3,Gone,D,1,5,100\n4,D,Gone,2,5,100\n",
@@ -262,6 +268,7 @@ func TestReplayOnARunningClusterMeasuresOnlyItsOwnTraffic(t *testing.T) {
 }
 
 func TestDemoSettlesThroughTwoLeaderKills(t *testing.T) {
+	longtest.SkipIfShort(t)
 	report := runOnSmallCluster[replay.Report](t, nil, "demo")
 	if !report.Audit.Passed || len(report.Faults) != 2 || report.ObligationsDischarged < report.ObligationsPosted*3/4 {
 		t.Errorf("audit passed=%t, %d faults, %d of %d obligations discharged; expected true, 2 and at least 75%%",
@@ -270,6 +277,7 @@ func TestDemoSettlesThroughTwoLeaderKills(t *testing.T) {
 }
 
 func TestBenchSubmitsCycles(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, mode := range [][]string{{"--concurrency=0"}, {"--concurrency=50", "--defer-audit"}} {
 		result := runOnSmallCluster[struct{ Runs []cases.Run }](t, nil,
 			append([]string{
@@ -285,6 +293,7 @@ func TestBenchSubmitsCycles(t *testing.T) {
 }
 
 func TestChaosPassesItsAudit(t *testing.T) {
+	longtest.SkipIfShort(t)
 	report := runOnSmallCluster[replay.Report](t, nil, "chaos", "--seed=1", "--duration=6s", "--fault-gap=1s",
 		"--rate=100", "--participants=500")
 	if !report.Audit.Passed || len(report.Faults) == 0 || report.Outcomes["SETTLED"] == 0 {

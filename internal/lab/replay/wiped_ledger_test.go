@@ -8,15 +8,18 @@ import (
 
 	"github.com/cervane/cervane/internal/lab/commands"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 func TestReplayFailsAfterAWholeLedgerIsWiped(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	requireFailureAfterWipe(t, "ledger/2", "ledger=2 has lost all its writes")
 }
 
 func TestReplayFailsAfterAWholeShardIsWiped(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	requireFailureAfterWipe(t, "coordinator", "shard=1 has lost all its writes")
 }
 

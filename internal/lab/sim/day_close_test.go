@@ -19,6 +19,7 @@ import (
 	ledgerstate "github.com/cervane/cervane/internal/settlement/ledger"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 const (
@@ -274,6 +275,7 @@ func runClosesUnderFaults(w *world) {
 }
 
 func TestClosesUnderFaults(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runScriptSeeds(t, runClosesUnderFaults,
 		"cycles in statements", "payments of a close", "legs claimed after their cut-off", "snapshots installed")
 }

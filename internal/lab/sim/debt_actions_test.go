@@ -6,6 +6,7 @@ import (
 
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // debtActions adds rings whose debts are paid directly, held or not yet due. The audit checks that each acknowledged
@@ -17,6 +18,7 @@ type debtActions struct {
 }
 
 func TestDebtActionsUnderFaults(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runScriptSeeds(t, runDebtActionsUnderFaults, "direct payments", "payments refused for a cycle's part", "holds",
 		"legs of a released debt", "legs of a debt that has become due", "snapshots installed")
 }

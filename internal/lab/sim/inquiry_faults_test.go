@@ -8,12 +8,14 @@ import (
 	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // inquiryOutageEnd leaves the reachable ledgers over 20 s after the random faults and the last first timeout.
 const inquiryOutageEnd = 50 * time.Second
 
 func TestInquiriesUnderFaults(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runScriptSeeds(t, runInquiriesUnderFaults,
 		"secrets found by an inquiry", "refunds proven by an inquiry", "forwarded polls", "escrows of unknown fate")
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 var isSweepEnabled = flag.Bool("sweep", false, "run TestSweepOutages, which takes several CPU minutes")
@@ -175,6 +176,7 @@ func TestBoundsHoldThroughTheDocumentedOutage(t *testing.T) {
 }
 
 func TestReachableLedgerProvesTheOutcome(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const length = 71 * time.Second
 	latestStart := measureLatestStart(t, 1)
 	for _, testCase := range []outageCase{

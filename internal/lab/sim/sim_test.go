@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/cervane/cervane/test/longtest"
 )
 
 var (
@@ -80,6 +82,7 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) (Result, error), require
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 var quoteSeedCount = flag.Int("quote-seeds", 300, "the number of random books whose quotes are deposited")
@@ -28,6 +29,7 @@ func TestDepositClearsItsWholeQuoteUnderAnEscrowCap(t *testing.T) {
 
 // In the book of seed 283, a deposit clears a tenth of its estimate.
 func TestDepositClearsAtLeastItsQuoteOnRandomBooks(t *testing.T) {
+	longtest.SkipIfShort(t)
 	var shares []float64
 	for seed := range uint64(*quoteSeedCount) {
 		f := newScarceBook(t, rand.New(rand.NewPCG(seed, 0)), 6+int(seed%283%20))

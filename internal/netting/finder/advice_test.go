@@ -11,6 +11,7 @@ import (
 	"github.com/cervane/cervane/internal/netting/advice"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 func (f *fixture) copyBook() *advice.Book {
@@ -72,6 +73,7 @@ func newScarceBook(t *testing.T, random *rand.Rand, firmCount int) *fixture {
 }
 
 func TestDepositClearsAboutItsEstimateOnRandomBooks(t *testing.T) {
+	longtest.SkipIfShort(t)
 	var ratios []float64
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))

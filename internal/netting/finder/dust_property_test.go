@@ -9,6 +9,7 @@ import (
 	"github.com/cervane/cervane/internal/netting/advice"
 	"github.com/cervane/cervane/internal/netting/graph"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // hasCoveredCycle reports whether path extends to a cycle whose payers all have the cash for its smallest debt.
@@ -48,6 +49,7 @@ func newRandomDustBook(t *testing.T, seed uint64, participantCount int) *fixture
 }
 
 func TestDustRuleLeavesNoCoveredCycleOnRandomBooks(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const participantCount = 6
 	for seed := range uint64(150) {
 		f := newRandomDustBook(t, seed, participantCount)
@@ -71,6 +73,7 @@ func TestDustRuleLeavesNoCoveredCycleOnRandomBooks(t *testing.T) {
 }
 
 func TestAdviceListsADepositExactlyIfItClearsDebtOnRandomDustBooks(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const participantCount = 6
 	for seed := range uint64(200) {
 		f, random := newRandomDustBook(t, seed, participantCount), rand.New(rand.NewPCG(seed, 1))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // randomRun interleaves clients, the coordinator and the delivery of events at random.
@@ -206,6 +207,7 @@ func checkOrderlyRun(t *testing.T, seed uint64) {
 }
 
 func TestFinderNeverCompetesWithItself(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, seed := range listSeeds(150) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { checkOrderlyRun(t, seed) })
 	}
@@ -224,12 +226,14 @@ func runWithDisruptions(t *testing.T, seed uint64) *randomRun {
 }
 
 func TestFinderLeavesNoFundableCycleAfterDisruptions(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, seed := range listSeeds(300) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runWithDisruptions(t, seed) })
 	}
 }
 
 func TestFinderLeavesNoFundableCycleBehindLockWindows(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, seed := range listSeeds(40) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			run := newRandomRun(t, seed)
@@ -252,6 +256,7 @@ func TestFinderLeavesNoFundableCycleBehindLockWindows(t *testing.T) {
 }
 
 func TestConcurrentWorkersLeaveNoFundableCycle(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for seed := uint64(firstConcurrentSeed); seed < firstConcurrentSeed+100; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runWithDisruptions(t, seed)
@@ -261,6 +266,7 @@ func TestConcurrentWorkersLeaveNoFundableCycle(t *testing.T) {
 }
 
 func TestFinderIsDeterministic(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, seed := range listSeeds(20) {
 		first, second := runWithDisruptions(t, seed).settled, runWithDisruptions(t, seed).settled
 		if !slices.EqualFunc(first, second, func(left, right *pb.CycleSubmission) bool {

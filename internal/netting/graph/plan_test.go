@@ -7,6 +7,7 @@ import (
 
 	"github.com/cervane/cervane/internal/netting/graph"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 func TestComputeCirculationAgreesWithBruteForce(t *testing.T) {
@@ -145,6 +146,7 @@ func TestFindFeedbackEdgesIsEmptyForLongAcyclicChain(t *testing.T) {
 
 // The problem is large enough for the solver's tolerance and the cutter's largest batches.
 func TestComputePlanOfLargeProblemIsFundableForAnyWorkerCount(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const participantCount = 20_000
 	random := rand.New(rand.NewPCG(1, 6))
 	problem := &graph.Problem{

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cervane/cervane/internal/netting/graph"
 	"github.com/cervane/cervane/internal/netting/offline"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // findCoveredEdge returns an edge that lies on a cycle whose payers all have the cash for that edge.
@@ -34,6 +35,7 @@ func findCoveredEdge(problem graph.Problem) (edge graph.Edge, isFound bool) {
 }
 
 func TestDustRuleLeavesNoCycleThatCashCovers(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for seed := range uint64(1000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		book := offline.NewBook(offline.Config{Currencies: []string{"USD", "USD", "USD"}, SetOff: seed%2 > 0})

@@ -5,10 +5,13 @@ import (
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
+
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // TestOperatorCommands runs scripts that each start their own cluster.
 func TestOperatorCommands(t *testing.T) {
+	longtest.SkipIfShort(t)
 	testscript.Run(t, testscript.Params{
 		Dir:                 "testdata/operator",
 		RequireExplicitExec: true,

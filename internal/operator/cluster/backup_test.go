@@ -19,6 +19,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 func openBackup(t *testing.T, source recovery.Source) *recovery.Backup {
@@ -158,6 +159,7 @@ func TestSingleBackupNamesADetachedGroup(t *testing.T) {
 
 func TestRestoreKeepsTheDeploymentsOptions(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	network, directory := drawLoopbackNetwork(t), t.TempDir()
 	deployment := createDeployment(network + "1")
 	deployment.DataDirectory, deployment.APINames, deployment.ArchiveHosts = t.TempDir(), []string{"api.example.com"}, []string{network + "2"}

@@ -17,6 +17,7 @@ import (
 
 func TestMachineThatNeverStartsCanBeReplaced(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	network := drawLoopbackNetwork(t)
 	directory, deployment := t.TempDir(), createDeployment(network+"1", network+"2", network+"3")
 	deployment.DataDirectory = t.TempDir()

@@ -17,6 +17,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 var firstLedgerIDs = []config.NodeID{
@@ -159,6 +160,7 @@ func TestRollbackOfEveryMemberIsNoticed(t *testing.T) {
 
 func TestPeerWithAnOldClusterFileJoinsTheSuccessor(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	network := drawLoopbackNetwork(t)
 	directory, deployment := t.TempDir(), createDeployment(network+"1", network+"2", network+"3")
 	deployment.DataDirectory = t.TempDir()

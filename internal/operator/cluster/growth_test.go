@@ -18,6 +18,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 func newAddition(role config.Role, ledgerValues ...string) cluster.Addition {
@@ -194,6 +195,7 @@ func TestRestartCompletesAnInterruptedAddition(t *testing.T) {
 
 func TestGrowthOnSeparateHosts(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	network := drawLoopbackNetwork(t)
 	directory, deployment := t.TempDir(), createDeployment(network+"1", network+"2", network+"3")
 	deployment.DataDirectory = t.TempDir()

@@ -18,6 +18,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 func createDeployment(hosts ...string) cluster.Deployment {
@@ -26,6 +27,7 @@ func createDeployment(hosts ...string) cluster.Deployment {
 
 func TestInitializeSeparatesReplicasAndSecrets(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	directory := t.TempDir()
 	created, err := cluster.Initialize(directory,
 		createDeployment("a.example", "B.example", "192.0.2.1", "2001:db8::1"), nil)
@@ -154,6 +156,7 @@ func TestRestoreOntoSeparateHosts(t *testing.T) {
 
 func TestReplaceLostHostUnderLoad(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	t.Run("survivors keep running", func(t *testing.T) { replaceLostHost(t, false) })
 	t.Run("survivors restart", func(t *testing.T) { replaceLostHost(t, true) })
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/usage"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 const supervisorDirectoryVariable = "CERVANE_TEST_SUPERVISOR_DIRECTORY"
@@ -141,6 +142,7 @@ func TestNodesEndWithKilledSupervisor(t *testing.T) {
 
 func TestDefaultsExposeNeitherFaultsNorProfiles(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	local, err := cluster.Start(t.Context(), cluster.Options{Directory: t.TempDir(), Overrides: minimalProfile})
 	if err != nil {
 		t.Fatal(err)

@@ -15,6 +15,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/archivestore"
 	"github.com/cervane/cervane/internal/replication/archivestore/archivetest"
 	"github.com/cervane/cervane/internal/replication/storage"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // confirmedIndexes holds the last index of each group's copy that the store has confirmed as durable.
@@ -102,6 +103,7 @@ func TestPowerLossBeforeEveryWrite(t *testing.T) {
 
 func TestRecoveryAfterFailedWrite(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	for failingNumber, operationCount := 1, 1; failingNumber <= operationCount; failingNumber += 3 {
 		fileSystem, confirmed := vfs.NewCrashableMem(), confirmedIndexes{}
 		operationCount = 0

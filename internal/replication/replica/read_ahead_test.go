@@ -11,9 +11,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/cervane/cervane/test/longtest"
 )
 
 func TestLeaderReadsAFollowersBacklogOutsideItsCore(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const entryCount = 48
 	var readCounts, coreReadCounts [3]atomic.Int64
 	g := startGroup(t, func(config *Config) {

@@ -12,12 +12,14 @@ import (
 	"time"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 func useSmallSnapshots(config *Config) { config.SnapshotBytes = 16 << 10 }
 
 func TestLeaderFailureLosesNoAcknowledgedCommand(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	g := startGroup(t, func(config *Config) { config.CommitDelay = 10 * time.Millisecond })
 	load := g.startLoad()
 	for range 3 {
@@ -33,6 +35,7 @@ func TestLeaderFailureLosesNoAcknowledgedCommand(t *testing.T) {
 
 func TestClientLeavesIsolatedLeader(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	g := startGroup(t, useSmallSnapshots)
 	load := g.startLoad()
 	load.waitForProgress(100)
@@ -45,6 +48,7 @@ func TestClientLeavesIsolatedLeader(t *testing.T) {
 
 func TestWholeGroupRestartsByItself(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	g := startGroup(t, useSmallSnapshots)
 	load := g.startLoad()
 	for range 2 {
@@ -83,6 +87,7 @@ func getWrittenLength(content []byte) int { return len(strings.TrimRight(string(
 
 func TestDamagedMemberCatchesUpUnderLoad(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	testCases := map[string]func(t *testing.T, directory, oldCopy string){
 		"wiped": func(t *testing.T, directory, _ string) { requireNoError(t, os.RemoveAll(directory)) },
 		"rolled back": func(t *testing.T, directory, oldCopy string) {
@@ -160,6 +165,7 @@ func TestWipedMemberWaitsForTheOnlyCopy(t *testing.T) {
 
 func TestEmptyReplacementCompletesColdStart(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	g := startGroup(t, useSmallSnapshots)
 	load := g.startLoad()
 	load.waitForProgress(1000)

@@ -18,6 +18,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 var errEnoughRecords = errors.New("enough records")
@@ -75,6 +76,7 @@ func TestOnlyStaleQueriesAreAnsweredWithoutQuorum(t *testing.T) {
 
 func TestSubscriptionDeliversEachRecordOnceAcrossFailover(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	g := startGroup(t, useSmallSnapshots)
 	var keys []string
 	var lastCursor uint64
@@ -195,6 +197,7 @@ func TestExportedSnapshotRestoresEveryAcknowledgedCommand(t *testing.T) {
 
 func TestPayloadSizeLimit(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	checkPayloadSizeLimit(t, startGroup(t, nil))
 }
 

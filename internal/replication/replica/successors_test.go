@@ -12,6 +12,7 @@ import (
 	"time"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // testSuccessors holds at most one successor. Every caller of a testGroup has generation 0.
@@ -53,6 +54,7 @@ func TestPredecessorFormsNoMajorityWithAStalePeer(t *testing.T) {
 
 func TestPredecessorConfirmsNoRecordOfARestartedPeer(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	var successors testSuccessors
 	recordDirectory := t.TempDir()
 	g := startGroup(t, func(config *Config) {

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/cervane/cervane/internal/replication/storage/disk"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 const installedIndex = 260
@@ -89,6 +90,7 @@ func interceptWrites(fileSystem vfs.FS, intercept func(operation errorfs.Op) err
 
 func TestPowerLossBeforeEveryWrite(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	fileSystem, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
 	var confirmed progress
 	operationCount := 0
@@ -111,6 +113,7 @@ func TestPowerLossBeforeEveryWrite(t *testing.T) {
 // failure: that restart must not act on data that was readable but not durable.
 func TestRecoveryAfterFullDisk(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	exported := exportSnapshotAt(t, installedIndex)
 	for failingNumber := 1; ; failingNumber += 5 {
 		fileSystem, operationCount := vfs.NewCrashableMem(), 0

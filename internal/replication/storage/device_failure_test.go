@@ -15,6 +15,7 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 type byteState uint8
@@ -130,6 +131,7 @@ func (f *cachedFile) SyncTo(int64) (bool, error) { return false, f.writeDirtyByt
 // all that the restart has read, and then loses power.
 func TestPowerLossAfterEachFailedSync(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	exported := exportSnapshotAt(t, installedIndex)
 	for failingNumber := 1; ; failingNumber++ {
 		syncCount, failedPath := 0, ""

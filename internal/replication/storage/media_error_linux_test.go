@@ -13,12 +13,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cervane/cervane/internal/replication/storage"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 type callSite [8]uintptr
 
 // TestMediaErrorIsCorruptionInEveryOperation fails each operation of a replica's life once.
 func TestMediaErrorIsCorruptionInEveryOperation(t *testing.T) {
+	longtest.SkipIfShort(t)
 	exported := exportSnapshotAt(t, installedIndex)
 	for code, expected := range map[syscall.Errno]error{
 		syscall.EUCLEAN: storage.ErrFileSystemDamaged, syscall.EIO: storage.ErrCorrupt,

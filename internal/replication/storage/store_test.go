@@ -16,6 +16,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/storage"
 	"github.com/cervane/cervane/internal/replication/storage/disk"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // createDirectory returns a closed data directory with a snapshot and later entries.
@@ -47,6 +48,7 @@ func measureFileBytes(t testing.TB, fileSystem vfs.FS, directory string) (totalB
 
 func TestBackgroundWorkIsInvisibleToReaders(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	options := createOptions(vfs.NewMem())
 	options.Synchronous = false
 	replica := startReplica(t, options)
@@ -91,6 +93,7 @@ func tailStream(t *testing.T, store *storage.Store, lastIndex uint64) {
 
 func TestExpiredHistoryIsDeleted(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	options := createOptions(vfs.NewMem())
 	replica := startReplica(t, options)
 	measurePeakBytes := func(roundCount int) (peakBytes int64) {

@@ -13,6 +13,7 @@ import (
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // forwardSlowly serves one connection. After the handshake it reads 80 KB/s from the client, and forwards nothing for
@@ -44,6 +45,7 @@ func forwardSlowly(listener net.Listener, serverAddress string) error {
 
 func TestTransferOutlastsAPingThatWaitsBehindIt(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	f := startFixture(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

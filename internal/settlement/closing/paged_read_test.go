@@ -15,6 +15,7 @@ import (
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // pagingEnvironment cuts the lists of ledger 1 into pages of pageSize, and calls beforePage for each.
@@ -108,6 +109,7 @@ func (w *randomWriter) closeInPages(pageSize uint32, beforePage func()) (stateme
 }
 
 func TestWritesBetweenPagesGiveTheStatementsOfOneRead(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for seed := range uint64(100) {
 		paged, whole := newRandomWriter(t, seed), newRandomWriter(t, seed)
 		actual := paged.closeInPages(1, func() { paged.applyWrite(); paged.applyWrite() })

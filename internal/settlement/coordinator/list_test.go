@@ -15,6 +15,7 @@ import (
 
 	"github.com/cervane/cervane/internal/lab/sim"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 func TestListHasEachCycleOnce(t *testing.T) {
@@ -76,6 +77,7 @@ func TestListOfOutcomesEndsWhileCyclesFinish(t *testing.T) {
 
 // Between two pages, more outcomes are logged than the 64 MiB that one page scans.
 func TestListOfAllCyclesEndsWhileCyclesFinish(t *testing.T) {
+	longtest.SkipIfShort(t)
 	shard, history, index := coordinator.NewMachine(1), memory.NewHistory(), uint64(0)
 	applyRequests := func(requests ...machine.Request) {
 		index++

@@ -17,6 +17,7 @@ import (
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 const (
@@ -242,6 +243,7 @@ func TestRestoreRefusesUnknownFormatVersion(t *testing.T) {
 
 func TestCycleIDIndexCoversTheHistoryAndTheSnapshot(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	// This many cycles fill some buckets of the index, and leave entries in the others.
 	const cycleCount = 260_000
 	cluster := sim.NewCluster(t)

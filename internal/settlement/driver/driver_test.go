@@ -11,6 +11,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 const (
@@ -250,6 +251,7 @@ func TestRevealUsesOtherLedgersOnlyWithTheGuard(t *testing.T) {
 // TestRandomLossAndFailover relies on the simulation's checks of S1 to S3 and on the audit.
 func TestRandomLossAndFailover(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	const cycleCount = 150
 	for seed := range uint64(10) {
 		runWithEachStrategy(t, nil, func(t *testing.T, cluster *sim.Cluster) {

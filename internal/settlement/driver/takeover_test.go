@@ -7,6 +7,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 
 	"github.com/cervane/cervane/internal/lab/sim"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // countStepsToOutcome restarts the shard after restartStep steps, unless that is negative.
@@ -26,6 +27,7 @@ func countStepsToOutcome(t *testing.T, restartStep int) (stepCount int) {
 
 func TestTakeoverDoesNotRepeatACommitDelay(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	const maxDelayMS = 200
 	normalCount := countStepsToOutcome(t, -1)
 	for restartStep := 0; restartStep < normalCount; restartStep += 7 {

@@ -6,9 +6,11 @@ import (
 
 	"github.com/cervane/cervane/internal/settlement/ledger"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 func TestOneDebtorCannotUseUpTheLedger(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const openDebtLimit, batchSize = 1_000_000, 9_000
 	f := newFixture(t)
 	// The limit is reached within an entry, while earlier posts are still deferred.

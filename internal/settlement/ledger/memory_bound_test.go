@@ -11,6 +11,7 @@ import (
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // postAll posts buildCommand(index) for each index from first to end, and keeps no history.
@@ -70,6 +71,7 @@ func TestOpenObligationTakesItsDocumentedMemory(t *testing.T) {
 
 // Netting takes none of the debts, as if no finder ran.
 func TestPostsBeyondTheLimitAreRefusedWithoutEffect(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const openDebtLimit, excessCount = 1_000_000, 100_000
 	f := newFixture(t)
 	buildCommand := func(index int) *pb.PostCommand {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 var participants = []string{"a", "b", "c"}
@@ -94,6 +95,7 @@ func checkInvariants(f *fixture) {
 // TestRandomCommandsKeepInvariants also runs a second replica that restarts
 // from its snapshot before every command, and must stay identical.
 func TestRandomCommandsKeepInvariants(t *testing.T) {
+	longtest.SkipIfShort(t)
 	rapid.Check(t, func(t *rapid.T) {
 		steady, restarting := newFixture(t), newFixture(t)
 		execute := func(command any) {

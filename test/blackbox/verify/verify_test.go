@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/blackbox/record"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // corruption changes one entry, and reports whether the entry was one that it applies to.
@@ -243,6 +244,7 @@ func TestVerifyRecordPassesUnchangedRecord(t *testing.T) {
 }
 
 func TestVerifyRecordDetectsCorruption(t *testing.T) {
+	longtest.SkipIfShort(t)
 	untestedPromises := slices.Clone(allPromises)
 	for _, testCase := range corruptionCases {
 		untestedPromises = slices.DeleteFunc(untestedPromises, func(promise Promise) bool {

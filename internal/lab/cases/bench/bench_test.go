@@ -8,6 +8,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/cases"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	_ "github.com/cervane/cervane/internal/operator/cluster/clustertest" // Runs nodes from the test binary.
+	"github.com/cervane/cervane/test/longtest"
 )
 
 func TestEveryBenchmarkHasValidParameters(t *testing.T) {
@@ -19,6 +20,7 @@ func TestEveryBenchmarkHasValidParameters(t *testing.T) {
 }
 
 func TestBenchmarksReportTheirFiguresOnASmallCluster(t *testing.T) {
+	longtest.SkipIfShort(t)
 	expectedFigures := map[string]string{"reads": "obligation: p99", "dense-import": "unrelated pair: longest"}
 	for _, benchmark := range List(1) {
 		expectedFigure, isTested := expectedFigures[benchmark.Name]

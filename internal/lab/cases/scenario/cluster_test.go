@@ -21,11 +21,13 @@ import (
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // The tests of this file need Raft, so they run on real processes.
 
 func TestScenariosPassOnASmallCluster(t *testing.T) {
+	longtest.SkipIfShort(t)
 	// The other watcher lag scenarios differ only in their parameters; watcher_lag_test.go has those cases.
 	names := []string{"contention-capped", "stale-graph-3000", "watcher-lag-unguarded"}
 	for _, listed := range scenario.List() {

@@ -8,11 +8,13 @@ import (
 	"github.com/cervane/cervane/internal/lab/sim"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 const noError = pb.ErrorCode_ERROR_CODE_UNSPECIFIED
 
 func TestClaimWithoutTheSecretChangesNothing(t *testing.T) {
+	longtest.SkipIfShort(t)
 	runAtEveryStep(t, func(t *testing.T, cluster *sim.Cluster, bob *agent) {
 		hashlock := cluster.Shard.GetRecord(triangleID).GetTerms().GetHashlock()
 		for _, ledger := range cluster.GetLedgers() {

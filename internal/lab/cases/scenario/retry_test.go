@@ -12,6 +12,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 func carriesSecret(message *sim.Message) bool {
@@ -25,6 +26,7 @@ func carriesSecret(message *sim.Message) bool {
 }
 
 func TestFailedClaimsAreRetriedWhileNewWorkIsRefused(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for name, claimant := range map[string]machine.Role{
 		"watcher": machine.RoleSelf, "driver": machine.RoleCoordinator,
 	} {

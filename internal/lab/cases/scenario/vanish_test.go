@@ -8,6 +8,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/sim"
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // agent locks the legs of one payer as soon as they are reserved, until it vanishes.
@@ -82,6 +83,7 @@ func listTransitionSteps(cluster *sim.Cluster, bob *agent) []int {
 
 func TestParticipantVanishesAtEveryStep(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	outcomeCounts := map[pb.CycleStatus]int{}
 	runAtEveryStep(t, func(t *testing.T, cluster *sim.Cluster, _ *agent) {
 		cluster.RunUntil("an outcome", 5*time.Second, func() bool {
@@ -104,6 +106,7 @@ func TestParticipantVanishesAtEveryStep(t *testing.T) {
 
 func TestCoordinatorLeaderVanishesAtEveryStep(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	runAtEveryStep(t, func(t *testing.T, cluster *sim.Cluster, bob *agent) {
 		cluster.Shard.Kill()
 		runWithAgent(cluster, bob, 1_000/sim.StepMS)
@@ -116,6 +119,7 @@ func TestCoordinatorLeaderVanishesAtEveryStep(t *testing.T) {
 
 func TestEveryCoordinatorAndParticipantVanishesAtEveryStep(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	outcomeCounts := map[pb.CycleStatus]int{}
 	runAtEveryStep(t, func(t *testing.T, cluster *sim.Cluster, _ *agent) {
 		cluster.Shard.Kill()

@@ -9,6 +9,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/sim"
 	"github.com/cervane/cervane/internal/operator/audit"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // revealAtLastMoment commits the first claim in the last step before the first
@@ -34,6 +35,7 @@ func setWatcherLag(cluster *sim.Cluster, lag time.Duration) {
 
 func TestLateRevealUnderWatcherLagLosesNothing(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	for _, testCase := range []struct {
 		hasGuard bool
 		lag      time.Duration
@@ -108,6 +110,7 @@ func TestShardNamesTheLedgersThatAnOverdueCycleAwaits(t *testing.T) {
 
 func TestPausedWatcherCatchesUpWithABurstOfClaims(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	const cycleCount = 5_000
 	cluster := sim.NewCluster(t, "refund_guard=false", "reservation=optimistic")
 	hops, lagging := []sim.Hop{{Payer: "alice", Ledger: 2}, {Payer: "bob", Ledger: 1}}, cluster.GetLedger(2)

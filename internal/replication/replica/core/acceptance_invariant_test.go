@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // acceptanceTrial returns random copies of its members' disks to a group. It reads their whole logs as its reference.
@@ -163,6 +164,7 @@ func (a *acceptanceTrial) selectLog() (kept *testMember, isRefused bool) {
 
 // Either the command refuses, or every member continues a log that has the required entries of all.
 func TestAcceptanceKeepsEveryLogOrIsRefused(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const seedCount, trialCount = 4, 8
 	refusalCount := 0
 	for seed := range uint64(seedCount) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/storage/columnar/columnartest"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 func buildRecords(traffic columnartest.Traffic, count uint64) (records []Record) {
@@ -108,6 +109,7 @@ func TestJournalBatchesTakeUnderHalfOfS2(t *testing.T) {
 
 // A changed byte makes padded varints, unknown flags, wrong secrets, and claims that differ from their locks.
 func TestArbitraryChangesOfBatchesAreRestored(t *testing.T) {
+	longtest.SkipIfShort(t)
 	original := buildRecords(columnartest.Traffic{IntervalMS: 40, SwapCount: 3, MaxDelay: 2}, 4)
 	random := rand.New(rand.NewPCG(1, 2))
 	for recordIndex, record := range original {

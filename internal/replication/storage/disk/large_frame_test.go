@@ -7,10 +7,12 @@ import (
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/storage/disk"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 // Release 0.3.0 stored a block of any size in one frame, and a manifest still has one frame.
 func TestSingleFrameAboveMaxPayloadBytesIsRead(t *testing.T) {
+	longtest.SkipIfShort(t)
 	expected := make([]byte, disk.MaxPayloadBytes+1)
 	frame := disk.AppendUncompressedBlock(nil, expected)
 	stored, err := disk.ReadAt(bytes.NewReader(frame), nil, 0, int64(len(frame)))

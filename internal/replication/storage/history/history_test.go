@@ -9,6 +9,7 @@ import (
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage/disk"
+	"github.com/cervane/cervane/test/longtest"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -84,6 +85,7 @@ func TestMergesKeepNewestVersionAtEveryLevel(t *testing.T) {
 const largeRecordBytes = minTailBytes / 100
 
 func TestRecordsAreReadFromSegmentsAndTailWithoutGap(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for name, options := range map[string]Options{
 		"synchronous writes": {Synchronous: true},
 		"background writes":  {},

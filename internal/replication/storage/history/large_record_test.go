@@ -10,9 +10,11 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage/disk"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 func TestRecordAboveTheFrameSizeIsReadAndTransferred(t *testing.T) {
+	longtest.SkipIfShort(t)
 	// Random bytes do not compress, so the stored block is as large as the record.
 	expected := append(busyTraffic.BuildBatch(1), make([]byte, disk.MaxPayloadBytes+1)...)
 	_, err := rand.NewChaCha8([32]byte{}).Read(expected[len(expected)-disk.MaxPayloadBytes-1:])

@@ -16,10 +16,12 @@ import (
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
 
 func TestImportOfNamesAboveTheCommandLimitFinishes(t *testing.T) {
 	t.Parallel()
+	longtest.SkipIfShort(t)
 	directory := &Directory{Host: grouptest.StartRegistryGroup(t)}
 	// NFKD expands U+FDFA from 3 bytes to 33. No later name has smaller keys than the first.
 	newName := func(index int) string { return fmt.Sprint(index, strings.Repeat("\ufdfa", 40)) }
