@@ -41,6 +41,8 @@ const (
 type faultyStore struct {
 	objectstore.Store
 	putBytes, remainingWrites atomic.Int64
+	// beforeManifest, unless it is nil, precedes each write of a manifest.
+	beforeManifest func()
 }
 
 var errInjected = errors.New("injected failure")
@@ -48,6 +50,9 @@ var errInjected = errors.New("injected failure")
 func (s *faultyStore) PutObject(ctx context.Context, name string, content []byte) error {
 	if s.remainingWrites.Add(-1) < 0 {
 		return errInjected
+	}
+	if s.beforeManifest != nil && strings.HasPrefix(name, "manifests/") {
+		s.beforeManifest()
 	}
 	s.putBytes.Add(int64(len(content)))
 	return s.Store.PutObject(ctx, name, content)
@@ -466,4 +471,28 @@ func TestLocationThatIsMountedLateGetsEveryChunk(t *testing.T) {
 	f.appendEntries(time.Second, ledger, shard)
 	f.copyArchives()
 	f.requireState(time.Time{}, 30, 30)
+}
+
+func TestLocationThatIsMountedDuringACopyKeepsNoManifestWithoutChunks(t *testing.T) {
+	for _, earlierCopyCount := range []int{0, 1} {
+		t.Run(fmt.Sprint("earlier_copy_count=", earlierCopyCount), func(t *testing.T) {
+			f := newFixture(t, 1)
+			f.appendEntries(time.Second, ledger, shard)
+			f.copyArchives()
+			mounted := f.objects.Store
+			mountPoint, err := objectstore.Open(objectstore.Location{Address: t.TempDir()})
+			require.NoError(t, err)
+			f.objects.Store = mountPoint
+			f.restartCopier()
+			for range earlierCopyCount {
+				f.copyArchives()
+			}
+			f.appendEntries(time.Second, ledger, shard)
+			f.objects.beforeManifest = func() { f.objects.Store = mounted }
+			requireErrorText(t, f.copier.CopyArchives(t.Context()), "has changed during the copy")
+			f.requireState(time.Time{}, 10, 10)
+			f.copyArchives()
+			f.requireState(time.Time{}, 20, 20)
+		})
+	}
 }

@@ -234,6 +234,9 @@ func (c *Copier) storeManifest(ctx context.Context, sealed *sealedArchives) (err
 	if err := c.config.Repository.putEncrypted(ctx, name, pb.Encode(next)); err != nil {
 		return err
 	}
+	if err := c.confirmManifest(ctx, Manifest{BackupManifest: next, name: name}); err != nil {
+		return err
+	}
 	replaced := c.latest
 	c.latest, c.isLatestOpen, c.cutTimeMS = Manifest{BackupManifest: next, name: name}, true, max(c.cutTimeMS, next.CutTimeMs)
 	if !isExtension {
@@ -241,6 +244,21 @@ func (c *Copier) storeManifest(ctx context.Context, sealed *sealedArchives) (err
 		return nil
 	}
 	return c.config.Repository.objects.DeleteObject(ctx, replaced.name)
+}
+
+// confirmManifest deletes written, and fails, if the location lacks one of its chunks. A location that still has the
+// preceding manifest has not been exchanged during the copy, which spares the list of all chunks.
+func (c *Copier) confirmManifest(ctx context.Context, written Manifest) error {
+	objects := c.config.Repository.objects
+	names, err := objects.ListObjects(ctx, manifestDirectory)
+	if err != nil || slices.Contains(names, c.latest.name) {
+		return err
+	}
+	if err := c.listStoredChunks(ctx); err != nil || !c.lacksChunks(written.BackupManifest) {
+		return err
+	}
+	c.storedChunks = nil
+	return errors.Join(errors.New("the backup's location has changed during the copy"), objects.DeleteObject(ctx, written.name))
 }
 
 func (c *Copier) canExtendLatest(sealed *sealedArchives) bool {

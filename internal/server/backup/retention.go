@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -31,11 +32,14 @@ func (c *Copier) listStoredChunks(ctx context.Context) error {
 	for _, name := range names {
 		c.storedChunks[name] = true
 	}
-	isMissing := func(id []byte) bool { return !c.storedChunks[formatChunkName(id)] }
-	if c.latest.BackupManifest != nil && slices.ContainsFunc(listChunks(c.latest.BackupManifest), isMissing) {
+	if c.latest.BackupManifest != nil && c.lacksChunks(c.latest.BackupManifest) {
 		c.latest.BackupManifest, c.isLatestOpen = nil, false
 	}
 	return nil
+}
+
+func (c *Copier) lacksChunks(manifest *pb.BackupManifest) bool {
+	return slices.ContainsFunc(listChunks(manifest), func(id []byte) bool { return !c.storedChunks[formatChunkName(id)] })
 }
 
 // pruneRepository deletes the manifests that have ended before the retention period, and then every unlisted chunk.
