@@ -6,6 +6,7 @@
 - [A backup ended an operator's leased pause](backup-lifts-pause.md)
 - [A backup failed on a shard that was not upgraded yet](backup-of-earlier-version.md)
 - [A backup paused cycles for its whole transfer](backup-pause-slow-link.md)
+- [Three caches outlived what they described](caches-after-a-loss.md)
 - [A cut-off during a backup's pause paid nothing](cut-off-during-backup.md)
 - [An export passed with a damaged day](damaged-export.md)
 - [A healthy group reported a loss during a start](false-loss-report.md)
