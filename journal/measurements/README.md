@@ -14,6 +14,7 @@
 - [What the fixes of version 4 cost in speed](cost-of-version-4.md)
 - [What the fixes of versions 4 and 5 cost in speed](cost-of-version-5.md)
 - [What the fixes of versions 4 to 6 cost in speed](cost-of-version-6.md)
+- [What version 7 and the log archive cost in speed](cost-of-version-7.md)
 - [Failover, slow followers and the replica's CPU under load](failover-under-load.md)
 - [The checks on the finished code](final-check.md)
 - [One finder, with batched memory access and parallel search](finder-throughput.md)
