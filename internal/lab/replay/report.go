@@ -6,7 +6,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/dayfile"
 )
 
-// Report is the content of report.json. docs/guides/replay.md describes each field.
+// Report is the content of report.json. docs/guides/replay.md describes its main fields.
 type Report struct {
 	// Rates covers the whole run, from at_ms = 0 to the last row or outcome.
 	Rates

@@ -496,3 +496,14 @@ func TestLocationThatIsMountedDuringACopyKeepsNoManifestWithoutChunks(t *testing
 		})
 	}
 }
+
+func TestDamagedClusterIDInTheDescriptorIsNoticed(t *testing.T) {
+	f := newFixture(t, 1)
+	key, err := backup.GenerateKey()
+	require.NoError(t, err)
+	f.repository = backup.NewRepository(f.objects, key, "damaged")
+	f.restartCopier()
+	f.copyArchives()
+	_, err = f.repository.NewReader(t.Context(), t.TempDir())
+	requireErrorText(t, err, "cluster_id=damaged, but")
+}

@@ -40,7 +40,20 @@ func (r *Repository) NewReader(ctx context.Context, cacheDirectory string) (*Rea
 		return nil, err
 	}
 	manifests, err := r.ReadManifests(ctx)
+	if err == nil && len(manifests) > 0 {
+		err = r.checkClusterID(manifests[len(manifests)-1])
+	}
 	return &Reader{Manifests: manifests, ctx: ctx, repository: r, cacheDirectory: cacheDirectory}, err
+}
+
+// checkClusterID compares the descriptor, which nothing authenticates, with the cluster file in manifest.
+func (r *Repository) checkClusterID(manifest Manifest) error {
+	cluster, err := parseCluster(manifest.Deployment)
+	if err == nil && cluster.ID != r.descriptor.ClusterID {
+		err = fmt.Errorf("the backup's %s has cluster_id=%s, but %s has %s",
+			DescriptorName, r.descriptor.ClusterID, manifest.name, cluster.ID)
+	}
+	return err
 }
 
 // State is a consistent state of a whole cluster.

@@ -155,7 +155,7 @@ type PostObligationRequest struct {
 	// A rejected attempt stays rejected when it is repeated. To post the ID anew, with the same or other fields,
 	// set this to the rejection's next_attempt. It is not compared once the ID has been accepted.
 	Attempt uint32 `protobuf:"varint,10,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// YYYY-MM-DD. The debt is not netted before that date starts in UTC, on its ledger's clock.
+	// YYYY-MM-DD. The debt is not netted before that date starts in the calendar's time zone, on its ledger's clock.
 	ValueDate string `protobuf:"bytes,11,opt,name=value_date,json=valueDate,proto3" json:"value_date,omitempty"`
 	// Free text, and the creditor's own ID of the debt.
 	Reference      string `protobuf:"bytes,12,opt,name=reference,proto3" json:"reference,omitempty"`
