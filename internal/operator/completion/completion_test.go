@@ -17,6 +17,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/completion"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 const amount = 100
@@ -199,4 +200,24 @@ func TestLedgerStaysSuspendedIfAShardHasLostTheSameInterval(t *testing.T) {
 			return err
 		})
 	}
+}
+
+func TestKnownIssueCycleThatItsShardHasLostTooIsCompleted(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "first_timeout=5s")
+	f := &fixture{Cluster: started, t: t, api: started.NewOperatorClient()}
+	f.depositFunds(1, "alice", amount)
+	f.depositFunds(2, "bob", amount)
+	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() { f.settleCycle(f.postRing("split", []uint32{1, 2}, "alice", "bob")) })
+	_, err := completion.CompleteLegs(t.Context(), f.Access, 1, true)
+	require.NoError(t, err)
+	var payer *pb.Account
+	clustertest.WaitUntil(t, func() (err error) {
+		payer, err = f.api.GetAccount(t.Context(), &pb.GetAccountRequest{Ledger: 1, Participant: "alice"})
+		return err
+	})
+	if payer.Balance != 0 {
+		err = fmt.Errorf("the payer of the lost leg has balance=%d, expected 0", payer.Balance)
+	}
+	knownissue.ExpectFailure(t, "the payer of the lost leg", err)
 }
