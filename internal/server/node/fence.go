@@ -26,7 +26,7 @@ func checkFence(id config.NodeID, status *pb.MemberStatus) error {
 		return fmt.Errorf(`fenced because no replica has a log; run "cervane cluster bootstrap" if the cluster is new. `+
 			`Otherwise restore a backup, or run "cervane cluster accept-loss %s"`, id.GetGroupName())
 	case status.DataLoss != "":
-		return fmt.Errorf(`fenced because the group has lost data (%s); bring its disks or its log archive back, `+
+		return fmt.Errorf(`fenced because the group has lost data (%s); bring its disks back, `+
 			`or run "cervane cluster accept-loss %s"`, status.DataLoss, id.GetGroupName())
 	case status.AwaitedWrites != nil:
 		var names []string
