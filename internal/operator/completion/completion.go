@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
@@ -75,7 +76,11 @@ func CompleteLegs(ctx context.Context, access *cluster.Access, ledger uint32, re
 		return nil, err
 	}
 	report := buildReport(ledger, lost)
-	if report.RestoredDebts, report.ShardsWithLoss = restored, c.findShardsWithLoss(ctx); len(report.ShardsWithLoss) > 0 && !resumesIfUnsure {
+	report.RestoredDebts = restored
+	if report.ShardsWithLoss, err = c.findShardsWithLoss(ctx, 2*settings.GetClockSkewMargin()); err != nil {
+		return nil, err
+	}
+	if len(report.ShardsWithLoss) > 0 && !resumesIfUnsure {
 		return report, fmt.Errorf(`shards %v have lost cycles of the same interval, so ledger=%d may lack legs that cannot be completed. `+
 			`"cervane audit" lists the unpaid members. Restore the cluster from a backup, or accept that with "cervane ledger resume %[2]d"`,
 			report.ShardsWithLoss, ledger)
@@ -91,20 +96,31 @@ func CompleteLegs(ctx context.Context, access *cluster.Access, ledger uint32, re
 	return report, nil
 }
 
-// findShardsWithLoss returns the shards with an accepted loss that overlaps the ledger's last one.
-func (c *completer) findShardsWithLoss(ctx context.Context) (numbers []uint32) {
+// findShardsWithLoss returns the shards with an accepted loss that overlaps the ledger's last one. Each interval is on
+// its own group's clock, and clockDistance bounds their difference.
+func (c *completer) findShardsWithLoss(ctx context.Context, clockDistance time.Duration) (numbers []uint32, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	isLeader := func(status *pb.MemberStatus) bool { return status.Role == pb.MemberRole_MEMBER_ROLE_LEADER }
+	overlaps := func(loss *pb.AcceptedLoss) bool {
+		return loss.StartMs <= c.lastLoss.EndMs+clockDistance.Milliseconds() &&
+			loss.EndMs >= c.lastLoss.StartMs-clockDistance.Milliseconds()
+	}
 	for index, shard := range c.shards {
-		var losses []*pb.AcceptedLoss
-		for _, status := range shard.Client.GetStatus(ctx) {
-			losses = append(losses, status.GetAcceptedLosses()...)
+		// Only a leader is sure to have applied every accepted loss.
+		statuses := shard.Client.GetStatus(ctx)
+		for ; !slices.ContainsFunc(statuses, isLeader); statuses = shard.Client.GetStatus(ctx) {
+			if err := wait.SleepFor(ctx, pollInterval); err != nil {
+				return nil, fmt.Errorf("read the accepted losses of shard=%d, whose leader does not answer: %w", index+1, err)
+			}
 		}
-		if slices.ContainsFunc(losses, func(loss *pb.AcceptedLoss) bool {
-			return loss.StartMs <= c.lastLoss.EndMs && loss.EndMs >= c.lastLoss.StartMs
+		if slices.ContainsFunc(statuses, func(status *pb.MemberStatus) bool {
+			return slices.ContainsFunc(status.AcceptedLosses, overlaps)
 		}) {
 			numbers = append(numbers, uint32(index+1))
 		}
 	}
-	return numbers
+	return numbers, nil
 }
 
 // readLossInterval returns the span of the ledger's accepted losses, on its own clock.

@@ -182,7 +182,15 @@ func TestLostLegsAreCompletedOnceAndTheOthersListed(t *testing.T) {
 
 func TestLedgerStaysSuspendedIfAShardHasLostTheSameInterval(t *testing.T) {
 	t.Parallel()
-	started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "first_timeout=5s")
+	t.Run("default clocks", func(t *testing.T) { checkLossOfLedgerAndShard(t) })
+	// The two intervals are shorter than the skew, so their times do not overlap.
+	t.Run("distant clocks", func(t *testing.T) {
+		checkLossOfLedgerAndShard(t, "max_clock_skew=10s", "ledger.1.clock_skew=-10s", "ledger.2.clock_skew=-10s")
+	})
+}
+
+func checkLossOfLedgerAndShard(t *testing.T, overrides ...string) {
+	started := clustertest.Start(t, append(overrides, "ledger_count=2", "finder_count=0", "first_timeout=5s")...)
 	f := &fixture{Cluster: started, t: t, api: started.NewOperatorClient()}
 	f.depositFunds(1, "alice", amount)
 	f.depositFunds(2, "bob", amount)
