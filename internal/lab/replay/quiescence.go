@@ -34,6 +34,7 @@ var (
 // far as the parts of the cluster that are not permanently down can bring that about.
 func (r *run) waitForQuiescence(ctx context.Context) error {
 	var previous *pb.ClusterStatus
+	wasQuiescent := false
 	progressAt, answeredAt, claimedLegCount := time.Now(), time.Now(), int64(0)
 	backOffDeadline := time.Now().Add(backOffTimeout)
 	for {
@@ -44,10 +45,15 @@ func (r *run) waitForQuiescence(ctx context.Context) error {
 		}
 		if waitReason != nil {
 			waitReason = fmt.Errorf("the gateway %w: %w", errNoAnswer, waitReason)
-		} else if waitReason = checkQuiescence(previous, status, r.faults, r.agents.isVanished); waitReason == nil {
-			return nil
 		} else {
-			previous = status
+			waitReason, previous = checkQuiescence(previous, status, r.faults, r.agents.isVanished), status
+		}
+		// One reading can fall between the end of a participant's back-off and the finder's search for its probe.
+		if waitReason == nil && wasQuiescent {
+			return nil
+		}
+		if wasQuiescent = waitReason == nil; wasQuiescent {
+			waitReason = errFirstReading
 		}
 		if time.Now().After(backOffDeadline) {
 			r.agents.endBackOffs(ctx, status)
