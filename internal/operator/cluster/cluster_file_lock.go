@@ -2,10 +2,30 @@ package cluster
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
+	"slices"
 	"syscall"
+
+	"github.com/cervane/cervane/internal/server/config"
 )
+
+// ChangeCluster applies change to a copy of the cluster file, stores the result and makes it a.Config. change may run
+// more than once, and must derive its result from its argument. description names the change in the operator's log.
+func (a *Access) ChangeCluster(_ context.Context, _ string, change func(*config.Cluster) error) error {
+	changed := *a.Config
+	changed.Nodes = slices.Clone(changed.Nodes)
+	if err := change(&changed); err != nil {
+		return err
+	}
+	if err := a.changeClusterFile(func() error { return a.layout.saveCluster(&changed) }); err != nil {
+		return err
+	}
+	a.Config = &changed
+	a.network.SetCluster(&changed)
+	return nil
+}
 
 // changeClusterFile calls write, which saves a change of a.Config, unless another command has changed the cluster file
 // since it was read. That change would be lost.
