@@ -10,12 +10,7 @@ import (
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
-)
-
-// The numbers of LedgerEventBatch.events and StreamCyclesResponse.cycles.
-const (
-	eventsField protowire.Number = 5
-	cyclesField protowire.Number = 1
+	"github.com/cervane/cervane/proto/cervane/v1/field"
 )
 
 // FollowEncodedLedger is FollowLedger for readers of a million events a second. It leaves
@@ -26,7 +21,7 @@ func (c *Client) FollowEncodedLedger(
 ) error {
 	request = proto.CloneOf(request)
 	procedure := cervanev1connect.ClearingServiceStreamLedgerEventsProcedure
-	return followEncoded(ctx, c, procedure, request, &request.AfterCursor, &request.ClusterId, &request.FromTip, eventsField, handle)
+	return followEncoded(ctx, c, procedure, request, &request.AfterCursor, &request.ClusterId, &request.FromTip, field.LedgerEventBatchEvents, handle)
 }
 
 // FollowEncodedCycles is like FollowEncodedLedger for FollowCycles.
@@ -36,7 +31,7 @@ func (c *Client) FollowEncodedCycles(
 ) error {
 	request = proto.CloneOf(request)
 	procedure := cervanev1connect.ClearingServiceStreamCyclesProcedure
-	return followEncoded(ctx, c, procedure, request, &request.AfterCursor, &request.ClusterId, &request.FromTip, cyclesField, handle)
+	return followEncoded(ctx, c, procedure, request, &request.AfterCursor, &request.ClusterId, &request.FromTip, field.StreamCyclesResponseCycles, handle)
 }
 
 // followEncoded advances afterCursor, clusterID and fromTip, which point into request.

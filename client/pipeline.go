@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/proto/cervane/v1/field"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 	pipelineBatchBytes = 1 << 20
 	encodingBlockBytes = 16 << 10
 	// itemsField is the number of WriteBatchRequest.writes and of SubmitCyclesRequest.submissions.
-	itemsField protowire.Number = 1
+	itemsField = field.WriteBatchRequestWrites
 	// itemRetryInterval is how often items with a retryable result are resent, if due.
 	itemRetryInterval = 200 * time.Millisecond
 	maxItemBackoff    = 3 * time.Second

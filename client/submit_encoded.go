@@ -4,16 +4,15 @@ import (
 	"bytes"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
+	"github.com/cervane/cervane/proto/cervane/v1/field"
 )
 
-// The numbers of SubmitCyclesResponse.results and SubmitResult.cycle.
 const (
-	resultsField     protowire.Number = 1
-	resultCycleField protowire.Number = 3
+	resultsField     = field.SubmitCyclesResponseResults
+	resultCycleField = field.SubmitResultCycle
 )
 
 // EncodedSubmitResult is a result whose Cycle is nil.

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	oldpb "github.com/cervane/cervane/internal/migration/format1/pb"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/ledger"
@@ -72,17 +74,17 @@ func convertLedgerHeader(old *oldpb.LedgerSnapshotHeader) (*pb.LedgerSnapshotHea
 				Ledger: uint32(number), WatermarkMs: source.WatermarkMs, Reveals: wire.EncodeReveals(reveals...),
 			})
 	}
-	return header, header.Status.UnmarshalVT(pb.Encode(old.Status))
+	return header, header.Status.UnmarshalVT(oldpb.Encode(old.Status))
 }
 
 // loadMessages passes each of messages to load as the present message, whose fields have the same numbers.
-func loadMessages[Old pb.Marshaler, T any, Message interface {
+func loadMessages[Old proto.Message, T any, Message interface {
 	*T
 	UnmarshalVT([]byte) error
 }](messages []Old, load func(Message) error) error {
 	for _, old := range messages {
 		message := Message(new(T))
-		if err := message.UnmarshalVT(pb.Encode(old)); err != nil {
+		if err := message.UnmarshalVT(oldpb.Encode(old)); err != nil {
 			return fmt.Errorf("convert %T: %w", old, err)
 		}
 		if err := load(message); err != nil {

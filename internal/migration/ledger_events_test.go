@@ -68,7 +68,7 @@ func drawOldRequest(random *rand.Rand, step int) machine.Request {
 	}
 	return machine.Request{
 		Caller:  role,
-		Payload: pb.Encode(&oldpb.LedgerRequest{Commands: []*oldpb.LedgerCommand{command}}),
+		Payload: oldpb.Encode(&oldpb.LedgerRequest{Commands: []*oldpb.LedgerCommand{command}}),
 	}
 }
 

@@ -20,7 +20,7 @@ func convertShard(
 	// The present snapshot has every other field of format 1, with the same number.
 	state.RecentCycles, state.IndexBuckets, state.FormatVersion = nil, nil, coordinator.SnapshotFormatVersion
 	snapshot := &pb.CoordinatorSnapshot{}
-	if err := snapshot.UnmarshalVT(pb.Encode(state)); err != nil {
+	if err := snapshot.UnmarshalVT(oldpb.Encode(state)); err != nil {
 		return err
 	}
 	if snapshot.Policy != nil {

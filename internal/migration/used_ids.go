@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	oldpb "github.com/cervane/cervane/internal/migration/format1/pb"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/ledger"
@@ -23,12 +25,12 @@ const (
 // scanMessages visits the keys that start with kind, without that byte, and their decoded values.
 func scanMessages[T any, Message interface {
 	*T
-	UnmarshalVT([]byte) error
+	proto.Message
 }](past machine.HistoryReader, kind byte, visit func(key string, message Message)) error {
 	var decodeErr error
 	err := past.Scan([]byte{kind}, []byte{kind + 1}, func(key, value []byte) bool {
 		message := Message(new(T))
-		if err := message.UnmarshalVT(value); err != nil {
+		if err := proto.Unmarshal(value, message); err != nil {
 			decodeErr = fmt.Errorf("decode history key=%q: %w", key, err)
 			return false
 		}

@@ -93,7 +93,7 @@ func TestSubmissionIDsOfFormat1OutliveHistory(t *testing.T) {
 		Currencies: []string{"USD", "USD"}, CommitDelaysMs: []int64{20, 250},
 		FirstTimeoutMs: 30_000, MinStaggerMs: 1000, MaxStaggerMs: 1000, RefundGuard: true,
 	}
-	update := pb.Encode(&oldpb.CoordinatorRequest{DriverUpdate: &oldpb.DriverUpdate{Policy: policy}})
+	update := oldpb.Encode(&oldpb.CoordinatorRequest{DriverUpdate: &oldpb.DriverUpdate{Policy: policy}})
 	submissions, oldRequest := []*pb.CycleSubmission{submit("first", false), submit("second", true)}, []byte(nil)
 	for _, submission := range submissions {
 		// This is CoordinatorRequest.submissions of format 1.

@@ -32,6 +32,7 @@
 - [Funding advice](funding-advice.md)
 - [The gateway's data path](gateway-data-path.md)
 - [Answering a submission when its shard is unreachable](gateway-outcomes-without-shard.md)
+- [Which messages have generated encoders](generated-encoders.md)
 - [The group's clock](group-clock.md)
 - [Growing a running cluster](growth.md)
 - [History layout](history-layout.md)

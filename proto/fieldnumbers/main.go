@@ -24,7 +24,9 @@ var messages = []proto.Message{
 	&pb.Account{}, &pb.AccountStatement{}, &pb.Actor{}, &pb.Allocation{}, &pb.ArchiveBlock{}, &pb.LedgerEvent{},
 	&pb.LedgerEventBatch{}, &pb.LedgerQueryResult{}, &pb.LedgerSnapshot{}, &pb.Leg{}, &pb.LegEvent{}, &pb.LegStatus{},
 	&pb.LockRecord{}, &pb.Obligation{}, &pb.ObligationEvent{}, &pb.ObligationProgress{}, &pb.SwapTerms{},
-	&pb.TransferEvent{},
+	&pb.TransferEvent{}, &pb.CoordinatorSnapshot{}, &pb.Cycle{}, &pb.LogEntry{}, &pb.RegistrySnapshot{},
+	&pb.StreamCyclesResponse{}, &pb.SubmitCyclesRequest{}, &pb.SubmitCyclesResponse{}, &pb.SubmitResult{},
+	&pb.WriteBatchRequest{},
 }
 
 // formatGoName returns the Go name of a field, with ID and MS in capitals.

@@ -54,7 +54,7 @@ func (s *supervisorServer) StartFault(
 	if err := fault.Validate(s.controller.getSettings()); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	requestKey := string(pb.Encode(request))
+	requestKey := request.String()
 	startOnce := sync.OnceValues(func() (Injection, error) {
 		// A gateway that asks for its own end must not cancel the fault by ending.
 		injection, err := s.controller.StartFault(context.WithoutCancel(ctx), fault)

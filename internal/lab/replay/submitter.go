@@ -16,6 +16,7 @@ import (
 
 	"github.com/cervane/cervane/client"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/proto/cervane/v1/field"
 )
 
 const (
@@ -24,8 +25,6 @@ const (
 	replyBufferBytes         = 256 << 10
 	// replyHeaderBytes holds a reply's time of receipt and the size of its cycle.
 	replyHeaderBytes = 8 + 4
-	// fieldCycleLegs is the number of Cycle.legs.
-	fieldCycleLegs = 6
 )
 
 // submitter is one pipeline of submissions.
@@ -127,11 +126,11 @@ func (s *submitter) decodeCycle(encoded []byte, includesLegs bool) error {
 	s.cycle.ResetVT()
 	// Decoding merges, so the runs of fields between the legs are decoded one by one.
 	for offset := 0; !includesLegs && offset < len(encoded); {
-		field, _, size := protowire.ConsumeField(encoded[offset:])
+		number, _, size := protowire.ConsumeField(encoded[offset:])
 		switch {
 		case size < 0:
 			return protowire.ParseError(size)
-		case field != fieldCycleLegs:
+		case number != field.CycleLegs:
 			offset += size
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/proto/cervane/v1/field"
 )
 
 // chunkSize is the number of events that are decoded, and whose state is prefetched, before they are checked.
@@ -15,12 +16,12 @@ const chunkSize = 32
 
 // The fields of LedgerEvent's oneof that the audit checks.
 const (
-	fieldObligation protowire.Number = 2
-	fieldTransfer   protowire.Number = 3
-	fieldLeg        protowire.Number = 4
-	fieldAccount    protowire.Number = 5
+	fieldObligation = field.LedgerEventObligation
+	fieldTransfer   = field.LedgerEventTransfer
+	fieldLeg        = field.LedgerEventLeg
+	fieldAccount    = field.LedgerEventAccount
 	// fieldActor precedes them.
-	fieldActor protowire.Number = 7
+	fieldActor = field.LedgerEventActor
 )
 
 // decodedEvent is a reusable LedgerEvent. Its strings point into the encoded batch, so a check copies what it keeps.

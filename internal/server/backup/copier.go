@@ -230,8 +230,12 @@ func (c *Copier) storeManifest(ctx context.Context, sealed *sealedArchives) (err
 	if err := c.recordCut(next, sealed); err != nil {
 		return err
 	}
+	encoded, err := proto.Marshal(next)
+	if err != nil {
+		return err
+	}
 	name := formatManifestName(c.latest.name)
-	if err := c.config.Repository.putEncrypted(ctx, name, pb.Encode(next)); err != nil {
+	if err := c.config.Repository.putEncrypted(ctx, name, encoded); err != nil {
 		return err
 	}
 	if err := c.confirmManifest(ctx, Manifest{BackupManifest: next, name: name}); err != nil {

@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"filippo.io/age"
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
@@ -215,7 +217,7 @@ func (r *Repository) getManifest(ctx context.Context, name string) (*pb.BackupMa
 		return nil, err
 	}
 	manifest := new(pb.BackupManifest)
-	return manifest, manifest.UnmarshalVT(content)
+	return manifest, proto.Unmarshal(content, manifest)
 }
 
 // listChunks returns the ID of each chunk of the manifest's files.

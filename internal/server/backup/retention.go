@@ -5,8 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"golang.org/x/sync/errgroup"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // readRepository continues the backup that is in the location.

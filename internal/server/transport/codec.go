@@ -2,8 +2,9 @@ package transport
 
 import (
 	"bytes"
-	"fmt"
 
+	"google.golang.org/grpc/encoding"
+	grpcproto "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -12,6 +13,9 @@ import (
 // codec encodes with the generated vtprotobuf methods, which avoid reflection,
 // into pooled buffers. A decoded message never refers to a pooled buffer.
 type codec struct{}
+
+// standardCodec serves the messages that have no such methods.
+var standardCodec = encoding.GetCodecV2(grpcproto.Name)
 
 // aliasingMessage can be decoded into fields that refer to the encoding.
 type aliasingMessage interface {
@@ -23,7 +27,7 @@ func (codec) Name() string { return "proto" }
 func (codec) Marshal(value any) (mem.BufferSlice, error) {
 	message, isGenerated := value.(pb.GeneratedMessage)
 	if !isGenerated {
-		return nil, fmt.Errorf("encode %T: the type has no vtprotobuf methods", value)
+		return standardCodec.Marshal(value)
 	}
 	size := message.SizeVT()
 	if mem.IsBelowBufferPoolingThreshold(size) {
@@ -42,7 +46,7 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 func (codec) Unmarshal(encoded mem.BufferSlice, value any) error {
 	message, isGenerated := value.(pb.GeneratedMessage)
 	if !isGenerated {
-		return fmt.Errorf("decode %T: the type has no vtprotobuf methods", value)
+		return standardCodec.Unmarshal(encoded, value)
 	}
 	// The decoders merge, whereas gRPC expects a codec to overwrite.
 	message.Reset()

@@ -7,15 +7,14 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/proto/cervane/v1/field"
 )
 
 const (
 	// SnapshotFormatVersion also covers the history keys and values, which a
 	// replica always stores and transfers together with a snapshot.
 	SnapshotFormatVersion = 2
-	// snapshotRecordsField lets a snapshot be written one record at a time.
-	snapshotRecordsField = 11
-	snapshotChunkBytes   = 256 << 10
+	snapshotChunkBytes    = 256 << 10
 )
 
 // Snapshot implements machine.StateMachine.
@@ -51,7 +50,7 @@ func (m *Machine) Snapshot() func(writer io.Writer) error {
 				}
 				chunk = chunk[:0]
 			}
-			chunk, _ = pb.AppendField(chunk, snapshotRecordsField, renderer.renderRecord(record))
+			chunk, _ = pb.AppendField(chunk, field.CoordinatorSnapshotRecords, renderer.renderRecord(record))
 		}
 		_, err := writer.Write(chunk)
 		return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/proto/cervane/v1/field"
 )
 
 const (
@@ -171,7 +172,6 @@ func (s *state) addTotals(result *pb.RegistryResult) *pb.RegistryResult {
 
 // captureSnapshot returns a function that may run concurrently with later commands.
 func (s *state) captureSnapshot() (encode func() []byte) {
-	const membersField = 3
 	members := s.members.captureMembers()
 	header := &pb.RegistrySnapshot{FormatVersion: snapshotFormatVersion, ImportedClusterId: s.importedClusterID}
 	header.RemovalSequence, header.LookalikeRulesVersion = s.members.removalSequence, s.lookalikeRulesVersion
@@ -180,7 +180,7 @@ func (s *state) captureSnapshot() (encode func() []byte) {
 	return func() []byte {
 		encoded := pb.Encode(header)
 		for member := range members {
-			encoded, _ = pb.AppendField(encoded, membersField, member)
+			encoded, _ = pb.AppendField(encoded, field.RegistrySnapshotMembers, member)
 		}
 		return encoded
 	}

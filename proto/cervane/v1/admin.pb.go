@@ -134,7 +134,7 @@ func (*StopNodeResponse) Descriptor() ([]byte, []int) {
 type BootstrapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index at which a new group's log starts, or 0. It is equal for every replica of the group.
-	FirstIndex    uint64 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	FirstIndex    uint64 `protobuf:"varint,1,opt,name=first_index,json=firstIndex" json:"first_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,9 +214,9 @@ func (*BootstrapResponse) Descriptor() ([]byte, []int) {
 
 type ProposeSettingsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64                 `protobuf:"varint,1,opt,name=revision" json:"revision,omitempty"`
 	// KEY=VALUE.
-	Values        []string `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	Values        []string `protobuf:"bytes,2,rep,name=values" json:"values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,35 +375,35 @@ func (*RaiseVersionResponse) Descriptor() ([]byte, []int) {
 
 type NodeStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Version string                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
+	Version string                 `protobuf:"bytes,2,opt,name=version" json:"version,omitempty"`
 	// Empty if the node is ready.
-	NotReadyReason string `protobuf:"bytes,3,opt,name=not_ready_reason,json=notReadyReason,proto3" json:"not_ready_reason,omitempty"`
+	NotReadyReason string `protobuf:"bytes,3,opt,name=not_ready_reason,json=notReadyReason" json:"not_ready_reason,omitempty"`
 	// True for the leader of a group and for the active finder.
-	Leader       bool   `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
-	Term         uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	CommitIndex  uint64 `protobuf:"varint,6,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	AppliedIndex uint64 `protobuf:"varint,7,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	ProcessId    int64  `protobuf:"varint,8,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Leader       bool   `protobuf:"varint,4,opt,name=leader" json:"leader,omitempty"`
+	Term         uint64 `protobuf:"varint,5,opt,name=term" json:"term,omitempty"`
+	CommitIndex  uint64 `protobuf:"varint,6,opt,name=commit_index,json=commitIndex" json:"commit_index,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,7,opt,name=applied_index,json=appliedIndex" json:"applied_index,omitempty"`
+	ProcessId    int64  `protobuf:"varint,8,opt,name=process_id,json=processId" json:"process_id,omitempty"`
 	// Distinguishes the incarnations of a node.
-	StartedAtMs int64 `protobuf:"varint,9,opt,name=started_at_ms,json=startedAtMs,proto3" json:"started_at_ms,omitempty"`
+	StartedAtMs int64 `protobuf:"varint,9,opt,name=started_at_ms,json=startedAtMs" json:"started_at_ms,omitempty"`
 	// User and system time of this incarnation.
-	CpuSeconds    float64 `protobuf:"fixed64,10,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
-	ResidentBytes int64   `protobuf:"varint,11,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
+	CpuSeconds    float64 `protobuf:"fixed64,10,opt,name=cpu_seconds,json=cpuSeconds" json:"cpu_seconds,omitempty"`
+	ResidentBytes int64   `protobuf:"varint,11,opt,name=resident_bytes,json=residentBytes" json:"resident_bytes,omitempty"`
 	// Identifies the certificate and the trusted authorities that the node has loaded.
-	CredentialsFingerprint string `protobuf:"bytes,12,opt,name=credentials_fingerprint,json=credentialsFingerprint,proto3" json:"credentials_fingerprint,omitempty"`
+	CredentialsFingerprint string `protobuf:"bytes,12,opt,name=credentials_fingerprint,json=credentialsFingerprint" json:"credentials_fingerprint,omitempty"`
 	// Those of the node's MemberStatus.
-	AwaitedMemberIds []uint64        `protobuf:"varint,18,rep,packed,name=awaited_member_ids,json=awaitedMemberIds,proto3" json:"awaited_member_ids,omitempty"`
-	AcceptedLosses   []*AcceptedLoss `protobuf:"bytes,19,rep,name=accepted_losses,json=acceptedLosses,proto3" json:"accepted_losses,omitempty"`
-	AwaitsBootstrap  bool            `protobuf:"varint,16,opt,name=awaits_bootstrap,json=awaitsBootstrap,proto3" json:"awaits_bootstrap,omitempty"`
+	AwaitedMemberIds []uint64        `protobuf:"varint,18,rep,packed,name=awaited_member_ids,json=awaitedMemberIds" json:"awaited_member_ids,omitempty"`
+	AcceptedLosses   []*AcceptedLoss `protobuf:"bytes,19,rep,name=accepted_losses,json=acceptedLosses" json:"accepted_losses,omitempty"`
+	AwaitsBootstrap  bool            `protobuf:"varint,16,opt,name=awaits_bootstrap,json=awaitsBootstrap" json:"awaits_bootstrap,omitempty"`
 	// The KEY=VALUE pairs that the node's cluster file has for the stored settings.
-	FileSettings []string `protobuf:"bytes,20,rep,name=file_settings,json=fileSettings,proto3" json:"file_settings,omitempty"`
+	FileSettings []string `protobuf:"bytes,20,rep,name=file_settings,json=fileSettings" json:"file_settings,omitempty"`
 	// The newest state-machine version of the node's build. Release 0.4.0, whose newest is 6, omits it and applied_version.
-	SupportedVersion uint32 `protobuf:"varint,70,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	SupportedVersion uint32 `protobuf:"varint,70,opt,name=supported_version,json=supportedVersion" json:"supported_version,omitempty"`
 	// The state-machine version of a replica's last applied entry.
-	AppliedVersion uint32 `protobuf:"varint,71,opt,name=applied_version,json=appliedVersion,proto3" json:"applied_version,omitempty"`
+	AppliedVersion uint32 `protobuf:"varint,71,opt,name=applied_version,json=appliedVersion" json:"applied_version,omitempty"`
 	// Set by the leader of a group that has a log archive.
-	Archive       *ArchiveStatus `protobuf:"bytes,80,opt,name=archive,proto3" json:"archive,omitempty"`
+	Archive       *ArchiveStatus `protobuf:"bytes,80,opt,name=archive" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -574,16 +574,16 @@ func (x *NodeStatus) GetArchive() *ArchiveStatus {
 // FaultState is the combined effect of the faults that are injected into one node.
 type FaultState struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
-	LinkBlocks       []*LinkBlock           `protobuf:"bytes,1,rep,name=link_blocks,json=linkBlocks,proto3" json:"link_blocks,omitempty"`
-	LossPercent      uint32                 `protobuf:"varint,2,opt,name=loss_percent,json=lossPercent,proto3" json:"loss_percent,omitempty"`
-	DuplicatePercent uint32                 `protobuf:"varint,3,opt,name=duplicate_percent,json=duplicatePercent,proto3" json:"duplicate_percent,omitempty"`
-	ClockSkewMs      int64                  `protobuf:"varint,4,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
-	WatcherLagMs     int64                  `protobuf:"varint,5,opt,name=watcher_lag_ms,json=watcherLagMs,proto3" json:"watcher_lag_ms,omitempty"`
-	DiskFull         bool                   `protobuf:"varint,6,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	LinkBlocks       []*LinkBlock           `protobuf:"bytes,1,rep,name=link_blocks,json=linkBlocks" json:"link_blocks,omitempty"`
+	LossPercent      uint32                 `protobuf:"varint,2,opt,name=loss_percent,json=lossPercent" json:"loss_percent,omitempty"`
+	DuplicatePercent uint32                 `protobuf:"varint,3,opt,name=duplicate_percent,json=duplicatePercent" json:"duplicate_percent,omitempty"`
+	ClockSkewMs      int64                  `protobuf:"varint,4,opt,name=clock_skew_ms,json=clockSkewMs" json:"clock_skew_ms,omitempty"`
+	WatcherLagMs     int64                  `protobuf:"varint,5,opt,name=watcher_lag_ms,json=watcherLagMs" json:"watcher_lag_ms,omitempty"`
+	DiskFull         bool                   `protobuf:"varint,6,opt,name=disk_full,json=diskFull" json:"disk_full,omitempty"`
 	// Added to each sync.
-	DiskDelayMs int64 `protobuf:"varint,7,opt,name=disk_delay_ms,json=diskDelayMs,proto3" json:"disk_delay_ms,omitempty"`
+	DiskDelayMs int64 `protobuf:"varint,7,opt,name=disk_delay_ms,json=diskDelayMs" json:"disk_delay_ms,omitempty"`
 	// A node ignores a state whose sequence is below that of its current one.
-	Sequence      int64 `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence      int64 `protobuf:"varint,8,opt,name=sequence" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,9 +677,9 @@ func (x *FaultState) GetSequence() int64 {
 // LinkBlock cuts a node off from clients and from every node that is not in reachable_nodes.
 type LinkBlock struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	Inbound        bool                   `protobuf:"varint,1,opt,name=inbound,proto3" json:"inbound,omitempty"`
-	Outbound       bool                   `protobuf:"varint,2,opt,name=outbound,proto3" json:"outbound,omitempty"`
-	ReachableNodes []string               `protobuf:"bytes,3,rep,name=reachable_nodes,json=reachableNodes,proto3" json:"reachable_nodes,omitempty"`
+	Inbound        bool                   `protobuf:"varint,1,opt,name=inbound" json:"inbound,omitempty"`
+	Outbound       bool                   `protobuf:"varint,2,opt,name=outbound" json:"outbound,omitempty"`
+	ReachableNodes []string               `protobuf:"bytes,3,rep,name=reachable_nodes,json=reachableNodes" json:"reachable_nodes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -774,14 +774,14 @@ func (*SetFaultStateResponse) Descriptor() ([]byte, []int) {
 // StartFaultRequest has the fields of an element of faults.json.
 type StartFaultRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Action string                 `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"`
-	Target string                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	Action string                 `protobuf:"bytes,1,opt,name=action" json:"action,omitempty"`
+	Target string                 `protobuf:"bytes,2,opt,name=target" json:"target,omitempty"`
 	// If present, the fault ends by itself after this time.
-	DurationMs *int64 `protobuf:"varint,3,opt,name=duration_ms,json=durationMs,proto3,oneof" json:"duration_ms,omitempty"`
-	ValueMs    int64  `protobuf:"varint,4,opt,name=value_ms,json=valueMs,proto3" json:"value_ms,omitempty"`
-	Percent    uint32 `protobuf:"varint,5,opt,name=percent,proto3" json:"percent,omitempty"`
+	DurationMs *int64 `protobuf:"varint,3,opt,name=duration_ms,json=durationMs" json:"duration_ms,omitempty"`
+	ValueMs    int64  `protobuf:"varint,4,opt,name=value_ms,json=valueMs" json:"value_ms,omitempty"`
+	Percent    uint32 `protobuf:"varint,5,opt,name=percent" json:"percent,omitempty"`
 	// See InjectFaultRequest.
-	RequestId     string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId     string `protobuf:"bytes,6,opt,name=request_id,json=requestId" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,9 +860,9 @@ func (x *StartFaultRequest) GetRequestId() string {
 
 type StartFaultResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	FaultId uint64                 `protobuf:"varint,1,opt,name=fault_id,json=faultId,proto3" json:"fault_id,omitempty"`
+	FaultId uint64                 `protobuf:"varint,1,opt,name=fault_id,json=faultId" json:"fault_id,omitempty"`
 	// The nodes to which the target was resolved.
-	Nodes         []string `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes         []string `protobuf:"bytes,2,rep,name=nodes" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -913,7 +913,7 @@ func (x *StartFaultResponse) GetNodes() []string {
 
 type EndFaultRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	FaultId       uint64                 `protobuf:"varint,1,opt,name=fault_id,json=faultId,proto3" json:"fault_id,omitempty"`
+	FaultId       uint64                 `protobuf:"varint,1,opt,name=fault_id,json=faultId" json:"fault_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1049,17 +1049,16 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\ainbound\x18\x01 \x01(\bR\ainbound\x12\x1a\n" +
 	"\boutbound\x18\x02 \x01(\bR\boutbound\x12'\n" +
 	"\x0freachable_nodes\x18\x03 \x03(\tR\x0ereachableNodes\"\x17\n" +
-	"\x15SetFaultStateResponse\"\xcd\x01\n" +
+	"\x15SetFaultStateResponse\"\xbf\x01\n" +
 	"\x11StartFaultRequest\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x16\n" +
-	"\x06target\x18\x02 \x01(\tR\x06target\x12$\n" +
-	"\vduration_ms\x18\x03 \x01(\x03H\x00R\n" +
-	"durationMs\x88\x01\x01\x12\x19\n" +
+	"\x06target\x18\x02 \x01(\tR\x06target\x12&\n" +
+	"\vduration_ms\x18\x03 \x01(\x03B\x05\xaa\x01\x02\b\x01R\n" +
+	"durationMs\x12\x19\n" +
 	"\bvalue_ms\x18\x04 \x01(\x03R\avalueMs\x12\x18\n" +
 	"\apercent\x18\x05 \x01(\rR\apercent\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x06 \x01(\tR\trequestIdB\x0e\n" +
-	"\f_duration_ms\"E\n" +
+	"request_id\x18\x06 \x01(\tR\trequestId\"E\n" +
 	"\x12StartFaultResponse\x12\x19\n" +
 	"\bfault_id\x18\x01 \x01(\x04R\afaultId\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\",\n" +
@@ -1077,11 +1076,11 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\x11SupervisorService\x12K\n" +
 	"\n" +
 	"StartFault\x12\x1d.cervane.v1.StartFaultRequest\x1a\x1e.cervane.v1.StartFaultResponse\x12E\n" +
-	"\bEndFault\x12\x1b.cervane.v1.EndFaultRequest\x1a\x1c.cervane.v1.EndFaultResponseB\x9c\x01\n" +
+	"\bEndFault\x12\x1b.cervane.v1.EndFaultRequest\x1a\x1c.cervane.v1.EndFaultResponseB\xa3\x01\n" +
 	"\x0ecom.cervane.v1B\n" +
 	"AdminProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
-	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1b\x06proto3"
+	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_cervane_v1_admin_proto_rawDescOnce sync.Once
@@ -1151,7 +1150,6 @@ func file_cervane_v1_admin_proto_init() {
 	}
 	file_cervane_v1_replica_proto_init()
 	file_cervane_v1_types_proto_init()
-	file_cervane_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

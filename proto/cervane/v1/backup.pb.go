@@ -114,20 +114,20 @@ type isCheckpointRequest_Kind interface {
 }
 
 type CheckpointRequest_Seal_ struct {
-	Seal *CheckpointRequest_Seal `protobuf:"bytes,1,opt,name=seal,proto3,oneof"`
+	Seal *CheckpointRequest_Seal `protobuf:"bytes,1,opt,name=seal,oneof"`
 }
 
 type CheckpointRequest_EndBarrier struct {
-	EndBarrier bool `protobuf:"varint,2,opt,name=end_barrier,json=endBarrier,proto3,oneof"`
+	EndBarrier bool `protobuf:"varint,2,opt,name=end_barrier,json=endBarrier,oneof"`
 }
 
 type CheckpointRequest_Segment struct {
 	// A file is sent as responses with data, followed by an empty one.
-	Segment uint64 `protobuf:"varint,3,opt,name=segment,proto3,oneof"`
+	Segment uint64 `protobuf:"varint,3,opt,name=segment,oneof"`
 }
 
 type CheckpointRequest_Snapshot struct {
-	Snapshot *StoredChainOrigin `protobuf:"bytes,4,opt,name=snapshot,proto3,oneof"`
+	Snapshot *StoredChainOrigin `protobuf:"bytes,4,opt,name=snapshot,oneof"`
 }
 
 func (*CheckpointRequest_Seal_) isCheckpointRequest_Kind() {}
@@ -140,10 +140,10 @@ func (*CheckpointRequest_Snapshot) isCheckpointRequest_Kind() {}
 
 type CheckpointResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
-	Checkpoint *ArchiveCheckpoint     `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Checkpoint *ArchiveCheckpoint     `protobuf:"bytes,1,opt,name=checkpoint" json:"checkpoint,omitempty"`
 	// No group has applied an entry after the checkpoint before end_barrier.
-	IsBarrierIntact bool   `protobuf:"varint,2,opt,name=is_barrier_intact,json=isBarrierIntact,proto3" json:"is_barrier_intact,omitempty"`
-	Data            []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	IsBarrierIntact bool   `protobuf:"varint,2,opt,name=is_barrier_intact,json=isBarrierIntact" json:"is_barrier_intact,omitempty"`
+	Data            []byte `protobuf:"bytes,3,opt,name=data" json:"data,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -202,10 +202,10 @@ func (x *CheckpointResponse) GetData() []byte {
 // ArchiveCheckpoint describes a log archive at the end of a segment.
 type ArchiveCheckpoint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Catalog *StoredArchiveCatalog  `protobuf:"bytes,1,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	Catalog *StoredArchiveCatalog  `protobuf:"bytes,1,opt,name=catalog" json:"catalog,omitempty"`
 	// Consecutive, and without chunks.
-	Segments      []*BackupSegment  `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
-	Deployment    *BackupDeployment `protobuf:"bytes,3,opt,name=deployment,proto3" json:"deployment,omitempty"`
+	Segments      []*BackupSegment  `protobuf:"bytes,2,rep,name=segments" json:"segments,omitempty"`
+	Deployment    *BackupDeployment `protobuf:"bytes,3,opt,name=deployment" json:"deployment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,10 +264,10 @@ func (x *ArchiveCheckpoint) GetDeployment() *BackupDeployment {
 // BackupDeployment is what a restore needs to describe the cluster again.
 type BackupDeployment struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
-	ClusterFile []byte                 `protobuf:"bytes,1,opt,name=cluster_file,json=clusterFile,proto3" json:"cluster_file,omitempty"`
+	ClusterFile []byte                 `protobuf:"bytes,1,opt,name=cluster_file,json=clusterFile" json:"cluster_file,omitempty"`
 	// From the archive's node file.
-	DataDirectory string `protobuf:"bytes,2,opt,name=data_directory,json=dataDirectory,proto3" json:"data_directory,omitempty"`
-	BindHost      string `protobuf:"bytes,3,opt,name=bind_host,json=bindHost,proto3" json:"bind_host,omitempty"`
+	DataDirectory string `protobuf:"bytes,2,opt,name=data_directory,json=dataDirectory" json:"data_directory,omitempty"`
+	BindHost      string `protobuf:"bytes,3,opt,name=bind_host,json=bindHost" json:"bind_host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,13 +326,13 @@ func (x *BackupDeployment) GetBindHost() string {
 // BackupSegment describes the valid part of a segment.
 type BackupSegment struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Id       []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Size     int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence" json:"sequence,omitempty"`
+	Id       []byte                 `protobuf:"bytes,2,opt,name=id" json:"id,omitempty"`
+	Size     int64                  `protobuf:"varint,3,opt,name=size" json:"size,omitempty"`
 	// No record of the segment has arrived earlier.
-	StartTimeMs int64 `protobuf:"varint,4,opt,name=start_time_ms,json=startTimeMs,proto3" json:"start_time_ms,omitempty"`
+	StartTimeMs int64 `protobuf:"varint,4,opt,name=start_time_ms,json=startTimeMs" json:"start_time_ms,omitempty"`
 	// The names of the objects whose concatenation is the file.
-	Chunks        [][]byte `protobuf:"bytes,5,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	Chunks        [][]byte `protobuf:"bytes,5,rep,name=chunks" json:"chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,8 +405,8 @@ func (x *BackupSegment) GetChunks() [][]byte {
 // BackupOrigin describes a snapshot, or without chunks the empty state.
 type BackupOrigin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Origin        *StoredChainOrigin     `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`
-	Chunks        [][]byte               `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	Origin        *StoredChainOrigin     `protobuf:"bytes,1,opt,name=origin" json:"origin,omitempty"`
+	Chunks        [][]byte               `protobuf:"bytes,2,rep,name=chunks" json:"chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,10 +459,10 @@ func (x *BackupOrigin) GetChunks() [][]byte {
 type BackupArchive struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The state at the end of the last segment.
-	Catalog *StoredArchiveCatalog `protobuf:"bytes,1,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	Catalog *StoredArchiveCatalog `protobuf:"bytes,1,opt,name=catalog" json:"catalog,omitempty"`
 	// Consecutive. They include every segment that an origin needs.
-	Segments      []*BackupSegment `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
-	Origins       []*BackupOrigin  `protobuf:"bytes,3,rep,name=origins,proto3" json:"origins,omitempty"`
+	Segments      []*BackupSegment `protobuf:"bytes,2,rep,name=segments" json:"segments,omitempty"`
+	Origins       []*BackupOrigin  `protobuf:"bytes,3,rep,name=origins" json:"origins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,9 +521,9 @@ func (x *BackupArchive) GetOrigins() []*BackupOrigin {
 // BackupBarrier is a consistent cut of several log archives.
 type BackupBarrier struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"`
 	// For each archive, the segment at whose end the cut is.
-	Sequences     []uint64 `protobuf:"varint,2,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	Sequences     []uint64 `protobuf:"varint,2,rep,packed,name=sequences" json:"sequences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,16 +575,16 @@ func (x *BackupBarrier) GetSequences() []uint64 {
 // BackupManifest lists all that is needed to restore one period. Each copy replaces it with a longer one.
 type BackupManifest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
-	Deployment *BackupDeployment      `protobuf:"bytes,1,opt,name=deployment,proto3" json:"deployment,omitempty"`
+	Deployment *BackupDeployment      `protobuf:"bytes,1,opt,name=deployment" json:"deployment,omitempty"`
 	// In the order of the archives' numbers.
-	Archives []*BackupArchive `protobuf:"bytes,2,rep,name=archives,proto3" json:"archives,omitempty"`
+	Archives []*BackupArchive `protobuf:"bytes,2,rep,name=archives" json:"archives,omitempty"`
 	// Oldest first, and only for several archives.
-	Barriers []*BackupBarrier `protobuf:"bytes,3,rep,name=barriers,proto3" json:"barriers,omitempty"`
+	Barriers []*BackupBarrier `protobuf:"bytes,3,rep,name=barriers" json:"barriers,omitempty"`
 	// The archives' time at the first and at the last copy.
-	FirstTimeMs int64 `protobuf:"varint,4,opt,name=first_time_ms,json=firstTimeMs,proto3" json:"first_time_ms,omitempty"`
-	LastTimeMs  int64 `protobuf:"varint,5,opt,name=last_time_ms,json=lastTimeMs,proto3" json:"last_time_ms,omitempty"`
+	FirstTimeMs int64 `protobuf:"varint,4,opt,name=first_time_ms,json=firstTimeMs" json:"first_time_ms,omitempty"`
+	LastTimeMs  int64 `protobuf:"varint,5,opt,name=last_time_ms,json=lastTimeMs" json:"last_time_ms,omitempty"`
 	// The time of the last consistent cut, or 0 if there is none.
-	CutTimeMs     int64 `protobuf:"varint,6,opt,name=cut_time_ms,json=cutTimeMs,proto3" json:"cut_time_ms,omitempty"`
+	CutTimeMs     int64 `protobuf:"varint,6,opt,name=cut_time_ms,json=cutTimeMs" json:"cut_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,9 +664,9 @@ func (x *BackupManifest) GetCutTimeMs() int64 {
 // ImportedCopyPart has one field. A copy is a header, its entries, and then the chunks of its snapshot if it has one.
 type ImportedCopyPart struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
-	Header        *ImportedCopyPart_Header `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Entries       []*StoredLogEntry        `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	SnapshotData  []byte                   `protobuf:"bytes,3,opt,name=snapshot_data,json=snapshotData,proto3" json:"snapshot_data,omitempty"`
+	Header        *ImportedCopyPart_Header `protobuf:"bytes,1,opt,name=header" json:"header,omitempty"`
+	Entries       []*StoredLogEntry        `protobuf:"bytes,2,rep,name=entries" json:"entries,omitempty"`
+	SnapshotData  []byte                   `protobuf:"bytes,3,opt,name=snapshot_data,json=snapshotData" json:"snapshot_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,7 +724,7 @@ func (x *ImportedCopyPart) GetSnapshotData() []byte {
 
 type ImportCopyResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	IsImported    bool                   `protobuf:"varint,1,opt,name=is_imported,json=isImported,proto3" json:"is_imported,omitempty"`
+	IsImported    bool                   `protobuf:"varint,1,opt,name=is_imported,json=isImported" json:"is_imported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -805,11 +805,11 @@ func (*GetBackupStatusRequest) Descriptor() ([]byte, []int) {
 type BackupStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty while no continuous backup is configured.
-	Location string `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	Location string `protobuf:"bytes,1,opt,name=location" json:"location,omitempty"`
 	// The time of the last consistent cut in the backup, or 0.
-	CutTimeMs int64 `protobuf:"varint,2,opt,name=cut_time_ms,json=cutTimeMs,proto3" json:"cut_time_ms,omitempty"`
+	CutTimeMs int64 `protobuf:"varint,2,opt,name=cut_time_ms,json=cutTimeMs" json:"cut_time_ms,omitempty"`
 	// Why the last copy has failed or has no cut at its end. Empty otherwise.
-	Problem       string `protobuf:"bytes,3,opt,name=problem,proto3" json:"problem,omitempty"`
+	Problem       string `protobuf:"bytes,3,opt,name=problem" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -868,7 +868,7 @@ func (x *BackupStatus) GetProblem() string {
 type CheckpointRequest_Seal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The archive confirms no later entry until end_barrier, or a timeout.
-	BeginsBarrier bool `protobuf:"varint,1,opt,name=begins_barrier,json=beginsBarrier,proto3" json:"begins_barrier,omitempty"`
+	BeginsBarrier bool `protobuf:"varint,1,opt,name=begins_barrier,json=beginsBarrier" json:"begins_barrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,10 +912,10 @@ func (x *CheckpointRequest_Seal) GetBeginsBarrier() bool {
 
 type ImportedCopyPart_Header struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	Base          *StoredChainLink       `protobuf:"bytes,2,opt,name=base,proto3" json:"base,omitempty"`
-	Committed     *StoredChainLink       `protobuf:"bytes,3,opt,name=committed,proto3" json:"committed,omitempty"`
-	Last          *StoredChainLink       `protobuf:"bytes,4,opt,name=last,proto3" json:"last,omitempty"`
+	Group         string                 `protobuf:"bytes,1,opt,name=group" json:"group,omitempty"`
+	Base          *StoredChainLink       `protobuf:"bytes,2,opt,name=base" json:"base,omitempty"`
+	Committed     *StoredChainLink       `protobuf:"bytes,3,opt,name=committed" json:"committed,omitempty"`
+	Last          *StoredChainLink       `protobuf:"bytes,4,opt,name=last" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1056,10 +1056,10 @@ const file_cervane_v1_backup_proto_rawDesc = "" +
 	"\x0eReadCheckpoint\x12\x1d.cervane.v1.CheckpointRequest\x1a\x1e.cervane.v1.CheckpointResponse(\x010\x01\x12J\n" +
 	"\n" +
 	"ImportCopy\x12\x1c.cervane.v1.ImportedCopyPart\x1a\x1c.cervane.v1.ImportCopyResult(\x01\x12O\n" +
-	"\x0fGetBackupStatus\x12\".cervane.v1.GetBackupStatusRequest\x1a\x18.cervane.v1.BackupStatusB\x9d\x01\n" +
+	"\x0fGetBackupStatus\x12\".cervane.v1.GetBackupStatusRequest\x1a\x18.cervane.v1.BackupStatusB\xa4\x01\n" +
 	"\x0ecom.cervane.v1B\vBackupProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
-	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1b\x06proto3"
+	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_cervane_v1_backup_proto_rawDescOnce sync.Once

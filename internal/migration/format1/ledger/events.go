@@ -6,7 +6,6 @@ import (
 
 	"github.com/cervane/cervane/internal/migration/format1/pb"
 	"github.com/cervane/cervane/internal/replication/machine"
-	codec "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const (
@@ -44,7 +43,7 @@ type outputWriter struct {
 // emitEvent adds event to the current batch and to the activity of accounts.
 func (l *Ledger) emitEvent(event *pb.LedgerEvent, accounts ...*account) {
 	event.TimeMs = l.timeMS
-	l.output.events, _ = codec.AppendField(l.output.events, fieldEvents, event)
+	l.output.events, _ = pb.AppendField(l.output.events, fieldEvents, event)
 	for _, concerned := range accounts {
 		l.recordActivity(concerned)
 	}
@@ -126,7 +125,7 @@ func (l *Ledger) emitLeg(source *leg, transition legTransition) {
 // emitNotice tells the coordinators of a transition that they did not ask for.
 func (l *Ledger) emitNotice(source *leg) {
 	if l.notify {
-		l.output.notices, _ = codec.AppendField(l.output.notices, fieldNotices,
+		l.output.notices, _ = pb.AppendField(l.output.notices, fieldNotices,
 			&pb.LegNotice{Hashlock: source.swap.terms.Hashlock, Status: source.fillStatus(&l.output.legStatus)})
 	}
 }
@@ -141,7 +140,7 @@ func (l *Ledger) flushOutput() {
 	if len(out.events) == 0 {
 		return
 	}
-	header := codec.Encode(&pb.LedgerEventBatch{
+	header := pb.Encode(&pb.LedgerEventBatch{
 		Ledger:         l.config.ID,
 		Cursor:         l.cursor,
 		PreviousCursor: out.eventCursor,

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
@@ -8,7 +10,6 @@ import (
 
 	"github.com/cervane/cervane/internal/migration/format1/pb"
 	"github.com/cervane/cervane/internal/migration/format1/swap"
-	codec "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // A history key is one of these bytes followed by NUL-terminated components.
@@ -52,14 +53,14 @@ func (l *Ledger) buildKey(kind byte, components ...string) []byte {
 // loadMessage returns the decoded history value of key, or nil.
 func loadMessage[T any, Message interface {
 	*T
-	UnmarshalVT([]byte) error
+	proto.Message
 }](l *Ledger, key []byte) Message {
 	value := l.history.Get(key)
 	if value == nil {
 		return nil
 	}
 	message := Message(new(T))
-	if err := message.UnmarshalVT(value); err != nil {
+	if err := proto.Unmarshal(value, message); err != nil {
 		// The value passed its checksum, so this package wrote it. Continuing would let replicas diverge.
 		panic(fmt.Sprintf("decode history key=%q: %v", key, err))
 	}
@@ -85,13 +86,13 @@ func (l *Ledger) applyOnce(owner, requestID string, command *pb.LedgerCommand, e
 	return l.recordResult(keyRequest, owner, requestID, command, execute())
 }
 
-func computeDigest(command codec.Marshaler) []byte {
-	digest := sha256.Sum256(codec.Encode(command))
+func computeDigest(command proto.Message) []byte {
+	digest := sha256.Sum256(pb.Encode(command))
 	return digest[:digestSize]
 }
 
 // repeatResult returns the answer to a command whose ID recordResult has stored, or nil.
-func (l *Ledger) repeatResult(kind byte, owner, id string, command codec.Marshaler) *pb.LedgerResult {
+func (l *Ledger) repeatResult(kind byte, owner, id string, command proto.Message) *pb.LedgerResult {
 	record := loadMessage[pb.RequestRecord](l, l.buildKey(kind, owner, id))
 	switch {
 	case record == nil:
@@ -105,7 +106,7 @@ func (l *Ledger) repeatResult(kind byte, owner, id string, command codec.Marshal
 }
 
 // recordResult returns result, and makes it final unless it is a retryable error.
-func (l *Ledger) recordResult(kind byte, owner, id string, command codec.Marshaler, result *pb.LedgerResult) *pb.LedgerResult {
+func (l *Ledger) recordResult(kind byte, owner, id string, command proto.Message, result *pb.LedgerResult) *pb.LedgerResult {
 	if !result.Error.GetRetryable() {
 		l.storeMessage(l.buildKey(kind, owner, id), &pb.RequestRecord{CommandDigest: computeDigest(command), Result: result})
 	}
@@ -113,7 +114,6 @@ func (l *Ledger) recordResult(kind byte, owner, id string, command codec.Marshal
 }
 
 // storeMessage writes message to history under key.
-func (l *Ledger) storeMessage(key []byte, message codec.SizedMarshaler) {
-	l.value, _ = codec.AppendMessage(l.value[:0], message)
-	l.history.Put(key, l.value)
+func (l *Ledger) storeMessage(key []byte, message proto.Message) {
+	l.history.Put(key, pb.Encode(message))
 }

@@ -3,6 +3,8 @@
 package ledger
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cervane/cervane/internal/migration/format1/pb"
 	"github.com/cervane/cervane/internal/migration/format1/swap"
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -46,7 +48,7 @@ type Ledger struct {
 	notify             bool
 	changedQueues      []*account
 	touchedSubmissions []*submission
-	key, value         []byte
+	key                []byte
 }
 
 // totals are maintained incrementally, so that a status query takes constant time.
@@ -102,7 +104,7 @@ func (l *Ledger) finishStep() {
 
 func (l *Ledger) applyRequest(request machine.Request) {
 	var decoded pb.LedgerRequest
-	if err := decoded.UnmarshalVT(request.Payload); err != nil {
+	if err := proto.Unmarshal(request.Payload, &decoded); err != nil {
 		return
 	}
 	l.notify = request.Caller != machine.RoleCoordinator

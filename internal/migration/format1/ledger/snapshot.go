@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -107,7 +109,7 @@ func (l *Ledger) Restore(reader io.Reader) error {
 
 func (l *Ledger) restoreHeader(value []byte) error {
 	var header pb.LedgerSnapshotHeader
-	if err := header.UnmarshalVT(value); err != nil {
+	if err := proto.Unmarshal(value, &header); err != nil {
 		return err
 	}
 	status := header.Status
@@ -144,7 +146,7 @@ func (l *Ledger) restoreHeader(value []byte) error {
 
 func (l *Ledger) restoreAccount(value []byte) error {
 	var message pb.AccountSnapshot
-	if err := message.UnmarshalVT(value); err != nil {
+	if err := proto.Unmarshal(value, &message); err != nil {
 		return err
 	}
 	source := message.Account
@@ -166,7 +168,7 @@ func (l *Ledger) restoreAccount(value []byte) error {
 
 func (l *Ledger) restoreObligation(value []byte) error {
 	var message pb.Obligation
-	if err := message.UnmarshalVT(value); err != nil {
+	if err := proto.Unmarshal(value, &message); err != nil {
 		return err
 	}
 	l.obligations.addOpen(&obligation{
@@ -187,7 +189,7 @@ func (l *Ledger) restoreObligation(value []byte) error {
 
 func (l *Ledger) restoreSubmission(value []byte) error {
 	var record pb.SubmissionRecord
-	if err := record.UnmarshalVT(value); err != nil {
+	if err := proto.Unmarshal(value, &record); err != nil {
 		return err
 	}
 	for _, swapRecord := range record.Swaps {

@@ -1,12 +1,13 @@
 package ledger
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"bytes"
 	"slices"
 
 	"github.com/cervane/cervane/internal/migration/format1/pb"
 	"github.com/cervane/cervane/internal/migration/format1/swap"
-	codec "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 type hashlock = [swap.SecretSize]byte
@@ -104,8 +105,8 @@ func (l *Ledger) openSwap(terms *pb.SwapTerms) (*swapState, *pb.LedgerResult) {
 	return existing, nil
 }
 
-func haveEqualEncoding(left, right codec.Marshaler) bool {
-	return bytes.Equal(codec.Encode(left), codec.Encode(right))
+func haveEqualEncoding(left, right proto.Message) bool {
+	return bytes.Equal(pb.Encode(left), pb.Encode(right))
 }
 
 func (l *Ledger) addSwap(owner *submission, terms *pb.SwapTerms) *swapState {

@@ -1,7 +1,28 @@
 // Package pb holds the messages of format 1.
 package pb
 
-import "fmt"
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+)
+
+// Encode returns the wire form of message. No message has a required field or a
+// validated string, so an error is a programming fault.
+func Encode(message proto.Message) []byte {
+	encoded, err := proto.Marshal(message)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", message, err))
+	}
+	return encoded
+}
+
+// AppendField encodes message at the end of buffer as one element of a repeated field, and also returns its encoding.
+func AppendField(buffer []byte, field protowire.Number, message proto.Message) (extended, encoded []byte) {
+	encoded = Encode(message)
+	return protowire.AppendBytes(protowire.AppendTag(buffer, field, protowire.BytesType), encoded), encoded
+}
 
 // NewError returns an Error whose Retryable field follows from code.
 func NewError(code ErrorCode, format string, arguments ...any) *Error {

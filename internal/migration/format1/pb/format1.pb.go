@@ -9,11 +9,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -607,9 +608,9 @@ func (CyclePhase) EnumDescriptor() ([]byte, []int) {
 
 type Error struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=cervane.format1.ErrorCode" json:"code,omitempty"`
-	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Retryable     bool                   `protobuf:"varint,3,opt,name=retryable,proto3" json:"retryable,omitempty"`
+	Code          ErrorCode              `protobuf:"varint,1,opt,name=code,enum=cervane.format1.ErrorCode" json:"code,omitempty"`
+	Message       string                 `protobuf:"bytes,2,opt,name=message" json:"message,omitempty"`
+	Retryable     bool                   `protobuf:"varint,3,opt,name=retryable" json:"retryable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -667,20 +668,20 @@ func (x *Error) GetRetryable() bool {
 
 type Obligation struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
-	Ledger          uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	Debtor          string                 `protobuf:"bytes,2,opt,name=debtor,proto3" json:"debtor,omitempty"`
-	Id              string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
-	Creditor        string                 `protobuf:"bytes,4,opt,name=creditor,proto3" json:"creditor,omitempty"`
-	Amount          int64                  `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
-	Pending         int64                  `protobuf:"varint,6,opt,name=pending,proto3" json:"pending,omitempty"`
-	Settled         int64                  `protobuf:"varint,7,opt,name=settled,proto3" json:"settled,omitempty"`
-	State           ObligationState        `protobuf:"varint,8,opt,name=state,proto3,enum=cervane.format1.ObligationState" json:"state,omitempty"`
-	CancelRequested bool                   `protobuf:"varint,9,opt,name=cancel_requested,json=cancelRequested,proto3" json:"cancel_requested,omitempty"`
-	PostedAmount    int64                  `protobuf:"varint,10,opt,name=posted_amount,json=postedAmount,proto3" json:"posted_amount,omitempty"`
-	PostedAtMs      int64                  `protobuf:"varint,11,opt,name=posted_at_ms,json=postedAtMs,proto3" json:"posted_at_ms,omitempty"`
-	ClosedAtMs      int64                  `protobuf:"varint,12,opt,name=closed_at_ms,json=closedAtMs,proto3" json:"closed_at_ms,omitempty"`
-	Sequence        uint64                 `protobuf:"varint,13,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Cancelled       int64                  `protobuf:"varint,14,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	Ledger          uint32                 `protobuf:"varint,1,opt,name=ledger" json:"ledger,omitempty"`
+	Debtor          string                 `protobuf:"bytes,2,opt,name=debtor" json:"debtor,omitempty"`
+	Id              string                 `protobuf:"bytes,3,opt,name=id" json:"id,omitempty"`
+	Creditor        string                 `protobuf:"bytes,4,opt,name=creditor" json:"creditor,omitempty"`
+	Amount          int64                  `protobuf:"varint,5,opt,name=amount" json:"amount,omitempty"`
+	Pending         int64                  `protobuf:"varint,6,opt,name=pending" json:"pending,omitempty"`
+	Settled         int64                  `protobuf:"varint,7,opt,name=settled" json:"settled,omitempty"`
+	State           ObligationState        `protobuf:"varint,8,opt,name=state,enum=cervane.format1.ObligationState" json:"state,omitempty"`
+	CancelRequested bool                   `protobuf:"varint,9,opt,name=cancel_requested,json=cancelRequested" json:"cancel_requested,omitempty"`
+	PostedAmount    int64                  `protobuf:"varint,10,opt,name=posted_amount,json=postedAmount" json:"posted_amount,omitempty"`
+	PostedAtMs      int64                  `protobuf:"varint,11,opt,name=posted_at_ms,json=postedAtMs" json:"posted_at_ms,omitempty"`
+	ClosedAtMs      int64                  `protobuf:"varint,12,opt,name=closed_at_ms,json=closedAtMs" json:"closed_at_ms,omitempty"`
+	Sequence        uint64                 `protobuf:"varint,13,opt,name=sequence" json:"sequence,omitempty"`
+	Cancelled       int64                  `protobuf:"varint,14,opt,name=cancelled" json:"cancelled,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -815,14 +816,14 @@ func (x *Obligation) GetCancelled() int64 {
 
 type Account struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ledger        uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	Participant   string                 `protobuf:"bytes,2,opt,name=participant,proto3" json:"participant,omitempty"`
-	Balance       int64                  `protobuf:"varint,3,opt,name=balance,proto3" json:"balance,omitempty"`
-	Reserved      int64                  `protobuf:"varint,4,opt,name=reserved,proto3" json:"reserved,omitempty"`
-	Escrowed      int64                  `protobuf:"varint,5,opt,name=escrowed,proto3" json:"escrowed,omitempty"`
-	SelfLocking   bool                   `protobuf:"varint,6,opt,name=self_locking,json=selfLocking,proto3" json:"self_locking,omitempty"`
-	Suspended     bool                   `protobuf:"varint,7,opt,name=suspended,proto3" json:"suspended,omitempty"`
-	EscrowCap     int64                  `protobuf:"varint,8,opt,name=escrow_cap,json=escrowCap,proto3" json:"escrow_cap,omitempty"`
+	Ledger        uint32                 `protobuf:"varint,1,opt,name=ledger" json:"ledger,omitempty"`
+	Participant   string                 `protobuf:"bytes,2,opt,name=participant" json:"participant,omitempty"`
+	Balance       int64                  `protobuf:"varint,3,opt,name=balance" json:"balance,omitempty"`
+	Reserved      int64                  `protobuf:"varint,4,opt,name=reserved" json:"reserved,omitempty"`
+	Escrowed      int64                  `protobuf:"varint,5,opt,name=escrowed" json:"escrowed,omitempty"`
+	SelfLocking   bool                   `protobuf:"varint,6,opt,name=self_locking,json=selfLocking" json:"self_locking,omitempty"`
+	Suspended     bool                   `protobuf:"varint,7,opt,name=suspended" json:"suspended,omitempty"`
+	EscrowCap     int64                  `protobuf:"varint,8,opt,name=escrow_cap,json=escrowCap" json:"escrow_cap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -915,8 +916,8 @@ func (x *Account) GetEscrowCap() int64 {
 
 type Allocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ObligationId  string                 `protobuf:"bytes,1,opt,name=obligation_id,json=obligationId,proto3" json:"obligation_id,omitempty"`
-	Amount        int64                  `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	ObligationId  string                 `protobuf:"bytes,1,opt,name=obligation_id,json=obligationId" json:"obligation_id,omitempty"`
+	Amount        int64                  `protobuf:"varint,2,opt,name=amount" json:"amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -967,11 +968,11 @@ func (x *Allocation) GetAmount() int64 {
 
 type Leg struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ledger        uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	Payer         string                 `protobuf:"bytes,2,opt,name=payer,proto3" json:"payer,omitempty"`
-	Payee         string                 `protobuf:"bytes,3,opt,name=payee,proto3" json:"payee,omitempty"`
-	Allocations   []*Allocation          `protobuf:"bytes,4,rep,name=allocations,proto3" json:"allocations,omitempty"`
-	SetOff        bool                   `protobuf:"varint,5,opt,name=set_off,json=setOff,proto3" json:"set_off,omitempty"`
+	Ledger        uint32                 `protobuf:"varint,1,opt,name=ledger" json:"ledger,omitempty"`
+	Payer         string                 `protobuf:"bytes,2,opt,name=payer" json:"payer,omitempty"`
+	Payee         string                 `protobuf:"bytes,3,opt,name=payee" json:"payee,omitempty"`
+	Allocations   []*Allocation          `protobuf:"bytes,4,rep,name=allocations" json:"allocations,omitempty"`
+	SetOff        bool                   `protobuf:"varint,5,opt,name=set_off,json=setOff" json:"set_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1043,15 +1044,15 @@ func (x *Leg) GetSetOff() bool {
 
 type SwapTerms struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	Hashlock       []byte                 `protobuf:"bytes,1,opt,name=hashlock,proto3" json:"hashlock,omitempty"`
-	SubmissionId   string                 `protobuf:"bytes,2,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
-	Attempt        uint32                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Amount         int64                  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
-	Ledgers        []uint32               `protobuf:"varint,5,rep,packed,name=ledgers,proto3" json:"ledgers,omitempty"`
-	FirstTimeoutMs int64                  `protobuf:"varint,6,opt,name=first_timeout_ms,json=firstTimeoutMs,proto3" json:"first_timeout_ms,omitempty"`
-	StaggerMs      int64                  `protobuf:"varint,7,opt,name=stagger_ms,json=staggerMs,proto3" json:"stagger_ms,omitempty"`
-	LeaseUntilMs   int64                  `protobuf:"varint,8,opt,name=lease_until_ms,json=leaseUntilMs,proto3" json:"lease_until_ms,omitempty"`
-	RefundGuard    bool                   `protobuf:"varint,9,opt,name=refund_guard,json=refundGuard,proto3" json:"refund_guard,omitempty"`
+	Hashlock       []byte                 `protobuf:"bytes,1,opt,name=hashlock" json:"hashlock,omitempty"`
+	SubmissionId   string                 `protobuf:"bytes,2,opt,name=submission_id,json=submissionId" json:"submission_id,omitempty"`
+	Attempt        uint32                 `protobuf:"varint,3,opt,name=attempt" json:"attempt,omitempty"`
+	Amount         int64                  `protobuf:"varint,4,opt,name=amount" json:"amount,omitempty"`
+	Ledgers        []uint32               `protobuf:"varint,5,rep,packed,name=ledgers" json:"ledgers,omitempty"`
+	FirstTimeoutMs int64                  `protobuf:"varint,6,opt,name=first_timeout_ms,json=firstTimeoutMs" json:"first_timeout_ms,omitempty"`
+	StaggerMs      int64                  `protobuf:"varint,7,opt,name=stagger_ms,json=staggerMs" json:"stagger_ms,omitempty"`
+	LeaseUntilMs   int64                  `protobuf:"varint,8,opt,name=lease_until_ms,json=leaseUntilMs" json:"lease_until_ms,omitempty"`
+	RefundGuard    bool                   `protobuf:"varint,9,opt,name=refund_guard,json=refundGuard" json:"refund_guard,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1151,13 +1152,13 @@ func (x *SwapTerms) GetRefundGuard() bool {
 
 type LegStatus struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	LegIndex       uint32                 `protobuf:"varint,1,opt,name=leg_index,json=legIndex,proto3" json:"leg_index,omitempty"`
-	State          LegState               `protobuf:"varint,2,opt,name=state,proto3,enum=cervane.format1.LegState" json:"state,omitempty"`
-	Reason         RefusalReason          `protobuf:"varint,3,opt,name=reason,proto3,enum=cervane.format1.RefusalReason" json:"reason,omitempty"`
-	AwaitsPayer    bool                   `protobuf:"varint,4,opt,name=awaits_payer,json=awaitsPayer,proto3" json:"awaits_payer,omitempty"`
-	LockedAtMs     int64                  `protobuf:"varint,5,opt,name=locked_at_ms,json=lockedAtMs,proto3" json:"locked_at_ms,omitempty"`
-	ReleasedAtMs   int64                  `protobuf:"varint,6,opt,name=released_at_ms,json=releasedAtMs,proto3" json:"released_at_ms,omitempty"`
-	AwaitedLedgers []uint32               `protobuf:"varint,7,rep,packed,name=awaited_ledgers,json=awaitedLedgers,proto3" json:"awaited_ledgers,omitempty"`
+	LegIndex       uint32                 `protobuf:"varint,1,opt,name=leg_index,json=legIndex" json:"leg_index,omitempty"`
+	State          LegState               `protobuf:"varint,2,opt,name=state,enum=cervane.format1.LegState" json:"state,omitempty"`
+	Reason         RefusalReason          `protobuf:"varint,3,opt,name=reason,enum=cervane.format1.RefusalReason" json:"reason,omitempty"`
+	AwaitsPayer    bool                   `protobuf:"varint,4,opt,name=awaits_payer,json=awaitsPayer" json:"awaits_payer,omitempty"`
+	LockedAtMs     int64                  `protobuf:"varint,5,opt,name=locked_at_ms,json=lockedAtMs" json:"locked_at_ms,omitempty"`
+	ReleasedAtMs   int64                  `protobuf:"varint,6,opt,name=released_at_ms,json=releasedAtMs" json:"released_at_ms,omitempty"`
+	AwaitedLedgers []uint32               `protobuf:"varint,7,rep,packed,name=awaited_ledgers,json=awaitedLedgers" json:"awaited_ledgers,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1243,11 +1244,11 @@ func (x *LegStatus) GetAwaitedLedgers() []uint32 {
 
 type CycleSubmission struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	SubmissionId  string                 `protobuf:"bytes,1,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
-	Amount        int64                  `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
-	Legs          []*Leg                 `protobuf:"bytes,3,rep,name=legs,proto3" json:"legs,omitempty"`
-	DeadlineMs    int64                  `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
-	NoWait        bool                   `protobuf:"varint,5,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	SubmissionId  string                 `protobuf:"bytes,1,opt,name=submission_id,json=submissionId" json:"submission_id,omitempty"`
+	Amount        int64                  `protobuf:"varint,2,opt,name=amount" json:"amount,omitempty"`
+	Legs          []*Leg                 `protobuf:"bytes,3,rep,name=legs" json:"legs,omitempty"`
+	DeadlineMs    int64                  `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs" json:"deadline_ms,omitempty"`
+	NoWait        bool                   `protobuf:"varint,5,opt,name=no_wait,json=noWait" json:"no_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1319,21 +1320,21 @@ func (x *CycleSubmission) GetNoWait() bool {
 
 type Cycle struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
-	SubmissionId       string                 `protobuf:"bytes,1,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
-	CycleId            string                 `protobuf:"bytes,2,opt,name=cycle_id,json=cycleId,proto3" json:"cycle_id,omitempty"`
-	Status             CycleStatus            `protobuf:"varint,3,opt,name=status,proto3,enum=cervane.format1.CycleStatus" json:"status,omitempty"`
-	Reason             RefusalReason          `protobuf:"varint,4,opt,name=reason,proto3,enum=cervane.format1.RefusalReason" json:"reason,omitempty"`
-	Amount             int64                  `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
-	Legs               []*Leg                 `protobuf:"bytes,6,rep,name=legs,proto3" json:"legs,omitempty"`
-	FirstTimeoutMs     int64                  `protobuf:"varint,7,opt,name=first_timeout_ms,json=firstTimeoutMs,proto3" json:"first_timeout_ms,omitempty"`
-	StaggerMs          int64                  `protobuf:"varint,8,opt,name=stagger_ms,json=staggerMs,proto3" json:"stagger_ms,omitempty"`
-	SubmittedAtMs      int64                  `protobuf:"varint,9,opt,name=submitted_at_ms,json=submittedAtMs,proto3" json:"submitted_at_ms,omitempty"`
-	FinishedAtMs       int64                  `protobuf:"varint,10,opt,name=finished_at_ms,json=finishedAtMs,proto3" json:"finished_at_ms,omitempty"`
-	SupersededCycleIds []string               `protobuf:"bytes,11,rep,name=superseded_cycle_ids,json=supersededCycleIds,proto3" json:"superseded_cycle_ids,omitempty"`
-	BlockingLegIndex   *uint32                `protobuf:"varint,12,opt,name=blocking_leg_index,json=blockingLegIndex,proto3,oneof" json:"blocking_leg_index,omitempty"`
-	AwaitedLedgers     []uint32               `protobuf:"varint,13,rep,packed,name=awaited_ledgers,json=awaitedLedgers,proto3" json:"awaited_ledgers,omitempty"`
-	LegStatuses        []*LegStatus           `protobuf:"bytes,14,rep,name=leg_statuses,json=legStatuses,proto3" json:"leg_statuses,omitempty"`
-	HopCount           uint32                 `protobuf:"varint,15,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
+	SubmissionId       string                 `protobuf:"bytes,1,opt,name=submission_id,json=submissionId" json:"submission_id,omitempty"`
+	CycleId            string                 `protobuf:"bytes,2,opt,name=cycle_id,json=cycleId" json:"cycle_id,omitempty"`
+	Status             CycleStatus            `protobuf:"varint,3,opt,name=status,enum=cervane.format1.CycleStatus" json:"status,omitempty"`
+	Reason             RefusalReason          `protobuf:"varint,4,opt,name=reason,enum=cervane.format1.RefusalReason" json:"reason,omitempty"`
+	Amount             int64                  `protobuf:"varint,5,opt,name=amount" json:"amount,omitempty"`
+	Legs               []*Leg                 `protobuf:"bytes,6,rep,name=legs" json:"legs,omitempty"`
+	FirstTimeoutMs     int64                  `protobuf:"varint,7,opt,name=first_timeout_ms,json=firstTimeoutMs" json:"first_timeout_ms,omitempty"`
+	StaggerMs          int64                  `protobuf:"varint,8,opt,name=stagger_ms,json=staggerMs" json:"stagger_ms,omitempty"`
+	SubmittedAtMs      int64                  `protobuf:"varint,9,opt,name=submitted_at_ms,json=submittedAtMs" json:"submitted_at_ms,omitempty"`
+	FinishedAtMs       int64                  `protobuf:"varint,10,opt,name=finished_at_ms,json=finishedAtMs" json:"finished_at_ms,omitempty"`
+	SupersededCycleIds []string               `protobuf:"bytes,11,rep,name=superseded_cycle_ids,json=supersededCycleIds" json:"superseded_cycle_ids,omitempty"`
+	BlockingLegIndex   *uint32                `protobuf:"varint,12,opt,name=blocking_leg_index,json=blockingLegIndex" json:"blocking_leg_index,omitempty"`
+	AwaitedLedgers     []uint32               `protobuf:"varint,13,rep,packed,name=awaited_ledgers,json=awaitedLedgers" json:"awaited_ledgers,omitempty"`
+	LegStatuses        []*LegStatus           `protobuf:"bytes,14,rep,name=leg_statuses,json=legStatuses" json:"leg_statuses,omitempty"`
+	HopCount           uint32                 `protobuf:"varint,15,opt,name=hop_count,json=hopCount" json:"hop_count,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1475,12 +1476,12 @@ func (x *Cycle) GetHopCount() uint32 {
 
 type LedgerEventBatch struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	Ledger         uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	Cursor         uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	PreviousCursor uint64                 `protobuf:"varint,3,opt,name=previous_cursor,json=previousCursor,proto3" json:"previous_cursor,omitempty"`
-	TimeMs         int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Events         []*LedgerEvent         `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
-	EscrowTotal    int64                  `protobuf:"varint,6,opt,name=escrow_total,json=escrowTotal,proto3" json:"escrow_total,omitempty"`
+	Ledger         uint32                 `protobuf:"varint,1,opt,name=ledger" json:"ledger,omitempty"`
+	Cursor         uint64                 `protobuf:"varint,2,opt,name=cursor" json:"cursor,omitempty"`
+	PreviousCursor uint64                 `protobuf:"varint,3,opt,name=previous_cursor,json=previousCursor" json:"previous_cursor,omitempty"`
+	TimeMs         int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"`
+	Events         []*LedgerEvent         `protobuf:"bytes,5,rep,name=events" json:"events,omitempty"`
+	EscrowTotal    int64                  `protobuf:"varint,6,opt,name=escrow_total,json=escrowTotal" json:"escrow_total,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1559,7 +1560,7 @@ func (x *LedgerEventBatch) GetEscrowTotal() int64 {
 
 type LedgerEvent struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*LedgerEvent_Obligation
@@ -1666,23 +1667,23 @@ type isLedgerEvent_Kind interface {
 }
 
 type LedgerEvent_Obligation struct {
-	Obligation *ObligationEvent `protobuf:"bytes,2,opt,name=obligation,proto3,oneof"`
+	Obligation *ObligationEvent `protobuf:"bytes,2,opt,name=obligation,oneof"`
 }
 
 type LedgerEvent_Transfer struct {
-	Transfer *TransferEvent `protobuf:"bytes,3,opt,name=transfer,proto3,oneof"`
+	Transfer *TransferEvent `protobuf:"bytes,3,opt,name=transfer,oneof"`
 }
 
 type LedgerEvent_Leg struct {
-	Leg *LegEvent `protobuf:"bytes,4,opt,name=leg,proto3,oneof"`
+	Leg *LegEvent `protobuf:"bytes,4,opt,name=leg,oneof"`
 }
 
 type LedgerEvent_Account struct {
-	Account *Account `protobuf:"bytes,5,opt,name=account,proto3,oneof"`
+	Account *Account `protobuf:"bytes,5,opt,name=account,oneof"`
 }
 
 type LedgerEvent_Paused struct {
-	Paused bool `protobuf:"varint,6,opt,name=paused,proto3,oneof"`
+	Paused bool `protobuf:"varint,6,opt,name=paused,oneof"`
 }
 
 func (*LedgerEvent_Obligation) isLedgerEvent_Kind() {}
@@ -1697,8 +1698,8 @@ func (*LedgerEvent_Paused) isLedgerEvent_Kind() {}
 
 type ObligationEvent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Action        ObligationAction       `protobuf:"varint,1,opt,name=action,proto3,enum=cervane.format1.ObligationAction" json:"action,omitempty"`
-	Obligation    *Obligation            `protobuf:"bytes,2,opt,name=obligation,proto3" json:"obligation,omitempty"`
+	Action        ObligationAction       `protobuf:"varint,1,opt,name=action,enum=cervane.format1.ObligationAction" json:"action,omitempty"`
+	Obligation    *Obligation            `protobuf:"bytes,2,opt,name=obligation" json:"obligation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1749,12 +1750,12 @@ func (x *ObligationEvent) GetObligation() *Obligation {
 
 type TransferEvent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Payer         string                 `protobuf:"bytes,2,opt,name=payer,proto3" json:"payer,omitempty"`
-	Payee         string                 `protobuf:"bytes,3,opt,name=payee,proto3" json:"payee,omitempty"`
-	Amount        int64                  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
-	PayerBalance  int64                  `protobuf:"varint,5,opt,name=payer_balance,json=payerBalance,proto3" json:"payer_balance,omitempty"`
-	PayeeBalance  int64                  `protobuf:"varint,6,opt,name=payee_balance,json=payeeBalance,proto3" json:"payee_balance,omitempty"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId" json:"request_id,omitempty"`
+	Payer         string                 `protobuf:"bytes,2,opt,name=payer" json:"payer,omitempty"`
+	Payee         string                 `protobuf:"bytes,3,opt,name=payee" json:"payee,omitempty"`
+	Amount        int64                  `protobuf:"varint,4,opt,name=amount" json:"amount,omitempty"`
+	PayerBalance  int64                  `protobuf:"varint,5,opt,name=payer_balance,json=payerBalance" json:"payer_balance,omitempty"`
+	PayeeBalance  int64                  `protobuf:"varint,6,opt,name=payee_balance,json=payeeBalance" json:"payee_balance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1833,9 +1834,9 @@ func (x *TransferEvent) GetPayeeBalance() int64 {
 
 type ObligationProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Amount        int64                  `protobuf:"varint,1,opt,name=amount,proto3" json:"amount,omitempty"`
-	Pending       int64                  `protobuf:"varint,2,opt,name=pending,proto3" json:"pending,omitempty"`
-	Settled       int64                  `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`
+	Amount        int64                  `protobuf:"varint,1,opt,name=amount" json:"amount,omitempty"`
+	Pending       int64                  `protobuf:"varint,2,opt,name=pending" json:"pending,omitempty"`
+	Settled       int64                  `protobuf:"varint,3,opt,name=settled" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1893,17 +1894,17 @@ func (x *ObligationProgress) GetSettled() int64 {
 
 type LegEvent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Terms         *SwapTerms             `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
-	Leg           *Leg                   `protobuf:"bytes,2,opt,name=leg,proto3" json:"leg,omitempty"`
-	Status        *LegStatus             `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
-	PreviousState LegState               `protobuf:"varint,4,opt,name=previous_state,json=previousState,proto3,enum=cervane.format1.LegState" json:"previous_state,omitempty"`
-	Cause         ReleaseCause           `protobuf:"varint,5,opt,name=cause,proto3,enum=cervane.format1.ReleaseCause" json:"cause,omitempty"`
-	PayerBalance  int64                  `protobuf:"varint,6,opt,name=payer_balance,json=payerBalance,proto3" json:"payer_balance,omitempty"`
-	PayerReserved int64                  `protobuf:"varint,7,opt,name=payer_reserved,json=payerReserved,proto3" json:"payer_reserved,omitempty"`
-	PayeeBalance  int64                  `protobuf:"varint,8,opt,name=payee_balance,json=payeeBalance,proto3" json:"payee_balance,omitempty"`
-	Credited      int64                  `protobuf:"varint,9,opt,name=credited,proto3" json:"credited,omitempty"`
-	Obligations   []*ObligationProgress  `protobuf:"bytes,10,rep,name=obligations,proto3" json:"obligations,omitempty"`
-	Secret        []byte                 `protobuf:"bytes,11,opt,name=secret,proto3" json:"secret,omitempty"`
+	Terms         *SwapTerms             `protobuf:"bytes,1,opt,name=terms" json:"terms,omitempty"`
+	Leg           *Leg                   `protobuf:"bytes,2,opt,name=leg" json:"leg,omitempty"`
+	Status        *LegStatus             `protobuf:"bytes,3,opt,name=status" json:"status,omitempty"`
+	PreviousState LegState               `protobuf:"varint,4,opt,name=previous_state,json=previousState,enum=cervane.format1.LegState" json:"previous_state,omitempty"`
+	Cause         ReleaseCause           `protobuf:"varint,5,opt,name=cause,enum=cervane.format1.ReleaseCause" json:"cause,omitempty"`
+	PayerBalance  int64                  `protobuf:"varint,6,opt,name=payer_balance,json=payerBalance" json:"payer_balance,omitempty"`
+	PayerReserved int64                  `protobuf:"varint,7,opt,name=payer_reserved,json=payerReserved" json:"payer_reserved,omitempty"`
+	PayeeBalance  int64                  `protobuf:"varint,8,opt,name=payee_balance,json=payeeBalance" json:"payee_balance,omitempty"`
+	Credited      int64                  `protobuf:"varint,9,opt,name=credited" json:"credited,omitempty"`
+	Obligations   []*ObligationProgress  `protobuf:"bytes,10,rep,name=obligations" json:"obligations,omitempty"`
+	Secret        []byte                 `protobuf:"bytes,11,opt,name=secret" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2017,7 +2018,7 @@ func (x *LegEvent) GetSecret() []byte {
 
 type LedgerRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Commands      []*LedgerCommand       `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	Commands      []*LedgerCommand       `protobuf:"bytes,1,rep,name=commands" json:"commands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2240,55 +2241,55 @@ type isLedgerCommand_Kind interface {
 }
 
 type LedgerCommand_Post struct {
-	Post *PostCommand `protobuf:"bytes,1,opt,name=post,proto3,oneof"`
+	Post *PostCommand `protobuf:"bytes,1,opt,name=post,oneof"`
 }
 
 type LedgerCommand_Amend struct {
-	Amend *AmendCommand `protobuf:"bytes,2,opt,name=amend,proto3,oneof"`
+	Amend *AmendCommand `protobuf:"bytes,2,opt,name=amend,oneof"`
 }
 
 type LedgerCommand_CancelObligation struct {
-	CancelObligation *CancelObligationCommand `protobuf:"bytes,3,opt,name=cancel_obligation,json=cancelObligation,proto3,oneof"`
+	CancelObligation *CancelObligationCommand `protobuf:"bytes,3,opt,name=cancel_obligation,json=cancelObligation,oneof"`
 }
 
 type LedgerCommand_Transfer struct {
-	Transfer *TransferCommand `protobuf:"bytes,4,opt,name=transfer,proto3,oneof"`
+	Transfer *TransferCommand `protobuf:"bytes,4,opt,name=transfer,oneof"`
 }
 
 type LedgerCommand_ConfigureAccount struct {
-	ConfigureAccount *ConfigureAccountCommand `protobuf:"bytes,5,opt,name=configure_account,json=configureAccount,proto3,oneof"`
+	ConfigureAccount *ConfigureAccountCommand `protobuf:"bytes,5,opt,name=configure_account,json=configureAccount,oneof"`
 }
 
 type LedgerCommand_SetPaused struct {
-	SetPaused *SetPausedCommand `protobuf:"bytes,6,opt,name=set_paused,json=setPaused,proto3,oneof"`
+	SetPaused *SetPausedCommand `protobuf:"bytes,6,opt,name=set_paused,json=setPaused,oneof"`
 }
 
 type LedgerCommand_RevokeToken struct {
-	RevokeToken *RevokedToken `protobuf:"bytes,7,opt,name=revoke_token,json=revokeToken,proto3,oneof"`
+	RevokeToken *RevokedToken `protobuf:"bytes,7,opt,name=revoke_token,json=revokeToken,oneof"`
 }
 
 type LedgerCommand_Abandon struct {
-	Abandon *AbandonCommand `protobuf:"bytes,8,opt,name=abandon,proto3,oneof"`
+	Abandon *AbandonCommand `protobuf:"bytes,8,opt,name=abandon,oneof"`
 }
 
 type LedgerCommand_Reserve struct {
-	Reserve *ReserveCommand `protobuf:"bytes,9,opt,name=reserve,proto3,oneof"`
+	Reserve *ReserveCommand `protobuf:"bytes,9,opt,name=reserve,oneof"`
 }
 
 type LedgerCommand_Lock struct {
-	Lock *LockCommand `protobuf:"bytes,10,opt,name=lock,proto3,oneof"`
+	Lock *LockCommand `protobuf:"bytes,10,opt,name=lock,oneof"`
 }
 
 type LedgerCommand_Claim struct {
-	Claim *ClaimCommand `protobuf:"bytes,11,opt,name=claim,proto3,oneof"`
+	Claim *ClaimCommand `protobuf:"bytes,11,opt,name=claim,oneof"`
 }
 
 type LedgerCommand_CancelSwap struct {
-	CancelSwap *CancelSwapCommand `protobuf:"bytes,12,opt,name=cancel_swap,json=cancelSwap,proto3,oneof"`
+	CancelSwap *CancelSwapCommand `protobuf:"bytes,12,opt,name=cancel_swap,json=cancelSwap,oneof"`
 }
 
 type LedgerCommand_Relay struct {
-	Relay *RelayCommand `protobuf:"bytes,13,opt,name=relay,proto3,oneof"`
+	Relay *RelayCommand `protobuf:"bytes,13,opt,name=relay,oneof"`
 }
 
 func (*LedgerCommand_Post) isLedgerCommand_Kind() {}
@@ -2319,12 +2320,12 @@ func (*LedgerCommand_Relay) isLedgerCommand_Kind() {}
 
 type LedgerResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Error         *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	Duplicate     bool                   `protobuf:"varint,2,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
-	Obligation    *Obligation            `protobuf:"bytes,3,opt,name=obligation,proto3" json:"obligation,omitempty"`
-	Account       *Account               `protobuf:"bytes,4,opt,name=account,proto3" json:"account,omitempty"`
-	Legs          []*LegStatus           `protobuf:"bytes,5,rep,name=legs,proto3" json:"legs,omitempty"`
-	Refusal       RefusalReason          `protobuf:"varint,6,opt,name=refusal,proto3,enum=cervane.format1.RefusalReason" json:"refusal,omitempty"`
+	Error         *Error                 `protobuf:"bytes,1,opt,name=error" json:"error,omitempty"`
+	Duplicate     bool                   `protobuf:"varint,2,opt,name=duplicate" json:"duplicate,omitempty"`
+	Obligation    *Obligation            `protobuf:"bytes,3,opt,name=obligation" json:"obligation,omitempty"`
+	Account       *Account               `protobuf:"bytes,4,opt,name=account" json:"account,omitempty"`
+	Legs          []*LegStatus           `protobuf:"bytes,5,rep,name=legs" json:"legs,omitempty"`
+	Refusal       RefusalReason          `protobuf:"varint,6,opt,name=refusal,enum=cervane.format1.RefusalReason" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2403,10 +2404,10 @@ func (x *LedgerResult) GetRefusal() RefusalReason {
 
 type PostCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Debtor        string                 `protobuf:"bytes,1,opt,name=debtor,proto3" json:"debtor,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Creditor      string                 `protobuf:"bytes,3,opt,name=creditor,proto3" json:"creditor,omitempty"`
-	Amount        int64                  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	Debtor        string                 `protobuf:"bytes,1,opt,name=debtor" json:"debtor,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id" json:"id,omitempty"`
+	Creditor      string                 `protobuf:"bytes,3,opt,name=creditor" json:"creditor,omitempty"`
+	Amount        int64                  `protobuf:"varint,4,opt,name=amount" json:"amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2471,10 +2472,10 @@ func (x *PostCommand) GetAmount() int64 {
 
 type AmendCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Debtor        string                 `protobuf:"bytes,2,opt,name=debtor,proto3" json:"debtor,omitempty"`
-	Id            string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
-	Amount        int64                  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId" json:"request_id,omitempty"`
+	Debtor        string                 `protobuf:"bytes,2,opt,name=debtor" json:"debtor,omitempty"`
+	Id            string                 `protobuf:"bytes,3,opt,name=id" json:"id,omitempty"`
+	Amount        int64                  `protobuf:"varint,4,opt,name=amount" json:"amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2539,9 +2540,9 @@ func (x *AmendCommand) GetAmount() int64 {
 
 type CancelObligationCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Debtor        string                 `protobuf:"bytes,2,opt,name=debtor,proto3" json:"debtor,omitempty"`
-	Id            string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId" json:"request_id,omitempty"`
+	Debtor        string                 `protobuf:"bytes,2,opt,name=debtor" json:"debtor,omitempty"`
+	Id            string                 `protobuf:"bytes,3,opt,name=id" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2599,10 +2600,10 @@ func (x *CancelObligationCommand) GetId() string {
 
 type TransferCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Payer         string                 `protobuf:"bytes,2,opt,name=payer,proto3" json:"payer,omitempty"`
-	Payee         string                 `protobuf:"bytes,3,opt,name=payee,proto3" json:"payee,omitempty"`
-	Amount        int64                  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId" json:"request_id,omitempty"`
+	Payer         string                 `protobuf:"bytes,2,opt,name=payer" json:"payer,omitempty"`
+	Payee         string                 `protobuf:"bytes,3,opt,name=payee" json:"payee,omitempty"`
+	Amount        int64                  `protobuf:"varint,4,opt,name=amount" json:"amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2667,11 +2668,11 @@ func (x *TransferCommand) GetAmount() int64 {
 
 type ConfigureAccountCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Participant   string                 `protobuf:"bytes,2,opt,name=participant,proto3" json:"participant,omitempty"`
-	SelfLocking   *bool                  `protobuf:"varint,3,opt,name=self_locking,json=selfLocking,proto3,oneof" json:"self_locking,omitempty"`
-	Suspended     *bool                  `protobuf:"varint,4,opt,name=suspended,proto3,oneof" json:"suspended,omitempty"`
-	EscrowCap     *int64                 `protobuf:"varint,5,opt,name=escrow_cap,json=escrowCap,proto3,oneof" json:"escrow_cap,omitempty"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId" json:"request_id,omitempty"`
+	Participant   string                 `protobuf:"bytes,2,opt,name=participant" json:"participant,omitempty"`
+	SelfLocking   *bool                  `protobuf:"varint,3,opt,name=self_locking,json=selfLocking" json:"self_locking,omitempty"`
+	Suspended     *bool                  `protobuf:"varint,4,opt,name=suspended" json:"suspended,omitempty"`
+	EscrowCap     *int64                 `protobuf:"varint,5,opt,name=escrow_cap,json=escrowCap" json:"escrow_cap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2743,9 +2744,9 @@ func (x *ConfigureAccountCommand) GetEscrowCap() int64 {
 
 type SetPausedCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Paused        bool                   `protobuf:"varint,2,opt,name=paused,proto3" json:"paused,omitempty"`
-	LeaseMs       *int64                 `protobuf:"varint,3,opt,name=lease_ms,json=leaseMs,proto3,oneof" json:"lease_ms,omitempty"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId" json:"request_id,omitempty"`
+	Paused        bool                   `protobuf:"varint,2,opt,name=paused" json:"paused,omitempty"`
+	LeaseMs       *int64                 `protobuf:"varint,3,opt,name=lease_ms,json=leaseMs" json:"lease_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2803,8 +2804,8 @@ func (x *SetPausedCommand) GetLeaseMs() int64 {
 
 type RevokedToken struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	TokenId       string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	ExpiresAtMs   int64                  `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	TokenId       string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId" json:"token_id,omitempty"`
+	ExpiresAtMs   int64                  `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs" json:"expires_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2855,7 +2856,7 @@ func (x *RevokedToken) GetExpiresAtMs() int64 {
 
 type AbandonCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	SubmissionId  string                 `protobuf:"bytes,1,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
+	SubmissionId  string                 `protobuf:"bytes,1,opt,name=submission_id,json=submissionId" json:"submission_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2899,11 +2900,11 @@ func (x *AbandonCommand) GetSubmissionId() string {
 
 type ReserveCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Terms         *SwapTerms             `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
-	LegIndex      uint32                 `protobuf:"varint,2,opt,name=leg_index,json=legIndex,proto3" json:"leg_index,omitempty"`
-	Leg           *Leg                   `protobuf:"bytes,3,opt,name=leg,proto3" json:"leg,omitempty"`
-	WaitUntilMs   int64                  `protobuf:"varint,4,opt,name=wait_until_ms,json=waitUntilMs,proto3" json:"wait_until_ms,omitempty"`
-	Lock          bool                   `protobuf:"varint,5,opt,name=lock,proto3" json:"lock,omitempty"`
+	Terms         *SwapTerms             `protobuf:"bytes,1,opt,name=terms" json:"terms,omitempty"`
+	LegIndex      uint32                 `protobuf:"varint,2,opt,name=leg_index,json=legIndex" json:"leg_index,omitempty"`
+	Leg           *Leg                   `protobuf:"bytes,3,opt,name=leg" json:"leg,omitempty"`
+	WaitUntilMs   int64                  `protobuf:"varint,4,opt,name=wait_until_ms,json=waitUntilMs" json:"wait_until_ms,omitempty"`
+	Lock          bool                   `protobuf:"varint,5,opt,name=lock" json:"lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2975,10 +2976,10 @@ func (x *ReserveCommand) GetLock() bool {
 
 type LockCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hashlock      []byte                 `protobuf:"bytes,1,opt,name=hashlock,proto3" json:"hashlock,omitempty"`
-	LegIndex      uint32                 `protobuf:"varint,2,opt,name=leg_index,json=legIndex,proto3" json:"leg_index,omitempty"`
-	Payer         string                 `protobuf:"bytes,3,opt,name=payer,proto3" json:"payer,omitempty"`
-	SubmissionId  string                 `protobuf:"bytes,4,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
+	Hashlock      []byte                 `protobuf:"bytes,1,opt,name=hashlock" json:"hashlock,omitempty"`
+	LegIndex      uint32                 `protobuf:"varint,2,opt,name=leg_index,json=legIndex" json:"leg_index,omitempty"`
+	Payer         string                 `protobuf:"bytes,3,opt,name=payer" json:"payer,omitempty"`
+	SubmissionId  string                 `protobuf:"bytes,4,opt,name=submission_id,json=submissionId" json:"submission_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3043,10 +3044,10 @@ func (x *LockCommand) GetSubmissionId() string {
 
 type ClaimCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Secret        []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
-	NotAfterMs    int64                  `protobuf:"varint,2,opt,name=not_after_ms,json=notAfterMs,proto3" json:"not_after_ms,omitempty"`
-	SubmissionId  string                 `protobuf:"bytes,3,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
-	FollowUp      bool                   `protobuf:"varint,4,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
+	Secret        []byte                 `protobuf:"bytes,1,opt,name=secret" json:"secret,omitempty"`
+	NotAfterMs    int64                  `protobuf:"varint,2,opt,name=not_after_ms,json=notAfterMs" json:"not_after_ms,omitempty"`
+	SubmissionId  string                 `protobuf:"bytes,3,opt,name=submission_id,json=submissionId" json:"submission_id,omitempty"`
+	FollowUp      bool                   `protobuf:"varint,4,opt,name=follow_up,json=followUp" json:"follow_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3111,9 +3112,9 @@ func (x *ClaimCommand) GetFollowUp() bool {
 
 type CancelSwapCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Terms         *SwapTerms             `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
-	Reason        RefusalReason          `protobuf:"varint,2,opt,name=reason,proto3,enum=cervane.format1.RefusalReason" json:"reason,omitempty"`
-	Superseded    bool                   `protobuf:"varint,3,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	Terms         *SwapTerms             `protobuf:"bytes,1,opt,name=terms" json:"terms,omitempty"`
+	Reason        RefusalReason          `protobuf:"varint,2,opt,name=reason,enum=cervane.format1.RefusalReason" json:"reason,omitempty"`
+	Superseded    bool                   `protobuf:"varint,3,opt,name=superseded" json:"superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3171,8 +3172,8 @@ func (x *CancelSwapCommand) GetSuperseded() bool {
 
 type Reveal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Secret        []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
-	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Secret        []byte                 `protobuf:"bytes,1,opt,name=secret" json:"secret,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3223,11 +3224,11 @@ func (x *Reveal) GetTimeMs() int64 {
 
 type RelayCommand struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	SourceLedger   uint32                 `protobuf:"varint,1,opt,name=source_ledger,json=sourceLedger,proto3" json:"source_ledger,omitempty"`
-	Reveals        []*Reveal              `protobuf:"bytes,2,rep,name=reveals,proto3" json:"reveals,omitempty"`
-	FromMs         int64                  `protobuf:"varint,3,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
-	ToMs           int64                  `protobuf:"varint,4,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
-	AcknowledgedMs int64                  `protobuf:"varint,5,opt,name=acknowledged_ms,json=acknowledgedMs,proto3" json:"acknowledged_ms,omitempty"`
+	SourceLedger   uint32                 `protobuf:"varint,1,opt,name=source_ledger,json=sourceLedger" json:"source_ledger,omitempty"`
+	Reveals        []*Reveal              `protobuf:"bytes,2,rep,name=reveals" json:"reveals,omitempty"`
+	FromMs         int64                  `protobuf:"varint,3,opt,name=from_ms,json=fromMs" json:"from_ms,omitempty"`
+	ToMs           int64                  `protobuf:"varint,4,opt,name=to_ms,json=toMs" json:"to_ms,omitempty"`
+	AcknowledgedMs int64                  `protobuf:"varint,5,opt,name=acknowledged_ms,json=acknowledgedMs" json:"acknowledged_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3299,7 +3300,7 @@ func (x *RelayCommand) GetAcknowledgedMs() int64 {
 
 type NoticeBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Notices       []*LegNotice           `protobuf:"bytes,1,rep,name=notices,proto3" json:"notices,omitempty"`
+	Notices       []*LegNotice           `protobuf:"bytes,1,rep,name=notices" json:"notices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3343,8 +3344,8 @@ func (x *NoticeBatch) GetNotices() []*LegNotice {
 
 type LegNotice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hashlock      []byte                 `protobuf:"bytes,1,opt,name=hashlock,proto3" json:"hashlock,omitempty"`
-	Status        *LegStatus             `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	Hashlock      []byte                 `protobuf:"bytes,1,opt,name=hashlock" json:"hashlock,omitempty"`
+	Status        *LegStatus             `protobuf:"bytes,2,opt,name=status" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3395,26 +3396,26 @@ func (x *LegNotice) GetStatus() *LegStatus {
 
 type LedgerStatus struct {
 	state                     protoimpl.MessageState `protogen:"open.v1"`
-	Ledger                    uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	TimeMs                    int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Cursor                    uint64                 `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Paused                    bool                   `protobuf:"varint,4,opt,name=paused,proto3" json:"paused,omitempty"`
-	BalanceTotal              int64                  `protobuf:"varint,5,opt,name=balance_total,json=balanceTotal,proto3" json:"balance_total,omitempty"`
-	EscrowTotal               int64                  `protobuf:"varint,6,opt,name=escrow_total,json=escrowTotal,proto3" json:"escrow_total,omitempty"`
-	ReservedTotal             int64                  `protobuf:"varint,7,opt,name=reserved_total,json=reservedTotal,proto3" json:"reserved_total,omitempty"`
-	AccountCount              uint64                 `protobuf:"varint,8,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
-	OpenObligationCount       uint64                 `protobuf:"varint,9,opt,name=open_obligation_count,json=openObligationCount,proto3" json:"open_obligation_count,omitempty"`
-	QueuedLegCount            uint64                 `protobuf:"varint,10,opt,name=queued_leg_count,json=queuedLegCount,proto3" json:"queued_leg_count,omitempty"`
-	ReservedLegCount          uint64                 `protobuf:"varint,11,opt,name=reserved_leg_count,json=reservedLegCount,proto3" json:"reserved_leg_count,omitempty"`
-	LockedLegCount            uint64                 `protobuf:"varint,12,opt,name=locked_leg_count,json=lockedLegCount,proto3" json:"locked_leg_count,omitempty"`
-	OverdueLegCount           uint64                 `protobuf:"varint,13,opt,name=overdue_leg_count,json=overdueLegCount,proto3" json:"overdue_leg_count,omitempty"`
-	PostedObligationCount     uint64                 `protobuf:"varint,14,opt,name=posted_obligation_count,json=postedObligationCount,proto3" json:"posted_obligation_count,omitempty"`
-	DischargedObligationCount uint64                 `protobuf:"varint,15,opt,name=discharged_obligation_count,json=dischargedObligationCount,proto3" json:"discharged_obligation_count,omitempty"`
-	ClaimedLegCount           uint64                 `protobuf:"varint,16,opt,name=claimed_leg_count,json=claimedLegCount,proto3" json:"claimed_leg_count,omitempty"`
-	RefundedLegCount          uint64                 `protobuf:"varint,17,opt,name=refunded_leg_count,json=refundedLegCount,proto3" json:"refunded_leg_count,omitempty"`
-	WatermarksMs              map[uint32]int64       `protobuf:"bytes,18,rep,name=watermarks_ms,json=watermarksMs,proto3" json:"watermarks_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	RevokedTokens             []*RevokedToken        `protobuf:"bytes,19,rep,name=revoked_tokens,json=revokedTokens,proto3" json:"revoked_tokens,omitempty"`
-	EventCursor               uint64                 `protobuf:"varint,20,opt,name=event_cursor,json=eventCursor,proto3" json:"event_cursor,omitempty"`
+	Ledger                    uint32                 `protobuf:"varint,1,opt,name=ledger" json:"ledger,omitempty"`
+	TimeMs                    int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"`
+	Cursor                    uint64                 `protobuf:"varint,3,opt,name=cursor" json:"cursor,omitempty"`
+	Paused                    bool                   `protobuf:"varint,4,opt,name=paused" json:"paused,omitempty"`
+	BalanceTotal              int64                  `protobuf:"varint,5,opt,name=balance_total,json=balanceTotal" json:"balance_total,omitempty"`
+	EscrowTotal               int64                  `protobuf:"varint,6,opt,name=escrow_total,json=escrowTotal" json:"escrow_total,omitempty"`
+	ReservedTotal             int64                  `protobuf:"varint,7,opt,name=reserved_total,json=reservedTotal" json:"reserved_total,omitempty"`
+	AccountCount              uint64                 `protobuf:"varint,8,opt,name=account_count,json=accountCount" json:"account_count,omitempty"`
+	OpenObligationCount       uint64                 `protobuf:"varint,9,opt,name=open_obligation_count,json=openObligationCount" json:"open_obligation_count,omitempty"`
+	QueuedLegCount            uint64                 `protobuf:"varint,10,opt,name=queued_leg_count,json=queuedLegCount" json:"queued_leg_count,omitempty"`
+	ReservedLegCount          uint64                 `protobuf:"varint,11,opt,name=reserved_leg_count,json=reservedLegCount" json:"reserved_leg_count,omitempty"`
+	LockedLegCount            uint64                 `protobuf:"varint,12,opt,name=locked_leg_count,json=lockedLegCount" json:"locked_leg_count,omitempty"`
+	OverdueLegCount           uint64                 `protobuf:"varint,13,opt,name=overdue_leg_count,json=overdueLegCount" json:"overdue_leg_count,omitempty"`
+	PostedObligationCount     uint64                 `protobuf:"varint,14,opt,name=posted_obligation_count,json=postedObligationCount" json:"posted_obligation_count,omitempty"`
+	DischargedObligationCount uint64                 `protobuf:"varint,15,opt,name=discharged_obligation_count,json=dischargedObligationCount" json:"discharged_obligation_count,omitempty"`
+	ClaimedLegCount           uint64                 `protobuf:"varint,16,opt,name=claimed_leg_count,json=claimedLegCount" json:"claimed_leg_count,omitempty"`
+	RefundedLegCount          uint64                 `protobuf:"varint,17,opt,name=refunded_leg_count,json=refundedLegCount" json:"refunded_leg_count,omitempty"`
+	WatermarksMs              map[uint32]int64       `protobuf:"bytes,18,rep,name=watermarks_ms,json=watermarksMs" json:"watermarks_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	RevokedTokens             []*RevokedToken        `protobuf:"bytes,19,rep,name=revoked_tokens,json=revokedTokens" json:"revoked_tokens,omitempty"`
+	EventCursor               uint64                 `protobuf:"varint,20,opt,name=event_cursor,json=eventCursor" json:"event_cursor,omitempty"`
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }
@@ -3591,9 +3592,9 @@ func (x *LedgerStatus) GetEventCursor() uint64 {
 
 type SubmissionRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	SubmissionId  string                 `protobuf:"bytes,1,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
-	Swaps         []*SwapRecord          `protobuf:"bytes,2,rep,name=swaps,proto3" json:"swaps,omitempty"`
-	Refusal       RefusalReason          `protobuf:"varint,3,opt,name=refusal,proto3,enum=cervane.format1.RefusalReason" json:"refusal,omitempty"`
+	SubmissionId  string                 `protobuf:"bytes,1,opt,name=submission_id,json=submissionId" json:"submission_id,omitempty"`
+	Swaps         []*SwapRecord          `protobuf:"bytes,2,rep,name=swaps" json:"swaps,omitempty"`
+	Refusal       RefusalReason          `protobuf:"varint,3,opt,name=refusal,enum=cervane.format1.RefusalReason" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3651,9 +3652,9 @@ func (x *SubmissionRecord) GetRefusal() RefusalReason {
 
 type SwapRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Terms         *SwapTerms             `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
-	Legs          []*LegRecord           `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
-	Cancelled     bool                   `protobuf:"varint,3,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	Terms         *SwapTerms             `protobuf:"bytes,1,opt,name=terms" json:"terms,omitempty"`
+	Legs          []*LegRecord           `protobuf:"bytes,2,rep,name=legs" json:"legs,omitempty"`
+	Cancelled     bool                   `protobuf:"varint,3,opt,name=cancelled" json:"cancelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3711,11 +3712,11 @@ func (x *SwapRecord) GetCancelled() bool {
 
 type LegRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Leg           *Leg                   `protobuf:"bytes,1,opt,name=leg,proto3" json:"leg,omitempty"`
-	Status        *LegStatus             `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	WaitUntilMs   int64                  `protobuf:"varint,3,opt,name=wait_until_ms,json=waitUntilMs,proto3" json:"wait_until_ms,omitempty"`
-	LockOnGrant   bool                   `protobuf:"varint,4,opt,name=lock_on_grant,json=lockOnGrant,proto3" json:"lock_on_grant,omitempty"`
-	QueueSequence uint64                 `protobuf:"varint,5,opt,name=queue_sequence,json=queueSequence,proto3" json:"queue_sequence,omitempty"`
+	Leg           *Leg                   `protobuf:"bytes,1,opt,name=leg" json:"leg,omitempty"`
+	Status        *LegStatus             `protobuf:"bytes,2,opt,name=status" json:"status,omitempty"`
+	WaitUntilMs   int64                  `protobuf:"varint,3,opt,name=wait_until_ms,json=waitUntilMs" json:"wait_until_ms,omitempty"`
+	LockOnGrant   bool                   `protobuf:"varint,4,opt,name=lock_on_grant,json=lockOnGrant" json:"lock_on_grant,omitempty"`
+	QueueSequence uint64                 `protobuf:"varint,5,opt,name=queue_sequence,json=queueSequence" json:"queue_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3787,10 +3788,10 @@ func (x *LegRecord) GetQueueSequence() uint64 {
 
 type LedgerSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *LedgerSnapshotHeader  `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Accounts      []*AccountSnapshot     `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	Obligations   []*Obligation          `protobuf:"bytes,3,rep,name=obligations,proto3" json:"obligations,omitempty"`
-	Submissions   []*SubmissionRecord    `protobuf:"bytes,4,rep,name=submissions,proto3" json:"submissions,omitempty"`
+	Header        *LedgerSnapshotHeader  `protobuf:"bytes,1,opt,name=header" json:"header,omitempty"`
+	Accounts      []*AccountSnapshot     `protobuf:"bytes,2,rep,name=accounts" json:"accounts,omitempty"`
+	Obligations   []*Obligation          `protobuf:"bytes,3,rep,name=obligations" json:"obligations,omitempty"`
+	Submissions   []*SubmissionRecord    `protobuf:"bytes,4,rep,name=submissions" json:"submissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3855,13 +3856,13 @@ func (x *LedgerSnapshot) GetSubmissions() []*SubmissionRecord {
 
 type LedgerSnapshotHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Status        *LedgerStatus          `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	EventTimeMs   int64                  `protobuf:"varint,3,opt,name=event_time_ms,json=eventTimeMs,proto3" json:"event_time_ms,omitempty"`
-	QueueSequence uint64                 `protobuf:"varint,4,opt,name=queue_sequence,json=queueSequence,proto3" json:"queue_sequence,omitempty"`
-	Peers         []*PeerSnapshot        `protobuf:"bytes,5,rep,name=peers,proto3" json:"peers,omitempty"`
-	ResumeAtMs    int64                  `protobuf:"varint,6,opt,name=resume_at_ms,json=resumeAtMs,proto3" json:"resume_at_ms,omitempty"`
-	ClusterId     string                 `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion" json:"format_version,omitempty"`
+	Status        *LedgerStatus          `protobuf:"bytes,2,opt,name=status" json:"status,omitempty"`
+	EventTimeMs   int64                  `protobuf:"varint,3,opt,name=event_time_ms,json=eventTimeMs" json:"event_time_ms,omitempty"`
+	QueueSequence uint64                 `protobuf:"varint,4,opt,name=queue_sequence,json=queueSequence" json:"queue_sequence,omitempty"`
+	Peers         []*PeerSnapshot        `protobuf:"bytes,5,rep,name=peers" json:"peers,omitempty"`
+	ResumeAtMs    int64                  `protobuf:"varint,6,opt,name=resume_at_ms,json=resumeAtMs" json:"resume_at_ms,omitempty"`
+	ClusterId     string                 `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3947,8 +3948,8 @@ func (x *LedgerSnapshotHeader) GetClusterId() string {
 
 type PeerSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	WatermarkMs   int64                  `protobuf:"varint,1,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
-	Reveals       []*Reveal              `protobuf:"bytes,2,rep,name=reveals,proto3" json:"reveals,omitempty"`
+	WatermarkMs   int64                  `protobuf:"varint,1,opt,name=watermark_ms,json=watermarkMs" json:"watermark_ms,omitempty"`
+	Reveals       []*Reveal              `protobuf:"bytes,2,rep,name=reveals" json:"reveals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3999,9 +4000,9 @@ func (x *PeerSnapshot) GetReveals() []*Reveal {
 
 type AccountSnapshot struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
-	Account            *Account               `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	Activity           []byte                 `protobuf:"bytes,2,opt,name=activity,proto3" json:"activity,omitempty"`
-	OpenedAccountCount uint32                 `protobuf:"varint,3,opt,name=opened_account_count,json=openedAccountCount,proto3" json:"opened_account_count,omitempty"`
+	Account            *Account               `protobuf:"bytes,1,opt,name=account" json:"account,omitempty"`
+	Activity           []byte                 `protobuf:"bytes,2,opt,name=activity" json:"activity,omitempty"`
+	OpenedAccountCount uint32                 `protobuf:"varint,3,opt,name=opened_account_count,json=openedAccountCount" json:"opened_account_count,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -4059,8 +4060,8 @@ func (x *AccountSnapshot) GetOpenedAccountCount() uint32 {
 
 type RequestRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	CommandDigest []byte                 `protobuf:"bytes,1,opt,name=command_digest,json=commandDigest,proto3" json:"command_digest,omitempty"`
-	Result        *LedgerResult          `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	CommandDigest []byte                 `protobuf:"bytes,1,opt,name=command_digest,json=commandDigest" json:"command_digest,omitempty"`
+	Result        *LedgerResult          `protobuf:"bytes,2,opt,name=result" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4111,8 +4112,8 @@ func (x *RequestRecord) GetResult() *LedgerResult {
 
 type TimeIndexRecord struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	PreviousCursor *uint64                `protobuf:"varint,1,opt,name=previous_cursor,json=previousCursor,proto3,oneof" json:"previous_cursor,omitempty"`
-	PreviousTimeMs int64                  `protobuf:"varint,2,opt,name=previous_time_ms,json=previousTimeMs,proto3" json:"previous_time_ms,omitempty"`
+	PreviousCursor *uint64                `protobuf:"varint,1,opt,name=previous_cursor,json=previousCursor" json:"previous_cursor,omitempty"`
+	PreviousTimeMs int64                  `protobuf:"varint,2,opt,name=previous_time_ms,json=previousTimeMs" json:"previous_time_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -4163,9 +4164,9 @@ func (x *TimeIndexRecord) GetPreviousTimeMs() int64 {
 
 type CoordinatorRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Submissions   []*CycleSubmission     `protobuf:"bytes,1,rep,name=submissions,proto3" json:"submissions,omitempty"`
-	FinderLease   *FinderLeaseRequest    `protobuf:"bytes,2,opt,name=finder_lease,json=finderLease,proto3" json:"finder_lease,omitempty"`
-	DriverUpdate  *DriverUpdate          `protobuf:"bytes,3,opt,name=driver_update,json=driverUpdate,proto3" json:"driver_update,omitempty"`
+	Submissions   []*CycleSubmission     `protobuf:"bytes,1,rep,name=submissions" json:"submissions,omitempty"`
+	FinderLease   *FinderLeaseRequest    `protobuf:"bytes,2,opt,name=finder_lease,json=finderLease" json:"finder_lease,omitempty"`
+	DriverUpdate  *DriverUpdate          `protobuf:"bytes,3,opt,name=driver_update,json=driverUpdate" json:"driver_update,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4223,9 +4224,9 @@ func (x *CoordinatorRequest) GetDriverUpdate() *DriverUpdate {
 
 type SubmissionResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Error         *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	Cycle         *Cycle                 `protobuf:"bytes,2,opt,name=cycle,proto3" json:"cycle,omitempty"`
-	Duplicate     bool                   `protobuf:"varint,3,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	Error         *Error                 `protobuf:"bytes,1,opt,name=error" json:"error,omitempty"`
+	Cycle         *Cycle                 `protobuf:"bytes,2,opt,name=cycle" json:"cycle,omitempty"`
+	Duplicate     bool                   `protobuf:"varint,3,opt,name=duplicate" json:"duplicate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4283,8 +4284,8 @@ func (x *SubmissionResult) GetDuplicate() bool {
 
 type FinderLeaseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Holder        string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
-	DurationMs    int64                  `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	Holder        string                 `protobuf:"bytes,1,opt,name=holder" json:"holder,omitempty"`
+	DurationMs    int64                  `protobuf:"varint,2,opt,name=duration_ms,json=durationMs" json:"duration_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4335,9 +4336,9 @@ func (x *FinderLeaseRequest) GetDurationMs() int64 {
 
 type FinderLease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Holder        string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
-	ExpiresAtMs   int64                  `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Holder        string                 `protobuf:"bytes,1,opt,name=holder" json:"holder,omitempty"`
+	ExpiresAtMs   int64                  `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs" json:"expires_at_ms,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4395,7 +4396,7 @@ func (x *FinderLease) GetEpoch() uint64 {
 
 type CycleBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cycles        []*Cycle               `protobuf:"bytes,1,rep,name=cycles,proto3" json:"cycles,omitempty"`
+	Cycles        []*Cycle               `protobuf:"bytes,1,rep,name=cycles" json:"cycles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4439,14 +4440,14 @@ func (x *CycleBatch) GetCycles() []*Cycle {
 
 type DriverUpdate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Admission     *AdmissionConditions   `protobuf:"bytes,1,opt,name=admission,proto3" json:"admission,omitempty"`
-	Reveals       []uint64               `protobuf:"varint,2,rep,packed,name=reveals,proto3" json:"reveals,omitempty"`
-	Aborts        []*AbortDecision       `protobuf:"bytes,3,rep,name=aborts,proto3" json:"aborts,omitempty"`
-	Settled       []uint64               `protobuf:"varint,4,rep,packed,name=settled,proto3" json:"settled,omitempty"`
-	Outcomes      []*OutcomeDecision     `protobuf:"bytes,5,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	Retired       []uint64               `protobuf:"varint,6,rep,packed,name=retired,proto3" json:"retired,omitempty"`
-	Overdue       []*OverdueDecision     `protobuf:"bytes,7,rep,name=overdue,proto3" json:"overdue,omitempty"`
-	Policy        *CoordinatorPolicy     `protobuf:"bytes,8,opt,name=policy,proto3" json:"policy,omitempty"`
+	Admission     *AdmissionConditions   `protobuf:"bytes,1,opt,name=admission" json:"admission,omitempty"`
+	Reveals       []uint64               `protobuf:"varint,2,rep,packed,name=reveals" json:"reveals,omitempty"`
+	Aborts        []*AbortDecision       `protobuf:"bytes,3,rep,name=aborts" json:"aborts,omitempty"`
+	Settled       []uint64               `protobuf:"varint,4,rep,packed,name=settled" json:"settled,omitempty"`
+	Outcomes      []*OutcomeDecision     `protobuf:"bytes,5,rep,name=outcomes" json:"outcomes,omitempty"`
+	Retired       []uint64               `protobuf:"varint,6,rep,packed,name=retired" json:"retired,omitempty"`
+	Overdue       []*OverdueDecision     `protobuf:"bytes,7,rep,name=overdue" json:"overdue,omitempty"`
+	Policy        *CoordinatorPolicy     `protobuf:"bytes,8,opt,name=policy" json:"policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4539,11 +4540,11 @@ func (x *DriverUpdate) GetPolicy() *CoordinatorPolicy {
 
 type AbortDecision struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
-	Sequence         uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Attempt          uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Reason           RefusalReason          `protobuf:"varint,3,opt,name=reason,proto3,enum=cervane.format1.RefusalReason" json:"reason,omitempty"`
-	BlockingLegIndex *uint32                `protobuf:"varint,4,opt,name=blocking_leg_index,json=blockingLegIndex,proto3,oneof" json:"blocking_leg_index,omitempty"`
-	Supersede        bool                   `protobuf:"varint,5,opt,name=supersede,proto3" json:"supersede,omitempty"`
+	Sequence         uint64                 `protobuf:"varint,1,opt,name=sequence" json:"sequence,omitempty"`
+	Attempt          uint32                 `protobuf:"varint,2,opt,name=attempt" json:"attempt,omitempty"`
+	Reason           RefusalReason          `protobuf:"varint,3,opt,name=reason,enum=cervane.format1.RefusalReason" json:"reason,omitempty"`
+	BlockingLegIndex *uint32                `protobuf:"varint,4,opt,name=blocking_leg_index,json=blockingLegIndex" json:"blocking_leg_index,omitempty"`
+	Supersede        bool                   `protobuf:"varint,5,opt,name=supersede" json:"supersede,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -4615,9 +4616,9 @@ func (x *AbortDecision) GetSupersede() bool {
 
 type OutcomeDecision struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Status        CycleStatus            `protobuf:"varint,2,opt,name=status,proto3,enum=cervane.format1.CycleStatus" json:"status,omitempty"`
-	Reason        RefusalReason          `protobuf:"varint,3,opt,name=reason,proto3,enum=cervane.format1.RefusalReason" json:"reason,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence" json:"sequence,omitempty"`
+	Status        CycleStatus            `protobuf:"varint,2,opt,name=status,enum=cervane.format1.CycleStatus" json:"status,omitempty"`
+	Reason        RefusalReason          `protobuf:"varint,3,opt,name=reason,enum=cervane.format1.RefusalReason" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4675,8 +4676,8 @@ func (x *OutcomeDecision) GetReason() RefusalReason {
 
 type OverdueDecision struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	Sequence       uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	AwaitedLedgers []uint32               `protobuf:"varint,2,rep,packed,name=awaited_ledgers,json=awaitedLedgers,proto3" json:"awaited_ledgers,omitempty"`
+	Sequence       uint64                 `protobuf:"varint,1,opt,name=sequence" json:"sequence,omitempty"`
+	AwaitedLedgers []uint32               `protobuf:"varint,2,rep,packed,name=awaited_ledgers,json=awaitedLedgers" json:"awaited_ledgers,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -4727,16 +4728,16 @@ func (x *OverdueDecision) GetAwaitedLedgers() []uint32 {
 
 type CoordinatorPolicy struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	Currencies     []string               `protobuf:"bytes,1,rep,name=currencies,proto3" json:"currencies,omitempty"`
-	CommitDelaysMs []int64                `protobuf:"varint,2,rep,packed,name=commit_delays_ms,json=commitDelaysMs,proto3" json:"commit_delays_ms,omitempty"`
-	FirstTimeoutMs int64                  `protobuf:"varint,3,opt,name=first_timeout_ms,json=firstTimeoutMs,proto3" json:"first_timeout_ms,omitempty"`
-	MinStaggerMs   int64                  `protobuf:"varint,4,opt,name=min_stagger_ms,json=minStaggerMs,proto3" json:"min_stagger_ms,omitempty"`
-	MaxStaggerMs   int64                  `protobuf:"varint,5,opt,name=max_stagger_ms,json=maxStaggerMs,proto3" json:"max_stagger_ms,omitempty"`
-	MaxClockSkewMs int64                  `protobuf:"varint,6,opt,name=max_clock_skew_ms,json=maxClockSkewMs,proto3" json:"max_clock_skew_ms,omitempty"`
-	RefundGuard    bool                   `protobuf:"varint,7,opt,name=refund_guard,json=refundGuard,proto3" json:"refund_guard,omitempty"`
-	SetOff         bool                   `protobuf:"varint,8,opt,name=set_off,json=setOff,proto3" json:"set_off,omitempty"`
-	MaxInFlight    uint64                 `protobuf:"varint,9,opt,name=max_in_flight,json=maxInFlight,proto3" json:"max_in_flight,omitempty"`
-	Reservation    ReservationStrategy    `protobuf:"varint,10,opt,name=reservation,proto3,enum=cervane.format1.ReservationStrategy" json:"reservation,omitempty"`
+	Currencies     []string               `protobuf:"bytes,1,rep,name=currencies" json:"currencies,omitempty"`
+	CommitDelaysMs []int64                `protobuf:"varint,2,rep,packed,name=commit_delays_ms,json=commitDelaysMs" json:"commit_delays_ms,omitempty"`
+	FirstTimeoutMs int64                  `protobuf:"varint,3,opt,name=first_timeout_ms,json=firstTimeoutMs" json:"first_timeout_ms,omitempty"`
+	MinStaggerMs   int64                  `protobuf:"varint,4,opt,name=min_stagger_ms,json=minStaggerMs" json:"min_stagger_ms,omitempty"`
+	MaxStaggerMs   int64                  `protobuf:"varint,5,opt,name=max_stagger_ms,json=maxStaggerMs" json:"max_stagger_ms,omitempty"`
+	MaxClockSkewMs int64                  `protobuf:"varint,6,opt,name=max_clock_skew_ms,json=maxClockSkewMs" json:"max_clock_skew_ms,omitempty"`
+	RefundGuard    bool                   `protobuf:"varint,7,opt,name=refund_guard,json=refundGuard" json:"refund_guard,omitempty"`
+	SetOff         bool                   `protobuf:"varint,8,opt,name=set_off,json=setOff" json:"set_off,omitempty"`
+	MaxInFlight    uint64                 `protobuf:"varint,9,opt,name=max_in_flight,json=maxInFlight" json:"max_in_flight,omitempty"`
+	Reservation    ReservationStrategy    `protobuf:"varint,10,opt,name=reservation,enum=cervane.format1.ReservationStrategy" json:"reservation,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -4843,7 +4844,7 @@ func (x *CoordinatorPolicy) GetReservation() ReservationStrategy {
 
 type AdmissionConditions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ledgers       []*LedgerCondition     `protobuf:"bytes,1,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
+	Ledgers       []*LedgerCondition     `protobuf:"bytes,1,rep,name=ledgers" json:"ledgers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4887,9 +4888,9 @@ func (x *AdmissionConditions) GetLedgers() []*LedgerCondition {
 
 type LedgerCondition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Unavailable   bool                   `protobuf:"varint,1,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
-	ClockOffsetMs int64                  `protobuf:"varint,2,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
-	WatcherLagMs  []int64                `protobuf:"varint,3,rep,packed,name=watcher_lag_ms,json=watcherLagMs,proto3" json:"watcher_lag_ms,omitempty"`
+	Unavailable   bool                   `protobuf:"varint,1,opt,name=unavailable" json:"unavailable,omitempty"`
+	ClockOffsetMs int64                  `protobuf:"varint,2,opt,name=clock_offset_ms,json=clockOffsetMs" json:"clock_offset_ms,omitempty"`
+	WatcherLagMs  []int64                `protobuf:"varint,3,rep,packed,name=watcher_lag_ms,json=watcherLagMs" json:"watcher_lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4947,9 +4948,9 @@ func (x *LedgerCondition) GetWatcherLagMs() []int64 {
 
 type OutcomeCount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Status        CycleStatus            `protobuf:"varint,1,opt,name=status,proto3,enum=cervane.format1.CycleStatus" json:"status,omitempty"`
-	Reason        RefusalReason          `protobuf:"varint,2,opt,name=reason,proto3,enum=cervane.format1.RefusalReason" json:"reason,omitempty"`
-	Count         uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	Status        CycleStatus            `protobuf:"varint,1,opt,name=status,enum=cervane.format1.CycleStatus" json:"status,omitempty"`
+	Reason        RefusalReason          `protobuf:"varint,2,opt,name=reason,enum=cervane.format1.RefusalReason" json:"reason,omitempty"`
+	Count         uint64                 `protobuf:"varint,3,opt,name=count" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5007,19 +5008,19 @@ func (x *OutcomeCount) GetCount() uint64 {
 
 type CycleRecord struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
-	Sequence            uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Phase               CyclePhase             `protobuf:"varint,2,opt,name=phase,proto3,enum=cervane.format1.CyclePhase" json:"phase,omitempty"`
-	Terms               *SwapTerms             `protobuf:"bytes,3,opt,name=terms,proto3" json:"terms,omitempty"`
-	Secret              []byte                 `protobuf:"bytes,4,opt,name=secret,proto3" json:"secret,omitempty"`
-	Legs                []*Leg                 `protobuf:"bytes,5,rep,name=legs,proto3" json:"legs,omitempty"`
-	SupersededHashlocks [][]byte               `protobuf:"bytes,6,rep,name=superseded_hashlocks,json=supersededHashlocks,proto3" json:"superseded_hashlocks,omitempty"`
-	Reservation         ReservationStrategy    `protobuf:"varint,7,opt,name=reservation,proto3,enum=cervane.format1.ReservationStrategy" json:"reservation,omitempty"`
-	NoWait              bool                   `protobuf:"varint,8,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
-	SubmittedAtMs       int64                  `protobuf:"varint,9,opt,name=submitted_at_ms,json=submittedAtMs,proto3" json:"submitted_at_ms,omitempty"`
-	Reason              RefusalReason          `protobuf:"varint,10,opt,name=reason,proto3,enum=cervane.format1.RefusalReason" json:"reason,omitempty"`
-	BlockingLegIndex    *uint32                `protobuf:"varint,11,opt,name=blocking_leg_index,json=blockingLegIndex,proto3,oneof" json:"blocking_leg_index,omitempty"`
-	AwaitedLedgers      []uint32               `protobuf:"varint,12,rep,packed,name=awaited_ledgers,json=awaitedLedgers,proto3" json:"awaited_ledgers,omitempty"`
-	ContendedLegIndex   *uint32                `protobuf:"varint,13,opt,name=contended_leg_index,json=contendedLegIndex,proto3,oneof" json:"contended_leg_index,omitempty"`
+	Sequence            uint64                 `protobuf:"varint,1,opt,name=sequence" json:"sequence,omitempty"`
+	Phase               CyclePhase             `protobuf:"varint,2,opt,name=phase,enum=cervane.format1.CyclePhase" json:"phase,omitempty"`
+	Terms               *SwapTerms             `protobuf:"bytes,3,opt,name=terms" json:"terms,omitempty"`
+	Secret              []byte                 `protobuf:"bytes,4,opt,name=secret" json:"secret,omitempty"`
+	Legs                []*Leg                 `protobuf:"bytes,5,rep,name=legs" json:"legs,omitempty"`
+	SupersededHashlocks [][]byte               `protobuf:"bytes,6,rep,name=superseded_hashlocks,json=supersededHashlocks" json:"superseded_hashlocks,omitempty"`
+	Reservation         ReservationStrategy    `protobuf:"varint,7,opt,name=reservation,enum=cervane.format1.ReservationStrategy" json:"reservation,omitempty"`
+	NoWait              bool                   `protobuf:"varint,8,opt,name=no_wait,json=noWait" json:"no_wait,omitempty"`
+	SubmittedAtMs       int64                  `protobuf:"varint,9,opt,name=submitted_at_ms,json=submittedAtMs" json:"submitted_at_ms,omitempty"`
+	Reason              RefusalReason          `protobuf:"varint,10,opt,name=reason,enum=cervane.format1.RefusalReason" json:"reason,omitempty"`
+	BlockingLegIndex    *uint32                `protobuf:"varint,11,opt,name=blocking_leg_index,json=blockingLegIndex" json:"blocking_leg_index,omitempty"`
+	AwaitedLedgers      []uint32               `protobuf:"varint,12,rep,packed,name=awaited_ledgers,json=awaitedLedgers" json:"awaited_ledgers,omitempty"`
+	ContendedLegIndex   *uint32                `protobuf:"varint,13,opt,name=contended_leg_index,json=contendedLegIndex" json:"contended_leg_index,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -5147,14 +5148,14 @@ func (x *CycleRecord) GetContendedLegIndex() uint32 {
 
 type FinishedCycle struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Summary       *Cycle                 `protobuf:"bytes,1,opt,name=summary,proto3" json:"summary,omitempty"`
-	Hashlock      []byte                 `protobuf:"bytes,2,opt,name=hashlock,proto3" json:"hashlock,omitempty"`
-	NoWait        bool                   `protobuf:"varint,3,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
-	FirstPayer    string                 `protobuf:"bytes,4,opt,name=first_payer,json=firstPayer,proto3" json:"first_payer,omitempty"`
-	SetOffLegs    uint32                 `protobuf:"varint,5,opt,name=set_off_legs,json=setOffLegs,proto3" json:"set_off_legs,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
-	Cursor        uint64                 `protobuf:"varint,7,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Offset        uint32                 `protobuf:"varint,8,opt,name=offset,proto3" json:"offset,omitempty"`
+	Summary       *Cycle                 `protobuf:"bytes,1,opt,name=summary" json:"summary,omitempty"`
+	Hashlock      []byte                 `protobuf:"bytes,2,opt,name=hashlock" json:"hashlock,omitempty"`
+	NoWait        bool                   `protobuf:"varint,3,opt,name=no_wait,json=noWait" json:"no_wait,omitempty"`
+	FirstPayer    string                 `protobuf:"bytes,4,opt,name=first_payer,json=firstPayer" json:"first_payer,omitempty"`
+	SetOffLegs    uint32                 `protobuf:"varint,5,opt,name=set_off_legs,json=setOffLegs" json:"set_off_legs,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,6,opt,name=digest" json:"digest,omitempty"`
+	Cursor        uint64                 `protobuf:"varint,7,opt,name=cursor" json:"cursor,omitempty"`
+	Offset        uint32                 `protobuf:"varint,8,opt,name=offset" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5247,19 +5248,19 @@ func (x *FinishedCycle) GetOffset() uint32 {
 
 type CoordinatorSnapshot struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion          uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Cursor                 uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	TimeMs                 int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	EventCursor            uint64                 `protobuf:"varint,4,opt,name=event_cursor,json=eventCursor,proto3" json:"event_cursor,omitempty"`
-	SubmittedCount         uint64                 `protobuf:"varint,5,opt,name=submitted_count,json=submittedCount,proto3" json:"submitted_count,omitempty"`
-	SupersededAttemptCount uint64                 `protobuf:"varint,6,opt,name=superseded_attempt_count,json=supersededAttemptCount,proto3" json:"superseded_attempt_count,omitempty"`
-	Outcomes               []*OutcomeCount        `protobuf:"bytes,7,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	Policy                 *CoordinatorPolicy     `protobuf:"bytes,8,opt,name=policy,proto3" json:"policy,omitempty"`
-	Admission              *AdmissionConditions   `protobuf:"bytes,9,opt,name=admission,proto3" json:"admission,omitempty"`
-	FinderLease            *FinderLease           `protobuf:"bytes,10,opt,name=finder_lease,json=finderLease,proto3" json:"finder_lease,omitempty"`
-	Records                []*CycleRecord         `protobuf:"bytes,11,rep,name=records,proto3" json:"records,omitempty"`
-	RecentCycles           [][]byte               `protobuf:"bytes,12,rep,name=recent_cycles,json=recentCycles,proto3" json:"recent_cycles,omitempty"`
-	IndexBuckets           [][]byte               `protobuf:"bytes,13,rep,name=index_buckets,json=indexBuckets,proto3" json:"index_buckets,omitempty"`
+	FormatVersion          uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion" json:"format_version,omitempty"`
+	Cursor                 uint64                 `protobuf:"varint,2,opt,name=cursor" json:"cursor,omitempty"`
+	TimeMs                 int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"`
+	EventCursor            uint64                 `protobuf:"varint,4,opt,name=event_cursor,json=eventCursor" json:"event_cursor,omitempty"`
+	SubmittedCount         uint64                 `protobuf:"varint,5,opt,name=submitted_count,json=submittedCount" json:"submitted_count,omitempty"`
+	SupersededAttemptCount uint64                 `protobuf:"varint,6,opt,name=superseded_attempt_count,json=supersededAttemptCount" json:"superseded_attempt_count,omitempty"`
+	Outcomes               []*OutcomeCount        `protobuf:"bytes,7,rep,name=outcomes" json:"outcomes,omitempty"`
+	Policy                 *CoordinatorPolicy     `protobuf:"bytes,8,opt,name=policy" json:"policy,omitempty"`
+	Admission              *AdmissionConditions   `protobuf:"bytes,9,opt,name=admission" json:"admission,omitempty"`
+	FinderLease            *FinderLease           `protobuf:"bytes,10,opt,name=finder_lease,json=finderLease" json:"finder_lease,omitempty"`
+	Records                []*CycleRecord         `protobuf:"bytes,11,rep,name=records" json:"records,omitempty"`
+	RecentCycles           [][]byte               `protobuf:"bytes,12,rep,name=recent_cycles,json=recentCycles" json:"recent_cycles,omitempty"`
+	IndexBuckets           [][]byte               `protobuf:"bytes,13,rep,name=index_buckets,json=indexBuckets" json:"index_buckets,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -5459,7 +5460,7 @@ const file_format1_proto_rawDesc = "" +
 	"\x04legs\x18\x03 \x03(\v2\x14.cervane.format1.LegR\x04legs\x12\x1f\n" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
 	"deadlineMs\x12\x17\n" +
-	"\ano_wait\x18\x05 \x01(\bR\x06noWait\"\x8f\x05\n" +
+	"\ano_wait\x18\x05 \x01(\bR\x06noWait\"\xfa\x04\n" +
 	"\x05Cycle\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12\x19\n" +
 	"\bcycle_id\x18\x02 \x01(\tR\acycleId\x124\n" +
@@ -5473,12 +5474,11 @@ const file_format1_proto_rawDesc = "" +
 	"\x0fsubmitted_at_ms\x18\t \x01(\x03R\rsubmittedAtMs\x12$\n" +
 	"\x0efinished_at_ms\x18\n" +
 	" \x01(\x03R\ffinishedAtMs\x120\n" +
-	"\x14superseded_cycle_ids\x18\v \x03(\tR\x12supersededCycleIds\x121\n" +
-	"\x12blocking_leg_index\x18\f \x01(\rH\x00R\x10blockingLegIndex\x88\x01\x01\x12'\n" +
+	"\x14superseded_cycle_ids\x18\v \x03(\tR\x12supersededCycleIds\x123\n" +
+	"\x12blocking_leg_index\x18\f \x01(\rB\x05\xaa\x01\x02\b\x01R\x10blockingLegIndex\x12'\n" +
 	"\x0fawaited_ledgers\x18\r \x03(\rR\x0eawaitedLedgers\x12=\n" +
 	"\fleg_statuses\x18\x0e \x03(\v2\x1a.cervane.format1.LegStatusR\vlegStatuses\x12\x1b\n" +
-	"\thop_count\x18\x0f \x01(\rR\bhopCountB\x15\n" +
-	"\x13_blocking_leg_index\"\xdd\x01\n" +
+	"\thop_count\x18\x0f \x01(\rR\bhopCount\"\xdd\x01\n" +
 	"\x10LedgerEventBatch\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12'\n" +
@@ -5576,25 +5576,20 @@ const file_format1_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05payer\x18\x02 \x01(\tR\x05payer\x12\x14\n" +
 	"\x05payee\x18\x03 \x01(\tR\x05payee\x12\x16\n" +
-	"\x06amount\x18\x04 \x01(\x03R\x06amount\"\xf7\x01\n" +
+	"\x06amount\x18\x04 \x01(\x03R\x06amount\"\xcf\x01\n" +
 	"\x17ConfigureAccountCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12 \n" +
-	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12&\n" +
-	"\fself_locking\x18\x03 \x01(\bH\x00R\vselfLocking\x88\x01\x01\x12!\n" +
-	"\tsuspended\x18\x04 \x01(\bH\x01R\tsuspended\x88\x01\x01\x12\"\n" +
+	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12(\n" +
+	"\fself_locking\x18\x03 \x01(\bB\x05\xaa\x01\x02\b\x01R\vselfLocking\x12#\n" +
+	"\tsuspended\x18\x04 \x01(\bB\x05\xaa\x01\x02\b\x01R\tsuspended\x12$\n" +
 	"\n" +
-	"escrow_cap\x18\x05 \x01(\x03H\x02R\tescrowCap\x88\x01\x01B\x0f\n" +
-	"\r_self_lockingB\f\n" +
-	"\n" +
-	"_suspendedB\r\n" +
-	"\v_escrow_cap\"v\n" +
+	"escrow_cap\x18\x05 \x01(\x03B\x05\xaa\x01\x02\b\x01R\tescrowCap\"k\n" +
 	"\x10SetPausedCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
-	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x1e\n" +
-	"\blease_ms\x18\x03 \x01(\x03H\x00R\aleaseMs\x88\x01\x01B\v\n" +
-	"\t_lease_ms\"M\n" +
+	"\x06paused\x18\x02 \x01(\bR\x06paused\x12 \n" +
+	"\blease_ms\x18\x03 \x01(\x03B\x05\xaa\x01\x02\b\x01R\aleaseMs\"M\n" +
 	"\fRevokedToken\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\"5\n" +
@@ -5701,11 +5696,10 @@ const file_format1_proto_rawDesc = "" +
 	"\x14opened_account_count\x18\x03 \x01(\rR\x12openedAccountCount\"m\n" +
 	"\rRequestRecord\x12%\n" +
 	"\x0ecommand_digest\x18\x01 \x01(\fR\rcommandDigest\x125\n" +
-	"\x06result\x18\x02 \x01(\v2\x1d.cervane.format1.LedgerResultR\x06result\"}\n" +
-	"\x0fTimeIndexRecord\x12,\n" +
-	"\x0fprevious_cursor\x18\x01 \x01(\x04H\x00R\x0epreviousCursor\x88\x01\x01\x12(\n" +
-	"\x10previous_time_ms\x18\x02 \x01(\x03R\x0epreviousTimeMsB\x12\n" +
-	"\x10_previous_cursor\"\xe4\x01\n" +
+	"\x06result\x18\x02 \x01(\v2\x1d.cervane.format1.LedgerResultR\x06result\"k\n" +
+	"\x0fTimeIndexRecord\x12.\n" +
+	"\x0fprevious_cursor\x18\x01 \x01(\x04B\x05\xaa\x01\x02\b\x01R\x0epreviousCursor\x12(\n" +
+	"\x10previous_time_ms\x18\x02 \x01(\x03R\x0epreviousTimeMs\"\xe4\x01\n" +
 	"\x12CoordinatorRequest\x12B\n" +
 	"\vsubmissions\x18\x01 \x03(\v2 .cervane.format1.CycleSubmissionR\vsubmissions\x12F\n" +
 	"\ffinder_lease\x18\x02 \x01(\v2#.cervane.format1.FinderLeaseRequestR\vfinderLease\x12B\n" +
@@ -5733,14 +5727,13 @@ const file_format1_proto_rawDesc = "" +
 	"\boutcomes\x18\x05 \x03(\v2 .cervane.format1.OutcomeDecisionR\boutcomes\x12\x18\n" +
 	"\aretired\x18\x06 \x03(\x04R\aretired\x12:\n" +
 	"\aoverdue\x18\a \x03(\v2 .cervane.format1.OverdueDecisionR\aoverdue\x12:\n" +
-	"\x06policy\x18\b \x01(\v2\".cervane.format1.CoordinatorPolicyR\x06policy\"\xe5\x01\n" +
+	"\x06policy\x18\b \x01(\v2\".cervane.format1.CoordinatorPolicyR\x06policy\"\xd0\x01\n" +
 	"\rAbortDecision\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x126\n" +
-	"\x06reason\x18\x03 \x01(\x0e2\x1e.cervane.format1.RefusalReasonR\x06reason\x121\n" +
-	"\x12blocking_leg_index\x18\x04 \x01(\rH\x00R\x10blockingLegIndex\x88\x01\x01\x12\x1c\n" +
-	"\tsupersede\x18\x05 \x01(\bR\tsupersedeB\x15\n" +
-	"\x13_blocking_leg_index\"\x9b\x01\n" +
+	"\x06reason\x18\x03 \x01(\x0e2\x1e.cervane.format1.RefusalReasonR\x06reason\x123\n" +
+	"\x12blocking_leg_index\x18\x04 \x01(\rB\x05\xaa\x01\x02\b\x01R\x10blockingLegIndex\x12\x1c\n" +
+	"\tsupersede\x18\x05 \x01(\bR\tsupersede\"\x9b\x01\n" +
 	"\x0fOutcomeDecision\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1c.cervane.format1.CycleStatusR\x06status\x126\n" +
@@ -5771,7 +5764,7 @@ const file_format1_proto_rawDesc = "" +
 	"\fOutcomeCount\x124\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1c.cervane.format1.CycleStatusR\x06status\x126\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x1e.cervane.format1.RefusalReasonR\x06reason\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x04R\x05count\"\x84\x05\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\"\xd9\x04\n" +
 	"\vCycleRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x121\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1b.cervane.format1.CyclePhaseR\x05phase\x120\n" +
@@ -5783,12 +5776,10 @@ const file_format1_proto_rawDesc = "" +
 	"\ano_wait\x18\b \x01(\bR\x06noWait\x12&\n" +
 	"\x0fsubmitted_at_ms\x18\t \x01(\x03R\rsubmittedAtMs\x126\n" +
 	"\x06reason\x18\n" +
-	" \x01(\x0e2\x1e.cervane.format1.RefusalReasonR\x06reason\x121\n" +
-	"\x12blocking_leg_index\x18\v \x01(\rH\x00R\x10blockingLegIndex\x88\x01\x01\x12'\n" +
-	"\x0fawaited_ledgers\x18\f \x03(\rR\x0eawaitedLedgers\x123\n" +
-	"\x13contended_leg_index\x18\r \x01(\rH\x01R\x11contendedLegIndex\x88\x01\x01B\x15\n" +
-	"\x13_blocking_leg_indexB\x16\n" +
-	"\x14_contended_leg_index\"\x81\x02\n" +
+	" \x01(\x0e2\x1e.cervane.format1.RefusalReasonR\x06reason\x123\n" +
+	"\x12blocking_leg_index\x18\v \x01(\rB\x05\xaa\x01\x02\b\x01R\x10blockingLegIndex\x12'\n" +
+	"\x0fawaited_ledgers\x18\f \x03(\rR\x0eawaitedLedgers\x125\n" +
+	"\x13contended_leg_index\x18\r \x01(\rB\x05\xaa\x01\x02\b\x01R\x11contendedLegIndex\"\x81\x02\n" +
 	"\rFinishedCycle\x120\n" +
 	"\asummary\x18\x01 \x01(\v2\x16.cervane.format1.CycleR\asummary\x12\x1a\n" +
 	"\bhashlock\x18\x02 \x01(\fR\bhashlock\x12\x17\n" +
@@ -5900,7 +5891,7 @@ const file_format1_proto_rawDesc = "" +
 	"\x14CYCLE_PHASE_REVEALED\x10\x02\x12\x17\n" +
 	"\x13CYCLE_PHASE_ABORTED\x10\x03\x12\x1a\n" +
 	"\x16CYCLE_PHASE_CANCELLING\x10\x04\x12\x17\n" +
-	"\x13CYCLE_PHASE_RETIRED\x10\x05B:Z8github.com/cervane/cervane/internal/migration/format1/pbb\x06proto3"
+	"\x13CYCLE_PHASE_RETIRED\x10\x05BAZ8github.com/cervane/cervane/internal/migration/format1/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_format1_proto_rawDescOnce sync.Once
@@ -6096,7 +6087,6 @@ func file_format1_proto_init() {
 	if File_format1_proto != nil {
 		return
 	}
-	file_format1_proto_msgTypes[8].OneofWrappers = []any{}
 	file_format1_proto_msgTypes[10].OneofWrappers = []any{
 		(*LedgerEvent_Obligation)(nil),
 		(*LedgerEvent_Transfer)(nil),
@@ -6119,11 +6109,6 @@ func file_format1_proto_init() {
 		(*LedgerCommand_CancelSwap)(nil),
 		(*LedgerCommand_Relay)(nil),
 	}
-	file_format1_proto_msgTypes[22].OneofWrappers = []any{}
-	file_format1_proto_msgTypes[23].OneofWrappers = []any{}
-	file_format1_proto_msgTypes[43].OneofWrappers = []any{}
-	file_format1_proto_msgTypes[50].OneofWrappers = []any{}
-	file_format1_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

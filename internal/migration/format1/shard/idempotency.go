@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 
 	"github.com/cervane/cervane/internal/migration/format1/pb"
-	codec "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const (
@@ -31,9 +30,9 @@ func (a *applyContext) storeFinishedCycle(record *pb.CycleRecord, cycle *pb.Cycl
 	}
 	submissionID, cycleID := cycle.SubmissionId, cycle.CycleId
 	cycle.SubmissionId, cycle.CycleId, cycle.Legs = "", "", nil
-	a.value, _ = codec.AppendMessage(a.value[:0], finished)
+	value := pb.Encode(finished)
 	cycle.SubmissionId, cycle.CycleId, cycle.Legs = submissionID, cycleID, record.Legs
 
 	a.key = appendSubmissionKey(a.key[:0], submissionID)
-	a.history.Put(a.key, a.value)
+	a.history.Put(a.key, value)
 }

@@ -3,6 +3,8 @@
 package shard
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"crypto/sha256"
 
 	"github.com/cervane/cervane/internal/migration/format1/pb"
@@ -46,9 +48,9 @@ type applyContext struct {
 	// events and notices are encoded CycleBatch messages under construction.
 	events, notices []byte
 	// The remaining fields are scratch space for history calls.
-	key, value []byte
-	finished   pb.FinishedCycle
-	digest     [sha256.Size]byte
+	key      []byte
+	finished pb.FinishedCycle
+	digest   [sha256.Size]byte
 }
 
 // NewMachine returns the genesis state of shard, which is from 1 to shardCount.
@@ -77,7 +79,7 @@ func (m *Machine) Apply(entry *machine.Entry, history machine.History) {
 
 func (a *applyContext) applyRequest(encoded machine.Request) {
 	request := &pb.CoordinatorRequest{}
-	if request.UnmarshalVT(encoded.Payload) != nil || validateRequest(request, encoded.Caller) != nil {
+	if proto.Unmarshal(encoded.Payload, request) != nil || validateRequest(request, encoded.Caller) != nil {
 		return
 	}
 	if request.DriverUpdate != nil {

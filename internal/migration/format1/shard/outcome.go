@@ -7,7 +7,6 @@ import (
 	"github.com/cervane/cervane/internal/migration/format1/pb"
 	"github.com/cervane/cervane/internal/migration/format1/swap"
 	"github.com/cervane/cervane/internal/replication/machine"
-	codec "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const (
@@ -52,7 +51,7 @@ func (a *applyContext) reportOutcome(record *pb.CycleRecord, status pb.CycleStat
 
 	location := eventLocation{cursor: a.cursor, offset: uint32(len(a.events))}
 	var encoded []byte
-	a.events, encoded = codec.AppendField(a.events, cycleBatchCyclesField, cycle)
+	a.events, encoded = pb.AppendField(a.events, cycleBatchCyclesField, cycle)
 	if status != pb.CycleStatus_CYCLE_STATUS_SETTLED {
 		a.notices = append(a.notices, a.events[location.offset:]...)
 	}

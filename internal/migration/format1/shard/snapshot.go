@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"cmp"
 	"fmt"
 	"io"
@@ -43,7 +45,7 @@ func (m *Machine) Restore(reader io.Reader) error {
 		return fmt.Errorf("read coordinator snapshot: %w", err)
 	}
 	snapshot := &pb.CoordinatorSnapshot{}
-	if err := snapshot.UnmarshalVT(encoded); err != nil {
+	if err := proto.Unmarshal(encoded, snapshot); err != nil {
 		return fmt.Errorf("decode coordinator snapshot: %w", err)
 	}
 	if snapshot.FormatVersion != snapshotFormatVersion {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/proto/cervane/v1/field"
 )
 
 const (
@@ -19,8 +20,6 @@ const (
 	archiveBackoffFactor    = 10
 	toleratedArchiveBackoff = 20 * time.Second
 )
-
-var renewsArchiveLeaseField = (&pb.LogEntry{}).ProtoReflect().Descriptor().Fields().ByName("renews_archive_lease").Number()
 
 // archiveLease keeps a replica from applying an entry that the log archive lacks, for as long as the archive may count
 // the group as attached.
@@ -118,7 +117,7 @@ func renewsArchiveLease(data []byte) bool {
 	}
 	for fields := data[1:]; ; {
 		number, _, length := protowire.ConsumeField(fields)
-		if length < 0 || number == renewsArchiveLeaseField {
+		if length < 0 || number == field.LogEntryRenewsArchiveLease {
 			return length > 0
 		}
 		fields = fields[length:]

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/proto/cervane/v1/field"
 )
 
 const entropyBytes = len(machine.Entry{}.Entropy)
@@ -43,7 +44,7 @@ func decodeEntry(data []byte) (*pb.LogEntry, error) {
 
 // decodeEntryTimeMS reads only the first field of the output of encodeEntry. It returns 0 for an entry without a time.
 func decodeEntryTimeMS(data []byte) int64 {
-	const timeTag = 1<<3 | byte(protowire.VarintType)
+	const timeTag = field.LogEntryTimeMS<<3 | byte(protowire.VarintType)
 	if len(data) < 3 || data[0] == exclusionEntryTag || data[1] != timeTag {
 		return 0
 	}

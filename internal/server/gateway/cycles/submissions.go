@@ -15,10 +15,8 @@ import (
 	"github.com/cervane/cervane/internal/settlement/outcome"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/proto/cervane/v1/field"
 )
-
-// fieldSubmissions is the field number of SubmitCyclesRequest.submissions.
-const fieldSubmissions = 1
 
 // SubmitCycle implements ClearingService.
 func (s *Service) SubmitCycle(ctx context.Context, submission *pb.CycleSubmission) (*pb.Cycle, error) {
@@ -115,8 +113,8 @@ func (p submissionPlan) addRequest(
 		add(submission)
 	}
 	reused := &pb.CycleSubmission{}
-	err := pb.VisitFields(request.ProtoReflect().GetUnknown(), func(field protowire.Number, encoded []byte) error {
-		if field != fieldSubmissions {
+	err := pb.VisitFields(request.ProtoReflect().GetUnknown(), func(number protowire.Number, encoded []byte) error {
+		if number != field.SubmitCyclesRequestSubmissions {
 			return nil
 		}
 		reused.ResetVT()

@@ -3,10 +3,8 @@ package streams
 import (
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/proto/cervane/v1/field"
 )
-
-// fieldCycles is the field number of StreamCyclesResponse.cycles.
-const fieldCycles = 1
 
 // cycleRenderer turns the records of a shard's event stream into public messages.
 type cycleRenderer struct {
@@ -20,7 +18,7 @@ func (r *cycleRenderer) renderRecord(record []byte) ([]byte, error) {
 	r.fields = r.fields[:0]
 	reader := wire.NewOutcomeReader(record)
 	for reader.ReadOutcome(&r.outcome) {
-		r.fields, _ = pb.AppendField(r.fields, fieldCycles, r.renderer.RenderCycle(&r.outcome))
+		r.fields, _ = pb.AppendField(r.fields, field.StreamCyclesResponseCycles, r.renderer.RenderCycle(&r.outcome))
 	}
 	return r.fields, reader.GetError()
 }

@@ -10,12 +10,13 @@ import (
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/server/gateway/httpio"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/proto/cervane/v1/field"
 )
 
 // The repeated fields of StreamCyclesResponse and LedgerEventBatch.
 const (
-	cyclesField protowire.Number = 1
-	eventsField protowire.Number = 5
+	cyclesField = field.StreamCyclesResponseCycles
+	eventsField = field.LedgerEventBatchEvents
 )
 
 // maxJSONPartBytes bounds the binary size of a message's items in JSON, which is up to 32 times larger, and which

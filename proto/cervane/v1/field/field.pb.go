@@ -233,3 +233,104 @@ const (
 	TransferEventHiddenParty  = 8
 	TransferEventSetOff       = 9
 )
+
+// The fields of CoordinatorSnapshot.
+const (
+	CoordinatorSnapshotFormatVersion          = 1
+	CoordinatorSnapshotCursor                 = 2
+	CoordinatorSnapshotTimeMS                 = 3
+	CoordinatorSnapshotEventCursor            = 4
+	CoordinatorSnapshotSubmittedCount         = 5
+	CoordinatorSnapshotSupersededAttemptCount = 6
+	CoordinatorSnapshotOutcomes               = 7
+	CoordinatorSnapshotPolicy                 = 8
+	CoordinatorSnapshotAdmission              = 9
+	CoordinatorSnapshotFinderLease            = 10
+	CoordinatorSnapshotRecords                = 11
+	CoordinatorSnapshotIndexBuckets           = 14
+	CoordinatorSnapshotIndexValueCount        = 15
+	CoordinatorSnapshotBusinessDate           = 60
+	CoordinatorSnapshotOpenDayStartMS         = 61
+	CoordinatorSnapshotAdmissionHeldUntilMS   = 62
+)
+
+// The fields of Cycle.
+const (
+	CycleSubmissionID       = 1
+	CycleCycleID            = 2
+	CycleStatus             = 3
+	CycleReason             = 4
+	CycleAmount             = 5
+	CycleLegs               = 6
+	CycleFirstTimeoutMS     = 7
+	CycleStaggerMS          = 8
+	CycleSubmittedAtMS      = 9
+	CycleFinishedAtMS       = 10
+	CycleSupersededCycleIds = 11
+	CycleBlockingLegIndex   = 12
+	CycleAwaitedLedgers     = 13
+	CycleLegStatuses        = 14
+	CycleHopCount           = 15
+	CycleUnconfirmedLedgers = 24
+	CycleCandidateDebts     = 25
+	CycleActor              = 26
+	CycleAnsweredAtMS       = 27
+	CycleLegTimeoutsMS      = 130
+	CycleIsDerived          = 131
+)
+
+// The fields of LogEntry.
+const (
+	LogEntryTimeMS             = 1
+	LogEntryHorizonMS          = 2
+	LogEntryEntropy            = 3
+	LogEntryRequests           = 4
+	LogEntrySettings           = 10
+	LogEntryRenewsArchiveLease = 11
+)
+
+// The fields of RegistrySnapshot.
+const (
+	RegistrySnapshotFormatVersion         = 1
+	RegistrySnapshotImportedClusterID     = 2
+	RegistrySnapshotMembers               = 3
+	RegistrySnapshotTokens                = 20
+	RegistrySnapshotTokensPurgedAtMS      = 21
+	RegistrySnapshotEntryTimeMS           = 22
+	RegistrySnapshotSkippedMS             = 23
+	RegistrySnapshotRemovalSequence       = 4
+	RegistrySnapshotLookalikeRulesVersion = 5
+)
+
+// The fields of StreamCyclesResponse.
+const (
+	StreamCyclesResponseCycles    = 1
+	StreamCyclesResponseShard     = 10
+	StreamCyclesResponseCursor    = 11
+	StreamCyclesResponseTimeMS    = 12
+	StreamCyclesResponseClusterID = 13
+)
+
+// The fields of SubmitCyclesRequest.
+const (
+	SubmitCyclesRequestSubmissions = 1
+)
+
+// The fields of SubmitCyclesResponse.
+const (
+	SubmitCyclesResponseResults = 1
+)
+
+// The fields of SubmitResult.
+const (
+	SubmitResultIndex     = 1
+	SubmitResultError     = 2
+	SubmitResultCycle     = 3
+	SubmitResultDuplicate = 4
+	SubmitResultResent    = 5
+)
+
+// The fields of WriteBatchRequest.
+const (
+	WriteBatchRequestWrites = 1
+)
