@@ -2,12 +2,12 @@ package cli
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/placement"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -50,15 +50,7 @@ func reportArchivePlacement(command *cobra.Command, cluster *config.Cluster) {
 		if len(groups) > 0 {
 			fmt.Fprintf(command.ErrOrStderr(), "Warning: %s shares host %s with a replica of %s. Give it a machine of its own, "+
 				"with --archive-hosts in a new cluster, or with \"cervane node replace %[1]s --host HOST\".\n",
-				archive.ID, archive.GetHost(), summarizeGroups(groups))
+				archive.ID, archive.GetHost(), placement.SummarizeGroups(groups))
 		}
 	}
-}
-
-func summarizeGroups(groups []string) string {
-	const maxListedCount = 3
-	if len(groups) > maxListedCount {
-		return fmt.Sprintf("%d groups", len(groups))
-	}
-	return strings.Join(groups, ", ")
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -16,15 +17,16 @@ func newClusterInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init DIRECTORY --hosts HOST,HOST,HOST",
 		Short: "Write the configuration, certificates and systemd units for separate machines",
-		Long: `Assign the nodes to the hosts in turn, and write DIRECTORY/hosts/HOST for each.
+		Long: `Assign the nodes to the hosts, and write DIRECTORY/hosts/HOST for each.
+
+Write a host as HOST@SITE to name its site, such as a data centre. With three
+or more sites, no site gets a majority of any group's replicas.
 
 Copy each of those directories to /etc/cervane on its machine. Keep DIRECTORY
-itself private: it holds the keys that sign certificates and tokens.
-
-Each ledger simulates a chain's commit delay of 20 to 250 ms, unless you pass
---set min_commit_delay=0s --set max_commit_delay=0s.`,
-		Example: "  cervane cluster init production --hosts a.example.com,b.example.com,c.example.com --archive-hosts d.example.com",
-		Args:    cobra.ExactArgs(1),
+itself private: it holds the keys that sign certificates and tokens.`,
+		Example: `  cervane cluster init production --hosts a.example.com,b.example.com,c.example.com --archive-hosts d.example.com
+  cervane cluster init production --hosts a1@london,b1@paris,c1@oslo --archive-hosts b2@paris --spare-hosts a2@london`,
+		Args: cobra.ExactArgs(1),
 	}
 	addOverrideFlag(command, &overrides)
 	deployment := addDeploymentFlags(command, cluster.Deployment{BasePort: cluster.DefaultBasePort, DataDirectory: cluster.DefaultDataDirectory})
@@ -35,10 +37,8 @@ Each ledger simulates a chain's commit delay of 20 to 250 ms, unless you pass
 			return err
 		}
 		return printPlacement(command, created,
-			fmt.Sprintf("The ledgers simulate commit delays from min_commit_delay=%s to max_commit_delay=%s.\n"+
-				"Copy each %s/hosts/HOST to /etc/cervane on its machine, and enable cervane.target there.\n"+
-				`Then run "cervane cluster bootstrap".`,
-				created.Settings.MinCommitDelay, created.Settings.MaxCommitDelay, arguments[0]))
+			fmt.Sprintf("Copy each %s/hosts/HOST to /etc/cervane on its machine, and enable cervane.target there.\n"+
+				`Then run "cervane cluster bootstrap".`, arguments[0]))
 	}
 	return command
 }
@@ -46,9 +46,12 @@ Each ledger simulates a chain's commit delay of 20 to 250 ms, unless you pass
 func addDeploymentFlags(command *cobra.Command, defaults cluster.Deployment) *cluster.Deployment {
 	deployment := &cluster.Deployment{}
 	flags := command.Flags()
-	flags.StringSliceVar(&deployment.Hosts, "hosts", nil, "the machines' `names` or IP addresses, comma-separated")
+	flags.StringSliceVar(&deployment.Hosts, "hosts", nil, "the machines' `names` or IP addresses, comma-separated, each with an optional @SITE")
 	flags.StringSliceVar(&deployment.ArchiveHosts, "archive-hosts", nil,
 		"the `names` of the log archives' own machines (default: those of --hosts)")
+	flags.StringSliceVar(&deployment.SpareHosts, "spare-hosts", nil, "the `names` of machines that start without nodes")
+	flags.StringSliceVar(&deployment.PreferredSites, "preferred-sites", nil,
+		"the `sites` for leaders and the active finder, the best first (default: as ordered in --hosts)")
 	flags.Uint16Var(&deployment.BasePort, "base-port", defaults.BasePort,
 		"first `port` on each machine; a node takes two and a gateway three")
 	flags.StringVar(&deployment.DataDirectory, "data-directory", defaults.DataDirectory,
@@ -63,17 +66,23 @@ func addDeploymentFlags(command *cobra.Command, defaults cluster.Deployment) *cl
 // printPlacement prints each host's nodes, then what the operator does next.
 func printPlacement(command *cobra.Command, placed *config.Cluster, nextStep string) error {
 	defer reportArchivePlacement(command, placed)
-	hosts, nodesByHost := cluster.GroupByHost(placed)
-	namesByHost := map[string][]string{}
-	for host, nodes := range nodesByHost {
-		for _, node := range nodes {
-			namesByHost[host] = append(namesByHost[host], node.ID.String())
+	defer reportSiteRisks(command, placed)
+	machines, namesByHost := placed.ListMachines(), map[string][]string{}
+	for _, machine := range machines {
+		namesByHost[machine.Host] = []string{}
+		for _, node := range placed.ListNodesOn(machine.Host) {
+			namesByHost[machine.Host] = append(namesByHost[machine.Host], node.ID.String())
 		}
 	}
 	return printResult(command, namesByHost, func(writer io.Writer) {
 		fmt.Fprintln(writer, "HOST\tNODES")
-		for _, host := range hosts {
-			fmt.Fprintf(writer, "%s\t%s\n", host, strings.Join(namesByHost[host], " "))
+		for _, machine := range machines {
+			fmt.Fprintf(writer, "%s\t%s\n", machine, cmp.Or(strings.Join(namesByHost[machine.Host], " "), "none (spare)"))
+		}
+		if len(placed.PreferredSites) > 0 {
+			fmt.Fprintf(writer, "\nLeaders prefer the sites %s, in that order.\n", strings.Join(placed.PreferredSites, ", "))
+		} else if len(placed.ListSites()) == 0 && len(machines) > placed.Settings.ReplicaCount+placed.Settings.ArchiveCount {
+			fmt.Fprintln(writer, "\nThe hosts have no sites. If some can fail together, list each as HOST@SITE instead.")
 		}
 		fmt.Fprintf(writer, "\n%s\n", nextStep)
 	})

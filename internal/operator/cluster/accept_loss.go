@@ -76,7 +76,7 @@ func getGroupID(id config.NodeID) config.NodeID { return config.NodeID{Role: id.
 func (a *Access) resolveReplicas(names []string) (ids []config.NodeID, err error) {
 	for _, name := range names {
 		// An invalid host matches no node.
-		host, _ := normalizeHost(name)
+		host, _ := config.NormalizeHost(name)
 		isFound := false
 		for _, node := range a.Config.Nodes {
 			if !node.ID.Role.IsReplicated() || node.ID.String() != name && node.GetHost() != host {

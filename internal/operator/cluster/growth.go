@@ -14,6 +14,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/supervisor"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/placement"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -22,7 +23,7 @@ type Addition struct {
 	Role config.Role
 	// LedgerValues are KEY=VALUE pairs for a new ledger.
 	LedgerValues []string
-	// Hosts lists a machine for each new node. The default is those with the fewest nodes.
+	// Hosts lists a machine for each new node. The default is the choice of package placement.
 	Hosts []string
 	// StartTimeout bounds the wait for the new nodes and for every node's new cluster file.
 	StartTimeout time.Duration
@@ -90,8 +91,8 @@ func (a *Access) writeAddition(addition Addition, ports *supervisor.PortReservat
 	if err != nil {
 		return nil, err
 	}
-	grown := *a.Config
-	grown.Settings, grown.Nodes = settings, slices.Clone(grown.Nodes)
+	grown := *a.Config.Clone()
+	grown.Settings = settings
 	for _, id := range listAddedIDs(a.Config.Settings, settings) {
 		node := config.Node{ID: id}
 		if id.Role == config.RoleGateway {
@@ -129,7 +130,7 @@ func (a *Access) writeLocalAddition(
 	}
 	for index := range added {
 		node := &added[index]
-		for _, address := range listAddressFields(node) {
+		for _, address := range node.ListAddressFields() {
 			*address, err = ports.ReserveAddress("", false)
 			if err != nil {
 				return err
@@ -156,20 +157,15 @@ func (a *Access) writeHostAddition(grown *config.Cluster, added []config.Node, h
 	if err != nil {
 		return err
 	}
-	hosts, err = chooseHosts(a.Config, hosts, len(added))
-	if err != nil {
+	if err := placeAddedNodes(grown, added, hosts, findBasePort(a.Config)); err != nil {
 		return err
 	}
 	dataDirectory := filepath.Dir(existing.DataDirectory)
-	for index := range added {
-		node := &added[index]
-		if err := assignAddresses(grown, node, hosts[index], findBasePort(a.Config)); err != nil {
-			return err
-		}
+	for _, node := range added {
 		file := config.NodeFile{
 			DataDirectory: filepath.Join(dataDirectory, node.ID.String()), BindHost: existing.BindHost,
 		}
-		if err := a.writeAddedNode(*node, file); err != nil {
+		if err := a.writeAddedNode(node, file); err != nil {
 			return err
 		}
 	}
@@ -184,25 +180,31 @@ func (a *Access) writeAddedNode(node config.Node, file config.NodeFile) error {
 	return errors.Join(a.layout.writeNodeFile(node, file), a.layout.issueNodeCredentials(authority, node))
 }
 
-// chooseHosts returns nodeCount distinct hosts: the requested ones, or else those with the fewest nodes.
-// A host that has only log archives is the last choice, because it must not fail together with a replica.
-func chooseHosts(cluster *config.Cluster, requested []string, nodeCount int) ([]string, error) {
+// placeAddedNodes gives addresses to added, the last nodes of grown: on the requested machines, or else on the best of
+// those that are no spares.
+func placeAddedNodes(grown *config.Cluster, added []config.Node, requested []string, basePort int) error {
 	if len(requested) == 0 {
-		hosts, nodesByHost := GroupByHost(cluster)
-		getRank := func(host string) int {
-			isOtherRole := func(node config.Node) bool { return node.ID.Role != config.RoleArchive }
-			if !slices.ContainsFunc(nodesByHost[host], isOtherRole) {
-				return len(cluster.Nodes)
-			}
-			return len(nodesByHost[host])
+		return placement.PlaceNodes(grown, basePort, func(id config.NodeID, machine config.Machine) bool {
+			nodes := grown.ListNodesOn(machine.Host)
+			return slices.ContainsFunc(nodes, isNotArchive) || (len(nodes) > 0 && id.Role == config.RoleArchive)
+		})
+	}
+	if len(requested) != len(added) {
+		return fmt.Errorf("%d hosts are listed, expected %d, one for each new node", len(requested), len(added))
+	}
+	machines, err := config.ParseMachines(requested)
+	if err != nil {
+		return err
+	}
+	for index, machine := range machines {
+		if err := grown.AdmitMachine(machine); err != nil {
+			return err
 		}
-		slices.SortStableFunc(hosts, func(left, right string) int { return getRank(left) - getRank(right) })
-		return hosts[:nodeCount], nil
+		if err := placement.AssignAddresses(grown, &added[index], machine.Host, basePort); err != nil {
+			return err
+		}
 	}
-	if len(requested) != nodeCount {
-		return nil, fmt.Errorf("%d hosts are listed, expected %d, one for each new node", len(requested), nodeCount)
-	}
-	return normalizeHosts(requested)
+	return nil
 }
 
 func findBasePort(cluster *config.Cluster) int {
@@ -300,7 +302,7 @@ func (l *Local) superviseAdditions(ctx context.Context) {
 			if l.getProcess(node.ID) != nil {
 				continue
 			}
-			for _, address := range listAddressFields(&node) {
+			for _, address := range node.ListAddressFields() {
 				// Without a reservation the node still starts, unless the port is taken, which it then reports.
 				if parsed, err := netip.ParseAddrPort(*address); err == nil {
 					_, _ = l.ports.ReservePort(int(parsed.Port()), true)

@@ -150,7 +150,7 @@ func (l *Local) reserveAddresses(cluster *config.Cluster) (err error) {
 	for _, isPublic := range []bool{true, false} {
 		for index := range cluster.Nodes {
 			node := &cluster.Nodes[index]
-			for _, address := range listAddressFields(node) {
+			for _, address := range node.ListAddressFields() {
 				if address == fixedAddress || (address == &node.APIAddress) != isPublic {
 					continue
 				}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/placement"
 )
 
 // ReplaceNodes writes the files of successors to nodes that are lost for good.
@@ -27,8 +28,7 @@ func (a *Access) ReplaceNodes(ctx context.Context, ids []config.NodeID, host str
 	if err := a.checkNotAwaited(ctx, ids); err != nil {
 		return err
 	}
-	cluster := *a.Config
-	cluster.Nodes = slices.Clone(cluster.Nodes)
+	cluster := *a.Config.Clone()
 	for _, id := range ids {
 		if err := planSuccessor(&cluster, id, host); err != nil {
 			return err
@@ -47,10 +47,17 @@ func planSuccessor(cluster *config.Cluster, id config.NodeID, host string) error
 	if err != nil {
 		return err
 	}
-	host, err = normalizeHost(cmp.Or(host, predecessor.GetHost()))
+	machine, err := config.ParseMachine(cmp.Or(host, predecessor.GetHost()))
 	if err != nil {
 		return err
 	}
+	if _, isKnown := cluster.GetMachine(machine.Host); !isKnown {
+		machine.Site = cmp.Or(machine.Site, cluster.GetSite(id))
+	}
+	if err := cluster.AdmitMachine(machine); err != nil {
+		return err
+	}
+	host = machine.Host
 	successor := &cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(node config.Node) bool { return node.ID == id })]
 	successor.Generation++
 	if host == predecessor.GetHost() {
@@ -61,7 +68,7 @@ func planSuccessor(cluster *config.Cluster, id config.NodeID, host string) error
 			return fmt.Errorf("host %s already holds %s, a replica of the same group", host, member.ID)
 		}
 	}
-	return assignAddresses(cluster, successor, host, predecessor.GetPort())
+	return placement.AssignAddresses(cluster, successor, host, predecessor.GetPort())
 }
 
 // writeSuccessors removes the predecessors' files last, so that an interrupted

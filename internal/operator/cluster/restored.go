@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/atomicfile"
@@ -101,27 +100,17 @@ func (l layout) getRestoredData(node config.Node) string {
 }
 
 // InheritOptions gives each empty option of d the value that previous had, or else its default. dataDirectory and
-// bindHost are those of previous, or empty. The log archives keep their own hosts only if the other hosts stay too.
+// bindHost are those of previous, or empty. Sites, spares and the log archives' own hosts stay only if the other hosts stay too.
 func (d Deployment) InheritOptions(previous *config.Cluster, dataDirectory, bindHost string) Deployment {
 	d.DataDirectory, d.BindHost = cmp.Or(d.DataDirectory, dataDirectory, DefaultDataDirectory), cmp.Or(d.BindHost, bindHost)
 	if d.APINames == nil {
 		d.APINames = previous.ListNodes(config.RoleGateway, 0)[0].APINames
 	}
-	hosts, nodesByHost := GroupByHost(previous)
+	hosts, _ := GroupByHost(previous)
 	// A local cluster has random ports.
 	if d.BasePort == 0 && (len(hosts) > 1 || dataDirectory != "") {
 		d.BasePort = uint16(findBasePort(previous))
 	}
 	d.BasePort = cmp.Or(d.BasePort, DefaultBasePort)
-	var archiveHosts []string
-	for _, host := range hosts {
-		if !slices.ContainsFunc(nodesByHost[host], func(node config.Node) bool { return node.ID.Role != config.RoleArchive }) {
-			archiveHosts = append(archiveHosts, host)
-		}
-	}
-	newHosts, _ := normalizeHosts(d.Hosts)
-	if d.ArchiveHosts == nil && slices.Equal(slices.Sorted(slices.Values(slices.Concat(newHosts, archiveHosts))), slices.Sorted(slices.Values(hosts))) {
-		d.ArchiveHosts = archiveHosts
-	}
-	return d
+	return d.inheritMachines(previous)
 }

@@ -17,6 +17,10 @@ type Cluster struct {
 	ID       string
 	Settings Settings
 	Nodes    []Node
+	// Machines is empty unless the cluster has sites or spares. Read it through ListMachines.
+	Machines []Machine
+	// PreferredSites are where leaders and the active finder run, the best first.
+	PreferredSites []string
 	// SupervisorAddress is set while a local cluster runs with faults enabled.
 	// The supervisor injects them, and has the admin's identity.
 	SupervisorAddress string
@@ -51,6 +55,14 @@ func (n Node) GetPort() int {
 	_, portText, _ := net.SplitHostPort(n.Address)
 	port, _ := strconv.Atoi(portText)
 	return port
+}
+
+// ListAddressFields returns the addresses that a node of n's role has.
+func (n *Node) ListAddressFields() []*string {
+	if n.ID.Role == RoleGateway {
+		return []*string{&n.Address, &n.MetricsAddress, &n.APIAddress}
+	}
+	return []*string{&n.Address, &n.MetricsAddress}
 }
 
 // GetNode returns the node with the given ID.
@@ -111,7 +123,7 @@ func (c *Cluster) Validate() error {
 	if len(missingIDs) > 0 {
 		return fmt.Errorf("the counts in [settings] require node %s, which is not listed", missingIDs[0])
 	}
-	return nil
+	return c.ValidateMachines()
 }
 
 func (n Node) validateAddresses(ownerByAddress map[string]NodeID) error {

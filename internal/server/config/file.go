@@ -21,12 +21,14 @@ const formatVersion = 1
 const FaultStateVariable = "CERVANE_FAULT_STATE"
 
 type clusterFile struct {
-	Version    int            `toml:"version"`
-	ClusterID  string         `toml:"cluster_id"`
-	Supervisor string         `toml:"supervisor_address,omitempty"`
-	Settings   map[string]any `toml:"settings"`
-	Nodes      []Node         `toml:"nodes"`
-	Ancestors  []Ancestor     `toml:"ancestors,omitempty"`
+	Version        int            `toml:"version"`
+	ClusterID      string         `toml:"cluster_id"`
+	Supervisor     string         `toml:"supervisor_address,omitempty"`
+	PreferredSites []string       `toml:"preferred_sites,omitempty"`
+	Settings       map[string]any `toml:"settings"`
+	Machines       []Machine      `toml:"machines,omitempty"`
+	Nodes          []Node         `toml:"nodes"`
+	Ancestors      []Ancestor     `toml:"ancestors,omitempty"`
 }
 
 // LoadCluster reads and validates a cluster file. A key that the file omits has
@@ -53,6 +55,8 @@ func ParseCluster(path string, content []byte) (*Cluster, error) {
 		ID:                file.ClusterID,
 		Settings:          settings,
 		Nodes:             file.Nodes,
+		Machines:          file.Machines,
+		PreferredSites:    file.PreferredSites,
 		SupervisorAddress: file.Supervisor,
 		Ancestors:         file.Ancestors,
 	}
@@ -68,12 +72,14 @@ func (c *Cluster) Save(path string) error {
 		return err
 	}
 	return encodeFile(path, clusterFile{
-		Version:    formatVersion,
-		ClusterID:  c.ID,
-		Supervisor: c.SupervisorAddress,
-		Settings:   c.Settings.buildTable(),
-		Nodes:      c.Nodes,
-		Ancestors:  c.Ancestors,
+		Version:        formatVersion,
+		ClusterID:      c.ID,
+		Supervisor:     c.SupervisorAddress,
+		Settings:       c.Settings.buildTable(),
+		Nodes:          c.Nodes,
+		Machines:       c.Machines,
+		PreferredSites: c.PreferredSites,
+		Ancestors:      c.Ancestors,
 	})
 }
 
