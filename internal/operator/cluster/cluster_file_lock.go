@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"slices"
 	"syscall"
 
 	"github.com/cervane/cervane/internal/server/config"
@@ -14,8 +13,7 @@ import (
 // ChangeCluster applies change to a copy of the cluster file, stores the result and makes it a.Config. change may run
 // more than once, and must derive its result from its argument. description names the change in the operator's log.
 func (a *Access) ChangeCluster(_ context.Context, _ string, change func(*config.Cluster) error) error {
-	changed := *a.Config
-	changed.Nodes = slices.Clone(changed.Nodes)
+	changed := *a.Config.Clone()
 	if err := change(&changed); err != nil {
 		return err
 	}
