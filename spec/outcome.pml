@@ -10,9 +10,9 @@
 #ifndef SHARD_LOSES_DATA
 #define SHARD_LOSES_DATA 0
 #endif
-/* 1: a gateway may miss every record of the first use, and so refuse a reuse that has had ID_CONFLICT. */
-#ifndef ALLOWS_REFUSAL_AFTER_CONFLICT
-#define ALLOWS_REFUSAL_AFTER_CONFLICT 1
+/* 0: a gateway without the shard reaches only one of a content's ledgers. */
+#ifndef REACHES_OWN_LEDGERS
+#define REACHES_OWN_LEDGERS 1
 #endif
 
 /* Each of these rules is removed by a negative control. */
@@ -33,6 +33,9 @@
 #endif
 #ifndef CONFLICT_READS_OWN_LEDGERS
 #define CONFLICT_READS_OWN_LEDGERS 1
+#endif
+#ifndef RECORDS_CONFLICT
+#define RECORDS_CONFLICT 1
 #endif
 #ifndef ABORT_NEEDS_MARKER
 #define ABORT_NEEDS_MARKER 1
@@ -57,6 +60,8 @@ mtype leg_state[LEDGER_COUNT];
 byte leg_content[LEDGER_COUNT] = NO_CONTENT;
 /* A gateway's markers, indexed by 2 * ledger + content. */
 bool marker[2 * LEDGER_COUNT];
+/* The conflict records, indexed by 2 * content + leg. */
+bool conflict[4];
 
 mtype phase, last_answer[2], first_reason[2];
 byte second_offset, shard_content = NO_CONTENT;
@@ -82,15 +87,24 @@ bool is_answer_stable = true, is_reason_stable = true, is_answer_true = true, is
 	!MARKER_FOR_EACH_CONTENT && !has_command(content) && \
 	(is_marked(get_ledger(content, 0)) || is_marked(get_ledger(content, 1))))
 /* Before it reports a conflict, a gateway looks for a status on the content's own ledgers. */
-#define may_report_conflict(content) (!CONFLICT_READS_OWN_LEDGERS || !has_own_marker(content) && !has_command(content))
+#define may_report_conflict(content) (!CONFLICT_READS_OWN_LEDGERS || \
+	!has_command(content) && (RECORDS_CONFLICT -> has_conflict(content) : !has_own_marker(content)))
+#define has_conflict(content) (conflict[2 * (content)] || conflict[2 * (content) + 1])
+#define has_marker_first(content, leg) (marker[2 * get_ledger(content, leg) + content] && !conflict[2 * (content) + (leg)])
+/* A gateway reports a refusal by markers once it has marked each ledger that it reaches, and has read it again. */
+#define may_report_refusal(content) (!RECORDS_CONFLICT || !MARKER_FOR_EACH_CONTENT || has_command(content) || \
+	(REACHES_OWN_LEDGERS -> !has_conflict(content) && is_closed(content, 0) && is_closed(content, 1) : \
+		has_marker_first(content, 0) || has_marker_first(content, 1)))
+#define is_closed(content, leg) marker[2 * get_ledger(content, leg) + content]
+#define knows_conflict(content) (!has_stopped && (shard_content == 1 - content || shard_content == LOST_CONTENT) || \
+	GATEWAY_DERIVES && (has_command(1 - content) || !CONFLICT_NEEDS_SHARD_COMMAND && has_own_marker(1 - content)))
 
 /* A step that would only repeat the last answer is disabled, so that every run ends. */
 #define is_new(answer, reason) (last_answer[content] != answer || reason != 0 && first_reason[content] != reason)
 #define DERIVED_REASON (ONLY_SHARD_GIVES_REASON -> 0 : GATEWAY_REASON)
 
 inline publish_answer(answer, reason) {
-	is_answer_stable = last_answer[content] == 0 || last_answer[content] == answer ||
-		ALLOWS_REFUSAL_AFTER_CONFLICT && last_answer[content] == ID_CONFLICT && answer == REFUSED;
+	is_answer_stable = last_answer[content] == 0 || last_answer[content] == answer;
 	is_reason_stable = first_reason[content] == 0 || reason == 0 || first_reason[content] == reason;
 	assert(is_answer_stable);
 	assert(is_reason_stable);
@@ -111,6 +125,8 @@ end:
 		(is_running(content) && phase == REVEALED && !is_expired || has_paid(content)) -> leg_state[ledger] = CLAIMED }
 	:: atomic { leg_content[ledger] == content && leg_state[ledger] == LOCKED && is_expired && !has_paid(content) ->
 		leg_state[ledger] = RETURNED }
+	:: atomic { RECORDS_CONFLICT && knows_conflict(content) && !has_command(content) && !marker[2 * ledger + content] &&
+		!conflict[2 * content + ledger - get_ledger(content, 0)] -> conflict[2 * content + ledger - get_ledger(content, 0)] = true }
 	/* Abandon. */
 	:: atomic { GATEWAY_DERIVES && !marker[2 * ledger + content] && (MARKER_FOR_EACH_CONTENT || !is_marked(ledger)) &&
 		(leg_content[ledger] == NO_CONTENT || !MARKS_ONLY_UNSEEN) -> marker[2 * ledger + content] = true }
@@ -140,16 +156,13 @@ end:
 	:: atomic { !has_stopped && shard_content == content && is_new(REFUSED, SHARD_REASON) &&
 		(phase == UNMARKED || phase == ABORTED && (!ABORT_NEEDS_MARKER || has_any(content, BARRED))) ->
 		publish_answer(REFUSED, SHARD_REASON) }
-	:: atomic { !has_stopped && (shard_content == 1 - content || shard_content == LOST_CONTENT) &&
-		may_report_conflict(content) && is_new(ID_CONFLICT, 0) -> publish_answer(ID_CONFLICT, 0) }
 	/* Any gateway, from the ledgers. */
-	:: atomic { GATEWAY_DERIVES && is_refused(content) && is_new(REFUSED, DERIVED_REASON) ->
+	:: atomic { GATEWAY_DERIVES && is_refused(content) && may_report_refusal(content) && is_new(REFUSED, DERIVED_REASON) ->
 		publish_answer(REFUSED, DERIVED_REASON) }
 	:: atomic { has_all(content, CLAIMED) && is_new(SETTLED, 0) -> publish_answer(SETTLED, 0) }
 	:: atomic { has_all(content, RETURNED) && is_new(REFUNDED, 0) -> publish_answer(REFUNDED, 0) }
-	:: atomic { GATEWAY_DERIVES && may_report_conflict(content) && is_new(ID_CONFLICT, 0) &&
-		(has_command(1 - content) || !CONFLICT_NEEDS_SHARD_COMMAND && has_own_marker(1 - content)) ->
-		publish_answer(ID_CONFLICT, 0) }
+	:: atomic { (knows_conflict(content) || has_conflict(content) && has_own_marker(content)) &&
+		may_report_conflict(content) && is_new(ID_CONFLICT, 0) -> publish_answer(ID_CONFLICT, 0) }
 	od
 }
 

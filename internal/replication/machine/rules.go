@@ -182,6 +182,8 @@ const (
 	VersionContentKeys = 7
 	// VersionShardOnlyRefusals: a shard keeps no refusal for its markers, and withdraws no cycle for a gateway's refusal.
 	VersionShardOnlyRefusals = 7
+	// VersionConflictRecords: a ledger stores pb.ConflictRecord.
+	VersionConflictRecords = 7
 	// VersionLegCompletion: after an accepted loss, a ledger moves no money until it has applied pb.CompletionCommand.
 	VersionLegCompletion = 7
 )

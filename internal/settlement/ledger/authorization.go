@@ -39,6 +39,7 @@ func (l *Ledger) isAllowed(caller machine.Role, kind any) bool {
 	case *pb.LedgerCommand_RecordAnswers:
 		// Before machine.VersionRefundRecords, a ledger ignores the refunds.
 		recordsOutcomes := len(kind.RecordAnswers.Settlements) > 0 ||
+			len(kind.RecordAnswers.Conflicts) > 0 && l.version >= machine.VersionConflictRecords ||
 			len(kind.RecordAnswers.Refunds) > 0 && l.version >= machine.VersionRefundRecords
 		return isGateway || isFinder && !recordsOutcomes && l.version >= machine.VersionAnswerTimes
 	default:

@@ -32,6 +32,9 @@ func (l *Ledger) recordAnswers(command *pb.RecordAnswersCommand) *pb.LedgerResul
 		}
 		l.storeFirstValue(keySettlement, settlement.SubmissionId, encoded)
 	}
+	for _, conflict := range command.GetConflicts() {
+		l.storeConflict(conflict)
+	}
 	if l.version >= machine.VersionRefundRecords {
 		for _, refund := range command.GetRefunds() {
 			l.storeFirstValue(keyRefund, refund.CycleId, binary.BigEndian.AppendUint64(nil, uint64(refund.FinishedAtMs)))

@@ -21,12 +21,18 @@ const (
 	idSubmissionDigest = 'd'
 	// idContentMarker, digest, submission ID: a marker that follows the first one with that ID.
 	idContentMarker = 'c'
+	// idConflict, digest, submission ID: a pb.ConflictRecord. It bars nothing.
+	idConflict = 'x'
 )
 
 func getDigestKey(id string) machine.IDKey { return machine.NewIDKey(idSubmissionDigest, "", id) }
 
 func getContentMarkerKey(id string, digest uint64) machine.IDKey {
 	return machine.NewIDKey(idContentMarker, strconv.FormatUint(digest, 16), id)
+}
+
+func getConflictKey(id string, digest uint64) machine.IDKey {
+	return machine.NewIDKey(idConflict, strconv.FormatUint(digest, 16), id)
 }
 
 // recordDigests applies the command with which a shard sends digests before machine.VersionContentKeys.
@@ -68,6 +74,19 @@ func (l *Ledger) storeContentMarker(id string, digest uint64) {
 	}
 }
 
+// storeConflict ignores a content that has a marker, because a gateway may have reported that as REFUSED.
+func (l *Ledger) storeConflict(conflict *pb.ConflictRecord) {
+	id, digest := conflict.GetSubmissionId(), conflict.GetDigest()
+	if l.version < machine.VersionConflictRecords || swap.ValidateID("submission_id", id) != nil {
+		return
+	}
+	first, _ := l.history.GetID(getSubmissionIDKey(id))
+	_, hasLaterMarker := l.history.GetID(getContentMarkerKey(id, digest))
+	if _, isStored := l.history.GetID(getConflictKey(id, digest)); !isStored && !hasLaterMarker && first.Digest != digest {
+		l.history.PutID(getConflictKey(id, digest), machine.IDRecord{})
+	}
+}
+
 // addSubmissionDigests sets SubmissionDigest and ExpiredStatus in the record of each of ids that is a client's, and
 // has or has had an attempt.
 func addSubmissionDigests(source journal.Source, ids []string, records []*pb.SubmissionRecord) error {
@@ -88,11 +107,17 @@ func addSubmissionDigests(source journal.Source, ids []string, records []*pb.Sub
 	return nil
 }
 
-// addContentMarkers sets RefusalDigest in each of records whose content in query has a marker other than the first.
+// addContentMarkers sets RefusalDigest in each of records whose content in query has a marker other than the first,
+// and HasConflict.
 func addContentMarkers(history machine.HistoryReader, query *pb.SubmissionsQuery, records []*pb.SubmissionRecord) error {
 	for index, digest := range query.Digests[:min(len(query.Digests), len(query.SubmissionIds))] {
-		if record := records[index]; record.Refusal != noRefusal && record.RefusalDigest != digest {
-			_, isStored, err := history.GetID(getContentMarkerKey(query.SubmissionIds[index], digest))
+		id, record := query.SubmissionIds[index], records[index]
+		var err error
+		if _, record.HasConflict, err = history.GetID(getConflictKey(id, digest)); err != nil {
+			return err
+		}
+		if record.Refusal != noRefusal && record.RefusalDigest != digest {
+			_, isStored, err := history.GetID(getContentMarkerKey(id, digest))
 			if err != nil {
 				return err
 			}

@@ -9,7 +9,8 @@ import (
 
 // Only the shard binds a submission ID to a content, and it never starts a content for which it has reported a conflict.
 // That content may still have an outcome on its ledgers: a gateway's refusal, or a cycle that the shard has lost. An
-// outcome never changes (S6), so a gateway reads those ledgers before it answers ID_CONFLICT.
+// outcome never changes (S6), so a gateway reads those ledgers before it answers ID_CONFLICT. It also records the conflict
+// there. A gateway that later has to refuse that content without the shard then reports the refusal as ID_CONFLICT.
 
 // binding is what a shard has said about the ID of a waiter.
 type binding uint8
@@ -55,13 +56,16 @@ func (t *Tracker) getBinding(pending *waiter) binding {
 	return pending.binding
 }
 
-// isConflict reports whether a waiter's submission, for which the ledgers have no outcome, is answered with ID_CONFLICT.
+// isConflict reports whether a waiter's submission is answered with ID_CONFLICT.
 func (d *derivation) isConflict() bool {
 	// One of its ledgers without an attempt proves that the submission has never had every leg locked.
 	hasOwnView := len(selectViews(d.views, d.ledgers)) > 0
 	switch {
-	case d.cycle.GetStatus().IsFinal() || d.isUsed:
+	case d.isUsed:
 		return false
+	case d.cycle.GetStatus().IsFinal():
+		// The record alone does not keep a shard that has lost or expired the ID from starting this content. A marker does.
+		return d.hasConflictRecord
 	case d.binding == bindingLost || d.binding == bindingOtherInFlight:
 		return hasOwnView
 	}

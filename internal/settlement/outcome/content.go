@@ -23,11 +23,14 @@ type contentQuery struct {
 	isUsed bool
 	// hasRival is true if a ledger has an attempt of other content, which proves that the shard has bound the ID to that.
 	hasRival bool
+	// hasConflictRecord is true once a ledger has shown a pb.ConflictRecord of this content.
+	hasConflictRecord bool
 }
 
 // deriveContent returns the state of the waiter's submission, or nil, and views without the attempts of other content.
 func (d *derivation) deriveContent(views ledgerViews) (*pb.Cycle, ledgerViews) {
 	hasMarker := hasRecord(views, func(record *pb.SubmissionRecord) bool { return record.RefusalDigest == d.digest })
+	d.hasConflictRecord = d.hasConflictRecord || hasRecord(views, (*pb.SubmissionRecord).GetHasConflict)
 	views = d.removeRivals(views)
 	ownViews := selectViews(views, d.ledgers)
 	cycle := d.joinViews(ownViews)

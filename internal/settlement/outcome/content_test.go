@@ -58,6 +58,52 @@ func TestReuseOfASettledIDIsAConflict(t *testing.T) {
 	}
 }
 
+func TestConflictIsRepeatedWithoutAnyGroupOfTheFirstUse(t *testing.T) {
+	t.Parallel()
+	cluster := sim.NewCluster(t)
+	original, reuse, g := preparePair(cluster, "cycle", 1, 2), preparePair(cluster, "cycle", 3, 4), newGateway(t, cluster)
+	g.requireAnswer(original, answerSettled)
+	g.requireAnswer(reuse, answerConflict)
+	newIsolatedGateway(t, cluster, 1, 2).requireAnswer(reuse, answerConflict)
+	newIsolatedGateway(t, cluster, 1, 2, 3).requireAnswer(reuse, answerConflict)
+	g.requireAnswer(reuse, answerConflict)
+	g.requireAnswer(original, answerSettled)
+}
+
+func TestConflictWithAGatewaysRefusalIsRepeatedWithoutTheShard(t *testing.T) {
+	t.Parallel()
+	for name, buildReuse := range reuseBuilders {
+		t.Run(name, func(t *testing.T) {
+			cluster := sim.NewCluster(t)
+			original := preparePair(cluster, "cycle", 1, 2)
+			reuse, g := buildReuse(cluster, original), newIsolatedGateway(t, cluster)
+			g.requireAnswer(original, answerDerivedRefusal)
+			g.isShardUnreachable = false
+			g.runFor(10 * time.Second)
+			g.requireAnswer(reuse, answerConflict)
+			newIsolatedGateway(t, cluster).requireAnswer(reuse, answerConflict)
+			g.requireAnswer(reuse, answerConflict)
+			newIsolatedGateway(t, cluster).requireAnswer(original, answerDerivedRefusal)
+		})
+	}
+}
+
+func TestConflictRecordAndConcurrentMarkerGiveOneAnswer(t *testing.T) {
+	t.Parallel()
+	cluster := sim.NewCluster(t)
+	original, reuse := preparePair(cluster, "cycle", 1, 2), preparePair(cluster, "cycle", 3, 4)
+	newGateway(t, cluster).requireAnswer(original, answerSettled)
+	isolated := newIsolatedGateway(t, cluster, 1, 2)
+	isolated.runBeforeMarkers(func() { newGateway(t, cluster).requireAnswer(reuse, answerConflict) })
+	isolated.requireAnswer(reuse, answerConflict)
+
+	original, reuse = preparePair(cluster, "other", 1, 2), preparePair(cluster, "other", 3, 4)
+	connected := newGateway(t, cluster)
+	connected.requireAnswer(original, answerSettled)
+	connected.runBeforeMarkers(func() { newIsolatedGateway(t, cluster, 1, 2).requireAnswer(reuse, answerDerivedRefusal) })
+	connected.requireAnswer(reuse, answerDerivedRefusal)
+}
+
 func TestConflictNamesTheDifferingField(t *testing.T) {
 	t.Parallel()
 	cluster := sim.NewCluster(t)

@@ -211,10 +211,11 @@ func (g *gateway) followOutcomes() {
 	}
 }
 
-// runBeforeMarkers calls action once, between the gateway's read of the ledgers and its first marker.
+// runBeforeMarkers calls action once, between the gateway's read of the ledgers and its first marker or conflict record.
 func (g *gateway) runBeforeMarkers(action func()) {
 	g.beforeCall = func(message any) {
-		if commands, isWrite := message.([]*pb.LedgerCommand); isWrite && commands[0].GetAbandon() != nil {
+		commands, isWrite := message.([]*pb.LedgerCommand)
+		if isWrite && (commands[0].GetAbandon() != nil || len(commands[0].GetRecordAnswers().GetConflicts()) > 0) {
 			g.beforeCall = func(any) {}
 			action()
 		}

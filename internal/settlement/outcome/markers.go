@@ -13,12 +13,25 @@ import (
 
 // addMarkerCommands adds the markers that the ledgers lack, and reports whether there is one.
 func (d *derivation) addMarkerCommands(commands map[uint32][]*pb.LedgerCommand) (hasAdded bool) {
+	if d.isConflict() && !d.hasConflictRecord {
+		return d.addConflictCommands(commands)
+	}
 	abandon, ledgers := d.planMarkers()
 	for _, ledger := range ledgers {
 		if view, hasAnswered := d.views[ledger]; hasAnswered && d.needsMarker(view.Record) {
 			command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_Abandon{Abandon: abandon}}
 			commands[ledger], hasAdded = append(commands[ledger], command), true
 		}
+	}
+	return hasAdded
+}
+
+// addConflictCommands adds a pb.ConflictRecord for each reachable ledger of the content, and reports whether there is one.
+func (d *derivation) addConflictCommands(commands map[uint32][]*pb.LedgerCommand) (hasAdded bool) {
+	record := &pb.RecordAnswersCommand{Conflicts: []*pb.ConflictRecord{{SubmissionId: d.submissionID, Digest: d.digest}}}
+	for ledger := range selectViews(d.views, d.ledgers) {
+		command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_RecordAnswers{RecordAnswers: record}}
+		commands[ledger], hasAdded = append(commands[ledger], command), true
 	}
 	return hasAdded
 }

@@ -28,6 +28,7 @@
 - [A recorded refund was in no filtered list](recorded-refund-unlisted.md)
 - [A refund's record expires during its ledger's outage](refund-record-expires.md) (known issue)
 - [After a shard's loss, the repetition of a refunded submission settled](refunded-repetition-settles.md)
+- [A reuse got ID_CONFLICT first and REFUSED later](refusal-after-conflict.md)
 - [A refusal changed its cycle ID when its shard returned](refusal-changes-cycle-id.md)
 - [After a shard's loss, a refused submission settled, and a reuse took its ID](refusal-lost-with-shard.md) (known issue)
 - [The repetition of a refused submission got ID_CONFLICT](refusal-without-marker.md)

@@ -2015,6 +2015,7 @@ type RecordAnswersCommand struct {
 	SubmissionIds []string               `protobuf:"bytes,1,rep,name=submission_ids,json=submissionIds,proto3" json:"submission_ids,omitempty"`
 	Settlements   []*SettlementRecord    `protobuf:"bytes,3,rep,name=settlements,proto3" json:"settlements,omitempty"`
 	Refunds       []*RefundRecord        `protobuf:"bytes,4,rep,name=refunds,proto3" json:"refunds,omitempty"`
+	Conflicts     []*ConflictRecord      `protobuf:"bytes,5,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2070,6 +2071,67 @@ func (x *RecordAnswersCommand) GetRefunds() []*RefundRecord {
 	return nil
 }
 
+func (x *RecordAnswersCommand) GetConflicts() []*ConflictRecord {
+	if x != nil {
+		return x.Conflicts
+	}
+	return nil
+}
+
+// ConflictRecord names a content that is about to get ID_CONFLICT. A ledger that has a marker of it stores none.
+type ConflictRecord struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SubmissionId string                 `protobuf:"bytes,1,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
+	// AbandonCommand.digest.
+	Digest        uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConflictRecord) Reset() {
+	*x = ConflictRecord{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConflictRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConflictRecord) ProtoMessage() {}
+
+func (x *ConflictRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConflictRecord.ProtoReflect.Descriptor instead.
+func (*ConflictRecord) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ConflictRecord) GetSubmissionId() string {
+	if x != nil {
+		return x.SubmissionId
+	}
+	return ""
+}
+
+func (x *ConflictRecord) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // RefundRecord names a cycle that a gateway has derived as REFUNDED. Any ledger may hold it, and only reads use it.
 type RefundRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2081,7 +2143,7 @@ type RefundRecord struct {
 
 func (x *RefundRecord) Reset() {
 	*x = RefundRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2155,7 @@ func (x *RefundRecord) String() string {
 func (*RefundRecord) ProtoMessage() {}
 
 func (x *RefundRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2168,7 @@ func (x *RefundRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefundRecord.ProtoReflect.Descriptor instead.
 func (*RefundRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RefundRecord) GetCycleId() string {
@@ -2135,7 +2197,7 @@ type SettlementRecord struct {
 
 func (x *SettlementRecord) Reset() {
 	*x = SettlementRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2209,7 @@ func (x *SettlementRecord) String() string {
 func (*SettlementRecord) ProtoMessage() {}
 
 func (x *SettlementRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2222,7 @@ func (x *SettlementRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlementRecord.ProtoReflect.Descriptor instead.
 func (*SettlementRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SettlementRecord) GetSubmissionId() string {
@@ -2189,7 +2251,7 @@ type RecordDigestsCommand struct {
 
 func (x *RecordDigestsCommand) Reset() {
 	*x = RecordDigestsCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2263,7 @@ func (x *RecordDigestsCommand) String() string {
 func (*RecordDigestsCommand) ProtoMessage() {}
 
 func (x *RecordDigestsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2276,7 @@ func (x *RecordDigestsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordDigestsCommand.ProtoReflect.Descriptor instead.
 func (*RecordDigestsCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecordDigestsCommand) GetSubmissionIds() []string {
@@ -2243,7 +2305,7 @@ type LegacyMarkers struct {
 
 func (x *LegacyMarkers) Reset() {
 	*x = LegacyMarkers{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2317,7 @@ func (x *LegacyMarkers) String() string {
 func (*LegacyMarkers) ProtoMessage() {}
 
 func (x *LegacyMarkers) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2330,7 @@ func (x *LegacyMarkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyMarkers.ProtoReflect.Descriptor instead.
 func (*LegacyMarkers) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LegacyMarkers) GetSubmissionIds() []string {
@@ -2297,7 +2359,7 @@ type RefusalPosition struct {
 
 func (x *RefusalPosition) Reset() {
 	*x = RefusalPosition{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2371,7 @@ func (x *RefusalPosition) String() string {
 func (*RefusalPosition) ProtoMessage() {}
 
 func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2384,7 @@ func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalPosition.ProtoReflect.Descriptor instead.
 func (*RefusalPosition) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RefusalPosition) GetShard() uint32 {
@@ -2350,7 +2412,7 @@ type RefusalQueueRecord struct {
 
 func (x *RefusalQueueRecord) Reset() {
 	*x = RefusalQueueRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2424,7 @@ func (x *RefusalQueueRecord) String() string {
 func (*RefusalQueueRecord) ProtoMessage() {}
 
 func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2437,7 @@ func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalQueueRecord.ProtoReflect.Descriptor instead.
 func (*RefusalQueueRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RefusalQueueRecord) GetAddedCount() uint64 {
@@ -2407,7 +2469,7 @@ type RetainCommand struct {
 
 func (x *RetainCommand) Reset() {
 	*x = RetainCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2481,7 @@ func (x *RetainCommand) String() string {
 func (*RetainCommand) ProtoMessage() {}
 
 func (x *RetainCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2494,7 @@ func (x *RetainCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainCommand.ProtoReflect.Descriptor instead.
 func (*RetainCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RetainCommand) GetShard() uint32 {
@@ -2477,7 +2539,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2551,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2564,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LockCommand) GetHashlock() []byte {
@@ -2549,7 +2611,7 @@ type ClaimCommand struct {
 
 func (x *ClaimCommand) Reset() {
 	*x = ClaimCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2623,7 @@ func (x *ClaimCommand) String() string {
 func (*ClaimCommand) ProtoMessage() {}
 
 func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2636,7 @@ func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommand.ProtoReflect.Descriptor instead.
 func (*ClaimCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClaimCommand) GetSecret() []byte {
@@ -2624,7 +2686,7 @@ type RelayCommand struct {
 
 func (x *RelayCommand) Reset() {
 	*x = RelayCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2698,7 @@ func (x *RelayCommand) String() string {
 func (*RelayCommand) ProtoMessage() {}
 
 func (x *RelayCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2711,7 @@ func (x *RelayCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCommand.ProtoReflect.Descriptor instead.
 func (*RelayCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RelayCommand) GetSourceLedger() uint32 {
@@ -2717,7 +2779,7 @@ type ReleaseHeldCommand struct {
 
 func (x *ReleaseHeldCommand) Reset() {
 	*x = ReleaseHeldCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2791,7 @@ func (x *ReleaseHeldCommand) String() string {
 func (*ReleaseHeldCommand) ProtoMessage() {}
 
 func (x *ReleaseHeldCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2804,7 @@ func (x *ReleaseHeldCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHeldCommand.ProtoReflect.Descriptor instead.
 func (*ReleaseHeldCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReleaseHeldCommand) GetSecrets() [][]byte {
@@ -2781,7 +2843,7 @@ type LockEvidence struct {
 
 func (x *LockEvidence) Reset() {
 	*x = LockEvidence{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +2855,7 @@ func (x *LockEvidence) String() string {
 func (*LockEvidence) ProtoMessage() {}
 
 func (x *LockEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +2868,7 @@ func (x *LockEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockEvidence.ProtoReflect.Descriptor instead.
 func (*LockEvidence) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LockEvidence) GetLockedLegs() uint32 {
@@ -2865,7 +2927,7 @@ type LedgerQuery struct {
 
 func (x *LedgerQuery) Reset() {
 	*x = LedgerQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +2939,7 @@ func (x *LedgerQuery) String() string {
 func (*LedgerQuery) ProtoMessage() {}
 
 func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +2952,7 @@ func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQuery.ProtoReflect.Descriptor instead.
 func (*LedgerQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LedgerQuery) GetKind() isLedgerQuery_Kind {
@@ -3299,7 +3361,7 @@ type HeldSwapsQuery struct {
 
 func (x *HeldSwapsQuery) Reset() {
 	*x = HeldSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3311,7 +3373,7 @@ func (x *HeldSwapsQuery) String() string {
 func (*HeldSwapsQuery) ProtoMessage() {}
 
 func (x *HeldSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3324,7 +3386,7 @@ func (x *HeldSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwapsQuery.ProtoReflect.Descriptor instead.
 func (*HeldSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HeldSwapsQuery) GetSwaps() []*HeldSwap {
@@ -3354,7 +3416,7 @@ type HeldSwap struct {
 
 func (x *HeldSwap) Reset() {
 	*x = HeldSwap{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3428,7 @@ func (x *HeldSwap) String() string {
 func (*HeldSwap) ProtoMessage() {}
 
 func (x *HeldSwap) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3441,7 @@ func (x *HeldSwap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwap.ProtoReflect.Descriptor instead.
 func (*HeldSwap) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HeldSwap) GetHashlock() []byte {
@@ -3421,7 +3483,7 @@ type HeldSwapsAnswer struct {
 
 func (x *HeldSwapsAnswer) Reset() {
 	*x = HeldSwapsAnswer{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3495,7 @@ func (x *HeldSwapsAnswer) String() string {
 func (*HeldSwapsAnswer) ProtoMessage() {}
 
 func (x *HeldSwapsAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3508,7 @@ func (x *HeldSwapsAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwapsAnswer.ProtoReflect.Descriptor instead.
 func (*HeldSwapsAnswer) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HeldSwapsAnswer) GetLedger() uint32 {
@@ -3479,7 +3541,7 @@ type SwapEvidence struct {
 
 func (x *SwapEvidence) Reset() {
 	*x = SwapEvidence{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3491,7 +3553,7 @@ func (x *SwapEvidence) String() string {
 func (*SwapEvidence) ProtoMessage() {}
 
 func (x *SwapEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3504,7 +3566,7 @@ func (x *SwapEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapEvidence.ProtoReflect.Descriptor instead.
 func (*SwapEvidence) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SwapEvidence) GetSecret() []byte {
@@ -3550,7 +3612,7 @@ type ForwardedQuery struct {
 
 func (x *ForwardedQuery) Reset() {
 	*x = ForwardedQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3562,7 +3624,7 @@ func (x *ForwardedQuery) String() string {
 func (*ForwardedQuery) ProtoMessage() {}
 
 func (x *ForwardedQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3575,7 +3637,7 @@ func (x *ForwardedQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedQuery.ProtoReflect.Descriptor instead.
 func (*ForwardedQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ForwardedQuery) GetLedger() uint32 {
@@ -3617,7 +3679,7 @@ type LegProgressQuery struct {
 
 func (x *LegProgressQuery) Reset() {
 	*x = LegProgressQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +3691,7 @@ func (x *LegProgressQuery) String() string {
 func (*LegProgressQuery) ProtoMessage() {}
 
 func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +3704,7 @@ func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegProgressQuery.ProtoReflect.Descriptor instead.
 func (*LegProgressQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LegProgressQuery) GetHashlocks() []byte {
@@ -3662,7 +3724,7 @@ type LedgerStatusQuery struct {
 
 func (x *LedgerStatusQuery) Reset() {
 	*x = LedgerStatusQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3674,7 +3736,7 @@ func (x *LedgerStatusQuery) String() string {
 func (*LedgerStatusQuery) ProtoMessage() {}
 
 func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3687,7 +3749,7 @@ func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatusQuery.ProtoReflect.Descriptor instead.
 func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LedgerStatusQuery) GetAfterRevocationSequence() uint64 {
@@ -3707,7 +3769,7 @@ type PostsQuery struct {
 
 func (x *PostsQuery) Reset() {
 	*x = PostsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3719,7 +3781,7 @@ func (x *PostsQuery) String() string {
 func (*PostsQuery) ProtoMessage() {}
 
 func (x *PostsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3732,7 +3794,7 @@ func (x *PostsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostsQuery.ProtoReflect.Descriptor instead.
 func (*PostsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PostsQuery) GetPosts() []*PostCommand {
@@ -3752,7 +3814,7 @@ type DepositsQuery struct {
 
 func (x *DepositsQuery) Reset() {
 	*x = DepositsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3764,7 +3826,7 @@ func (x *DepositsQuery) String() string {
 func (*DepositsQuery) ProtoMessage() {}
 
 func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3777,7 +3839,7 @@ func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositsQuery.ProtoReflect.Descriptor instead.
 func (*DepositsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DepositsQuery) GetDeposits() []*TransferCommand {
@@ -3797,7 +3859,7 @@ type OpenStateQuery struct {
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3809,7 +3871,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3822,7 +3884,7 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *OpenStateQuery) GetAsDebtGraph() bool {
@@ -3844,7 +3906,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3856,7 +3918,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3869,7 +3931,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -3918,7 +3980,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3930,7 +3992,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3943,7 +4005,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -4033,7 +4095,7 @@ type ObligationKey struct {
 
 func (x *ObligationKey) Reset() {
 	*x = ObligationKey{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4045,7 +4107,7 @@ func (x *ObligationKey) String() string {
 func (*ObligationKey) ProtoMessage() {}
 
 func (x *ObligationKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4058,7 +4120,7 @@ func (x *ObligationKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKey.ProtoReflect.Descriptor instead.
 func (*ObligationKey) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ObligationKey) GetDebtor() string {
@@ -4084,7 +4146,7 @@ type ObligationKeysQuery struct {
 
 func (x *ObligationKeysQuery) Reset() {
 	*x = ObligationKeysQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4096,7 +4158,7 @@ func (x *ObligationKeysQuery) String() string {
 func (*ObligationKeysQuery) ProtoMessage() {}
 
 func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4109,7 +4171,7 @@ func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKeysQuery.ProtoReflect.Descriptor instead.
 func (*ObligationKeysQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ObligationKeysQuery) GetKeys() []*ObligationKey {
@@ -4138,7 +4200,7 @@ type SubmissionsQuery struct {
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4150,7 +4212,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4163,7 +4225,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -4221,7 +4283,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4233,7 +4295,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4246,7 +4308,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -4289,7 +4351,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4301,7 +4363,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4314,7 +4376,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -4352,7 +4414,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4364,7 +4426,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4377,7 +4439,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -4418,7 +4480,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4430,7 +4492,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4443,7 +4505,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -4491,7 +4553,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4503,7 +4565,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4516,7 +4578,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -4540,7 +4602,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4552,7 +4614,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4565,7 +4627,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -4610,7 +4672,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4622,7 +4684,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4635,7 +4697,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -4716,7 +4778,7 @@ type LedgerQueryResult struct {
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4728,7 +4790,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4741,7 +4803,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -5005,7 +5067,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5017,7 +5079,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5030,7 +5092,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -5232,13 +5294,15 @@ type SubmissionRecord struct {
 	HasExpiredClaim bool `protobuf:"varint,66,opt,name=has_expired_claim,json=hasExpiredClaim,proto3" json:"has_expired_claim,omitempty"`
 	// Only with expired: the result of swap.SummarizeLegs for the expired record, if the ledger has stored that.
 	ExpiredStatus CycleStatus `protobuf:"varint,67,opt,name=expired_status,json=expiredStatus,proto3,enum=cervane.v1.CycleStatus" json:"expired_status,omitempty"`
+	// Only in the answer to a query: the ledger has a ConflictRecord of the content in SubmissionsQuery.digests.
+	HasConflict   bool `protobuf:"varint,68,opt,name=has_conflict,json=hasConflict,proto3" json:"has_conflict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5250,7 +5314,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5263,7 +5327,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -5343,6 +5407,13 @@ func (x *SubmissionRecord) GetExpiredStatus() CycleStatus {
 	return CycleStatus_CYCLE_STATUS_UNSPECIFIED
 }
 
+func (x *SubmissionRecord) GetHasConflict() bool {
+	if x != nil {
+		return x.HasConflict
+	}
+	return false
+}
+
 type SwapRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Terms     *SwapTerms             `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
@@ -5359,7 +5430,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5371,7 +5442,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5384,7 +5455,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -5438,7 +5509,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5450,7 +5521,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5463,7 +5534,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -5685,11 +5756,15 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x05terms\x18\x01 \x01(\v2\x15.cervane.v1.SwapTermsR\x05terms\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x16\n" +
 	"\x06secret\x18\x03 \x01(\fR\x06secret\x12#\n" +
-	"\x04legs\x18\x04 \x03(\v2\x0f.cervane.v1.LegR\x04legs\"\xb7\x01\n" +
+	"\x04legs\x18\x04 \x03(\v2\x0f.cervane.v1.LegR\x04legs\"\xf1\x01\n" +
 	"\x14RecordAnswersCommand\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12>\n" +
 	"\vsettlements\x18\x03 \x03(\v2\x1c.cervane.v1.SettlementRecordR\vsettlements\x122\n" +
-	"\arefunds\x18\x04 \x03(\v2\x18.cervane.v1.RefundRecordR\arefundsJ\x04\b\x02\x10\x03\"O\n" +
+	"\arefunds\x18\x04 \x03(\v2\x18.cervane.v1.RefundRecordR\arefunds\x128\n" +
+	"\tconflicts\x18\x05 \x03(\v2\x1a.cervane.v1.ConflictRecordR\tconflictsJ\x04\b\x02\x10\x03\"M\n" +
+	"\x0eConflictRecord\x12#\n" +
+	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"O\n" +
 	"\fRefundRecord\x12\x19\n" +
 	"\bcycle_id\x18\x01 \x01(\tR\acycleId\x12$\n" +
 	"\x0efinished_at_ms\x18\x02 \x01(\x03R\ffinishedAtMs\"Q\n" +
@@ -5940,7 +6015,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x11WatermarksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x18\n" +
-	"\x16_day_retention_from_ms\"\xe2\x03\n" +
+	"\x16_day_retention_from_ms\"\x85\x04\n" +
 	"\x10SubmissionRecord\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12,\n" +
 	"\x05swaps\x18\x02 \x03(\v2\x16.cervane.v1.SwapRecordR\x05swaps\x123\n" +
@@ -5953,7 +6028,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"is_settled\x18@ \x01(\bR\tisSettled\x12'\n" +
 	"\x0fsettled_digests\x18A \x03(\x06R\x0esettledDigests\x12*\n" +
 	"\x11has_expired_claim\x18B \x01(\bR\x0fhasExpiredClaim\x12>\n" +
-	"\x0eexpired_status\x18C \x01(\x0e2\x17.cervane.v1.CycleStatusR\rexpiredStatus\"\xd4\x01\n" +
+	"\x0eexpired_status\x18C \x01(\x0e2\x17.cervane.v1.CycleStatusR\rexpiredStatus\x12!\n" +
+	"\fhas_conflict\x18D \x01(\bR\vhasConflict\"\xd4\x01\n" +
 	"\n" +
 	"SwapRecord\x12+\n" +
 	"\x05terms\x18\x01 \x01(\v2\x15.cervane.v1.SwapTermsR\x05terms\x12)\n" +
@@ -5985,7 +6061,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -6007,69 +6083,70 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*CompletionCommand)(nil),       // 17: cervane.v1.CompletionCommand
 	(*LostLegs)(nil),                // 18: cervane.v1.LostLegs
 	(*RecordAnswersCommand)(nil),    // 19: cervane.v1.RecordAnswersCommand
-	(*RefundRecord)(nil),            // 20: cervane.v1.RefundRecord
-	(*SettlementRecord)(nil),        // 21: cervane.v1.SettlementRecord
-	(*RecordDigestsCommand)(nil),    // 22: cervane.v1.RecordDigestsCommand
-	(*LegacyMarkers)(nil),           // 23: cervane.v1.LegacyMarkers
-	(*RefusalPosition)(nil),         // 24: cervane.v1.RefusalPosition
-	(*RefusalQueueRecord)(nil),      // 25: cervane.v1.RefusalQueueRecord
-	(*RetainCommand)(nil),           // 26: cervane.v1.RetainCommand
-	(*LockCommand)(nil),             // 27: cervane.v1.LockCommand
-	(*ClaimCommand)(nil),            // 28: cervane.v1.ClaimCommand
-	(*RelayCommand)(nil),            // 29: cervane.v1.RelayCommand
-	(*ReleaseHeldCommand)(nil),      // 30: cervane.v1.ReleaseHeldCommand
-	(*LockEvidence)(nil),            // 31: cervane.v1.LockEvidence
-	(*LedgerQuery)(nil),             // 32: cervane.v1.LedgerQuery
-	(*HeldSwapsQuery)(nil),          // 33: cervane.v1.HeldSwapsQuery
-	(*HeldSwap)(nil),                // 34: cervane.v1.HeldSwap
-	(*HeldSwapsAnswer)(nil),         // 35: cervane.v1.HeldSwapsAnswer
-	(*SwapEvidence)(nil),            // 36: cervane.v1.SwapEvidence
-	(*ForwardedQuery)(nil),          // 37: cervane.v1.ForwardedQuery
-	(*LegProgressQuery)(nil),        // 38: cervane.v1.LegProgressQuery
-	(*LedgerStatusQuery)(nil),       // 39: cervane.v1.LedgerStatusQuery
-	(*PostsQuery)(nil),              // 40: cervane.v1.PostsQuery
-	(*DepositsQuery)(nil),           // 41: cervane.v1.DepositsQuery
-	(*OpenStateQuery)(nil),          // 42: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 43: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 44: cervane.v1.ObligationsQuery
-	(*ObligationKey)(nil),           // 45: cervane.v1.ObligationKey
-	(*ObligationKeysQuery)(nil),     // 46: cervane.v1.ObligationKeysQuery
-	(*SubmissionsQuery)(nil),        // 47: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 48: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 49: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 50: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 51: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 52: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 53: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),          // 54: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),       // 55: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 56: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 57: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 58: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 59: cervane.v1.LegRecord
-	nil,                             // 60: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*DayCommand)(nil),              // 61: cervane.v1.DayCommand
-	(*Error)(nil),                   // 62: cervane.v1.Error
-	(*Actor)(nil),                   // 63: cervane.v1.Actor
-	(*Obligation)(nil),              // 64: cervane.v1.Obligation
-	(*Account)(nil),                 // 65: cervane.v1.Account
-	(*LegStatus)(nil),               // 66: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 67: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 68: cervane.v1.ObligationState
-	(*DayResult)(nil),               // 69: cervane.v1.DayResult
-	(*OperatorAction)(nil),          // 70: cervane.v1.OperatorAction
-	(*CycleSubmission)(nil),         // 71: cervane.v1.CycleSubmission
-	(*SwapTerms)(nil),               // 72: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 73: cervane.v1.Leg
-	(*OperatorActionsQuery)(nil),    // 74: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                // 75: cervane.v1.DayQuery
-	(ObligationEligibility)(0),      // 76: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),        // 77: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 78: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 79: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 80: cervane.v1.Position
-	(*DerivedRefusal)(nil),          // 81: cervane.v1.DerivedRefusal
-	(CycleStatus)(0),                // 82: cervane.v1.CycleStatus
+	(*ConflictRecord)(nil),          // 20: cervane.v1.ConflictRecord
+	(*RefundRecord)(nil),            // 21: cervane.v1.RefundRecord
+	(*SettlementRecord)(nil),        // 22: cervane.v1.SettlementRecord
+	(*RecordDigestsCommand)(nil),    // 23: cervane.v1.RecordDigestsCommand
+	(*LegacyMarkers)(nil),           // 24: cervane.v1.LegacyMarkers
+	(*RefusalPosition)(nil),         // 25: cervane.v1.RefusalPosition
+	(*RefusalQueueRecord)(nil),      // 26: cervane.v1.RefusalQueueRecord
+	(*RetainCommand)(nil),           // 27: cervane.v1.RetainCommand
+	(*LockCommand)(nil),             // 28: cervane.v1.LockCommand
+	(*ClaimCommand)(nil),            // 29: cervane.v1.ClaimCommand
+	(*RelayCommand)(nil),            // 30: cervane.v1.RelayCommand
+	(*ReleaseHeldCommand)(nil),      // 31: cervane.v1.ReleaseHeldCommand
+	(*LockEvidence)(nil),            // 32: cervane.v1.LockEvidence
+	(*LedgerQuery)(nil),             // 33: cervane.v1.LedgerQuery
+	(*HeldSwapsQuery)(nil),          // 34: cervane.v1.HeldSwapsQuery
+	(*HeldSwap)(nil),                // 35: cervane.v1.HeldSwap
+	(*HeldSwapsAnswer)(nil),         // 36: cervane.v1.HeldSwapsAnswer
+	(*SwapEvidence)(nil),            // 37: cervane.v1.SwapEvidence
+	(*ForwardedQuery)(nil),          // 38: cervane.v1.ForwardedQuery
+	(*LegProgressQuery)(nil),        // 39: cervane.v1.LegProgressQuery
+	(*LedgerStatusQuery)(nil),       // 40: cervane.v1.LedgerStatusQuery
+	(*PostsQuery)(nil),              // 41: cervane.v1.PostsQuery
+	(*DepositsQuery)(nil),           // 42: cervane.v1.DepositsQuery
+	(*OpenStateQuery)(nil),          // 43: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),           // 44: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),        // 45: cervane.v1.ObligationsQuery
+	(*ObligationKey)(nil),           // 46: cervane.v1.ObligationKey
+	(*ObligationKeysQuery)(nil),     // 47: cervane.v1.ObligationKeysQuery
+	(*SubmissionsQuery)(nil),        // 48: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 49: cervane.v1.OpenSwapsQuery
+	(*RevealsQuery)(nil),            // 50: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 51: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 52: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 53: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 54: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),          // 55: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),       // 56: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 57: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 58: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 59: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 60: cervane.v1.LegRecord
+	nil,                             // 61: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*DayCommand)(nil),              // 62: cervane.v1.DayCommand
+	(*Error)(nil),                   // 63: cervane.v1.Error
+	(*Actor)(nil),                   // 64: cervane.v1.Actor
+	(*Obligation)(nil),              // 65: cervane.v1.Obligation
+	(*Account)(nil),                 // 66: cervane.v1.Account
+	(*LegStatus)(nil),               // 67: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 68: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 69: cervane.v1.ObligationState
+	(*DayResult)(nil),               // 70: cervane.v1.DayResult
+	(*OperatorAction)(nil),          // 71: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),         // 72: cervane.v1.CycleSubmission
+	(*SwapTerms)(nil),               // 73: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 74: cervane.v1.Leg
+	(*OperatorActionsQuery)(nil),    // 75: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                // 76: cervane.v1.DayQuery
+	(ObligationEligibility)(0),      // 77: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),        // 78: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 79: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 80: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 81: cervane.v1.Position
+	(*DerivedRefusal)(nil),          // 82: cervane.v1.DerivedRefusal
+	(CycleStatus)(0),                // 83: cervane.v1.CycleStatus
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -6086,105 +6163,106 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	9,   // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
 	12,  // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
 	13,  // 13: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
-	61,  // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
-	24,  // 15: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
-	23,  // 16: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
+	62,  // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	25,  // 15: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
+	24,  // 16: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
 	19,  // 17: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
-	27,  // 18: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	28,  // 19: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	29,  // 20: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	30,  // 21: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
-	26,  // 22: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	22,  // 23: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
+	28,  // 18: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	29,  // 19: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	30,  // 20: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	31,  // 21: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
+	27,  // 22: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	23,  // 23: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
 	17,  // 24: cervane.v1.LedgerCommand.completion:type_name -> cervane.v1.CompletionCommand
-	62,  // 25: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	63,  // 25: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
 	3,   // 26: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
-	63,  // 27: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
+	64,  // 27: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
 	2,   // 28: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
-	62,  // 29: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	64,  // 30: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	65,  // 31: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	66,  // 32: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	67,  // 33: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	68,  // 34: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	69,  // 35: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	62,  // 36: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	65,  // 37: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	70,  // 38: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
-	67,  // 39: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	71,  // 40: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	63,  // 29: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	65,  // 30: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	66,  // 31: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	67,  // 32: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	68,  // 33: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	69,  // 34: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	70,  // 35: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	63,  // 36: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	66,  // 37: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	71,  // 38: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	68,  // 39: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	72,  // 40: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
 	5,   // 41: cervane.v1.CompletionCommand.restore_debt:type_name -> cervane.v1.PostCommand
 	18,  // 42: cervane.v1.CompletionCommand.complete_legs:type_name -> cervane.v1.LostLegs
-	72,  // 43: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
-	73,  // 44: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
-	21,  // 45: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
-	20,  // 46: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
-	31,  // 47: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
-	67,  // 48: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
-	39,  // 49: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	43,  // 50: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	44,  // 51: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	47,  // 52: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	48,  // 53: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	49,  // 54: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	42,  // 55: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	50,  // 56: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	51,  // 57: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	52,  // 58: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	53,  // 59: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	54,  // 60: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	40,  // 61: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	41,  // 62: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	74,  // 63: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	46,  // 64: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	75,  // 65: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	38,  // 66: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	11,  // 67: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
-	13,  // 68: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
-	33,  // 69: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
-	37,  // 70: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
-	34,  // 71: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
-	36,  // 72: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
-	31,  // 73: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
-	5,   // 74: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10,  // 75: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	68,  // 76: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	76,  // 77: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	45,  // 78: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	62,  // 79: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	56,  // 80: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	65,  // 81: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	64,  // 82: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	57,  // 83: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	29,  // 84: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	77,  // 85: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	78,  // 86: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	79,  // 87: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	80,  // 88: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	80,  // 89: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,   // 90: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	70,  // 91: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13,  // 92: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	69,  // 93: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	81,  // 94: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	24,  // 95: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	23,  // 96: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
-	35,  // 97: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
-	20,  // 98: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
-	60,  // 99: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	15,  // 100: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	58,  // 101: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	67,  // 102: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	82,  // 103: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
-	72,  // 104: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	59,  // 105: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	73,  // 106: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	66,  // 107: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	108, // [108:108] is the sub-list for method output_type
-	108, // [108:108] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	73,  // 43: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
+	74,  // 44: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
+	22,  // 45: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
+	21,  // 46: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
+	20,  // 47: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
+	32,  // 48: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
+	68,  // 49: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
+	40,  // 50: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	44,  // 51: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	45,  // 52: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	48,  // 53: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	49,  // 54: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	50,  // 55: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	43,  // 56: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	51,  // 57: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	52,  // 58: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	53,  // 59: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	54,  // 60: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	55,  // 61: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	41,  // 62: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	42,  // 63: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	75,  // 64: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	47,  // 65: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	76,  // 66: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	39,  // 67: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	11,  // 68: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	13,  // 69: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
+	34,  // 70: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
+	38,  // 71: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
+	35,  // 72: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
+	37,  // 73: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
+	32,  // 74: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
+	5,   // 75: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10,  // 76: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	69,  // 77: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	77,  // 78: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	46,  // 79: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	63,  // 80: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	57,  // 81: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	66,  // 82: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	65,  // 83: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	58,  // 84: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	30,  // 85: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	78,  // 86: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	79,  // 87: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	80,  // 88: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	81,  // 89: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	81,  // 90: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,   // 91: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	71,  // 92: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13,  // 93: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	70,  // 94: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	82,  // 95: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	25,  // 96: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	24,  // 97: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
+	36,  // 98: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
+	21,  // 99: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
+	61,  // 100: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	15,  // 101: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	59,  // 102: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	68,  // 103: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	83,  // 104: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
+	73,  // 105: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	60,  // 106: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	74,  // 107: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	67,  // 108: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	109, // [109:109] is the sub-list for method output_type
+	109, // [109:109] is the sub-list for method input_type
+	109, // [109:109] is the sub-list for extension type_name
+	109, // [109:109] is the sub-list for extension extendee
+	0,   // [0:109] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -6230,7 +6308,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*CompletionCommand_CompleteLegs)(nil),
 		(*CompletionCommand_Finish)(nil),
 	}
-	file_cervane_v1_ledger_proto_msgTypes[32].OneofWrappers = []any{
+	file_cervane_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{
 		(*LedgerQuery_Status)(nil),
 		(*LedgerQuery_Accounts)(nil),
 		(*LedgerQuery_Obligations)(nil),
@@ -6256,15 +6334,15 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_HeldSwaps)(nil),
 		(*LedgerQuery_Forwarded)(nil),
 	}
-	file_cervane_v1_ledger_proto_msgTypes[39].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[56].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   61,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
