@@ -118,3 +118,13 @@ func (c *consoleTest) checkDataAge(t *testing.T) {
 		t.Errorf("the age on the page is %d ms too low, expected at most its rounding", shortfallMS)
 	}
 }
+
+func TestConsoleNamesTheFindersWhileTheyAreDown(t *testing.T) {
+	test := startConsoleTest(t, "replica_count=1")
+	postRing(t, test.api, "unfunded", false, []string{"alice", "bob"}, 1, 2)
+	test.cluster.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "finder/all"})
+	test.runSteps(t, chromedp.Navigate(test.baseURL))
+	test.signInAsOperator(t)
+	test.openRoute(t, "/participant?id=alice")
+	test.waitForText(t, `The cycle finder cannot answer`)
+}

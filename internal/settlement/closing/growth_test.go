@@ -55,3 +55,49 @@ func TestCloseCoversALedgerThatItsGatewayDoesNotKnow(t *testing.T) {
 		t.Errorf("day = {%v}, expected ledger_count=3 before the cut-off", day)
 	}
 }
+
+func TestDayPhaseDoesNotDecreaseWhileLedgerIsAdded(t *testing.T) {
+	const cutOff = `day {advance {date: 20822 phase: DAY_PHASE_CUT_OFF ledger_count: 2}}`
+	f := newFixture(t)
+	requirePhase := func(expected pb.DayPhase) {
+		t.Helper()
+		if day := f.readCalendar().ListDays()[0]; day.Phase != expected {
+			t.Errorf("day={%v}, expected phase=%s", day, expected)
+		}
+	}
+	f.applyText(1, cutOff)
+	requirePhase(pb.DayBegun)
+	f.applyText(2, cutOff)
+	requirePhase(pb.DayCutOff)
+	f.closer = closing.NewCloser(interceptingEnvironment{f, func(uint32, *pb.DayCommand) *pb.Error {
+		requirePhase(pb.DayCutOff)
+		return nil
+	}}, "gateway-1")
+	f.addLedger()
+	requirePhase(pb.DayCutOff)
+}
+
+// outdatedEnvironment lists only the two initial ledgers.
+type outdatedEnvironment struct{ *fixture }
+
+func (e outdatedEnvironment) ListLedgers() []*pb.LedgerDescription {
+	return e.fixture.ListLedgers()[:2]
+}
+
+func TestCalendarIsUnavailableIfDayCoversUnknownLedger(t *testing.T) {
+	f := newFixture(t)
+	f.closeDay(monday - 1)
+	f.addLedger()
+	if _, err := closing.ReadCalendar(t.Context(), outdatedEnvironment{f}, 0); err != nil {
+		t.Fatalf("ReadCalendar returned %v, expected no error while no day covers ledger=3", err)
+	}
+	f.closeDay(monday)
+	calendar, err := closing.ReadCalendar(t.Context(), outdatedEnvironment{f}, 0)
+	if err == nil {
+		t.Fatalf("phase=%s, expected UNAVAILABLE for a day with phase=%s",
+			calendar.ListDays()[1].Phase, f.readCalendar().ListDays()[1].Phase)
+	}
+	if err.Code != pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
+		t.Errorf("ReadCalendar returned %v, expected UNAVAILABLE", err)
+	}
+}

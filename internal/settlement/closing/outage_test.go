@@ -100,3 +100,26 @@ func TestShardKeepsItsDateIfFailedLedgerHasNotBegun(t *testing.T) {
 		t.Errorf("business_date=%d, expected 0", businessDate)
 	}
 }
+
+// overloadedEnvironment refuses every query of a ledger.
+type overloadedEnvironment struct{ *fixture }
+
+func (overloadedEnvironment) QueryLedger(context.Context, uint32, *pb.LedgerQuery) (*pb.LedgerQueryResult, *pb.Error) {
+	return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the ledger is overloaded")
+}
+
+func TestFailedReadOfBegunDayIsUnavailable(t *testing.T) {
+	_, err := closing.ReadBegunDay(t.Context(), overloadedEnvironment{newFixture(t)}, monday)
+	if expected := pb.ErrorCode_ERROR_CODE_UNAVAILABLE; err.GetCode() != expected {
+		t.Errorf("error=%v, expected code=%s", err, expected)
+	}
+}
+
+// The fixture's close has no shard, so the outage's shard has missed the cut-off and the fence.
+func TestShardThatMissedFenceGetsItsDateWhileLedgerIsDown(t *testing.T) {
+	f := newFixture(t)
+	f.closeDay(monday)
+	if businessDate := f.advanceClosesInOutage(); businessDate != monday+1 {
+		t.Errorf("business_date=%d, expected %d", businessDate, monday+1)
+	}
+}

@@ -2,14 +2,18 @@ package closing_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/prototext"
 
 	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/operator/audit/days"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/archive"
 	"github.com/cervane/cervane/internal/settlement/closing"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -121,5 +125,75 @@ func TestScheduledCutOffDoesNotWaitForShard(t *testing.T) {
 	}
 	if actual := f.readCalendar().States[0].FindDay(monday).GetCutOffAtMs(); actual != dueAtMS {
 		t.Errorf("cut_off_at_ms=%d, expected %d", actual, dueAtMS)
+	}
+}
+
+func TestDebtSettledByLaterDayKeepsItsHold(t *testing.T) {
+	// An empty holder leaves the debt without a hold.
+	for _, holder := range []string{"alice", "bob", ""} {
+		for _, isPaidByLeg := range []bool{false, true} {
+			t.Run(fmt.Sprintf("holder=%s,is_paid_by_leg=%t", holder, isPaidByLeg), func(t *testing.T) {
+				f := newFixture(t)
+				_, beginError := closing.BeginClose(t.Context(), f, &pb.LedgerDay{Date: monday})
+				_, cutOffError := f.closer.AdvanceCutOffs(t.Context())
+				if beginError != nil || cutOffError != nil {
+					t.Fatal(beginError, cutOffError)
+				}
+				if isPaidByLeg {
+					f.lockLeg(1, "later", monday+1, 100)
+				}
+				if holder != "" {
+					f.applyText(1, fmt.Sprintf(
+						`hold_obligation {request_id: "hold" debtor: "alice" id: "debt" party: %q held: true}`, holder))
+				}
+				if isPaidByLeg {
+					f.claimLeg(1, "later")
+				} else {
+					f.applyText(1, `pay_obligation {request_id: "pay" debtor: "alice" id: "debt" amount: 100}`)
+				}
+				f.advanceCloses()
+				var unpaid []*pb.UnpaidDebt
+				dates := []string{swap.FormatDate(monday)}
+				for part, err := range archive.Source(f.readArchive).IterateStatements(t.Context(), dates, "alice") {
+					require.NoError(t, err)
+					unpaid = append(unpaid, part.Unpaid...)
+				}
+				if len(unpaid) != 2 || unpaid[0].Amount != 100 || unpaid[0].IsHeld != (holder != "") {
+					t.Errorf("unpaid=%v, expected 2 debts, the first with amount=100 and is_held=%t", unpaid, holder != "")
+				}
+			})
+		}
+	}
+}
+
+// Ledger 1 writes the time index record of second 1 at 1100 ms, and ledger 2 only with its leg of the cycle.
+func TestFirstDayHasWholeCyclesAtEveryHorizon(t *testing.T) {
+	for _, testCase := range []struct {
+		horizonMS, cycleTimeMS int64
+		expectedCycleCount     uint64
+	}{
+		{1000, 1500, 1}, {1101, 1500, 0}, {1500, 1500, 0}, {1101, 1999, 0}, {1501, 1500, 0},
+		{1101, 2000, 1}, {2000, 2000, 1},
+	} {
+		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
+			f := newFixture(t)
+			f.timeMS = startTimeMS + 1100
+			f.applyText(1, `transfer {request_id: "c" payer: "$issuer" payee: "alice" amount: 1}`)
+			f.timeMS = startTimeMS + testCase.cycleTimeMS
+			for number := uint32(1); number <= 2; number++ {
+				f.lockLeg(number, "cycle", 0, 30)
+				f.claimLeg(number, "cycle")
+			}
+			f.timeMS += 40_000
+			for _, history := range f.histories {
+				history.BeginEntry(f.index, f.timeMS, startTimeMS+testCase.horizonMS)
+			}
+			f.closeDay(monday)
+			report, err := days.VerifyDays(t.Context(), f.readArchive, []string{swap.FormatDate(monday)})
+			require.NoError(t, err)
+			if report.CycleCount != testCase.expectedCycleCount {
+				t.Errorf("CycleCount = %d, expected %d", report.CycleCount, testCase.expectedCycleCount)
+			}
+		})
 	}
 }

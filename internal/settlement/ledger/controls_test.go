@@ -80,3 +80,22 @@ func TestChangeForAllLedgersMustIncludeAnAnnouncedOne(t *testing.T) {
 		t.Errorf("the repetition with another ledger_count returned {%v}, expected a duplicate", result)
 	}
 }
+
+func TestRefusedLegKeepsThePartyThatWasSuspended(t *testing.T) {
+	for suspended, other := range map[string]string{"alice": "bob", "bob": "alice"} {
+		f := newFundedFixture(t)
+		f.setSuspended(suspended, true)
+		reserve := buildLastLeg("cycle", "x", 100)
+		f.requireAccepted(reserve)
+		f.setSuspended(suspended, false)
+		f.setSuspended(other, true)
+		f.restartLedger()
+		// The cancellation loads the submission from history, and stores it again.
+		f.requireAccepted(buildCancel(reserve))
+		status := f.expectLeg("cycle", pb.LegRefused)
+		if status.Reason != pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_SUSPENDED ||
+			status.PayerSuspended != (suspended == "alice") || status.PayeeSuspended != (suspended == "bob") {
+			t.Errorf("the leg from alice to bob has status={%v}, expected only %s to be suspended", status, suspended)
+		}
+	}
+}

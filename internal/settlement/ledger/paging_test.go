@@ -1,7 +1,10 @@
 package ledger_test
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -156,6 +159,104 @@ func TestPagesOfLargeEntryAreBoundedAndComplete(t *testing.T) {
 		}
 		if readCount != count {
 			t.Errorf("read %d items of %s, expected %d", readCount, name, count)
+		}
+	}
+}
+
+var boundaryNumbers = []uint64{0, 2, 1 << 46, 1 << 63, math.MaxUint64}
+
+// listBoundaryTokens returns every token of numberCount elements of boundaryNumbers.
+func listBoundaryTokens(numberCount int) (tokens [][]byte) {
+	if numberCount == 0 {
+		return [][]byte{nil}
+	}
+	for _, rest := range listBoundaryTokens(numberCount - 1) {
+		for _, number := range boundaryNumbers {
+			tokens = append(tokens, append(binary.AppendUvarint(nil, number), rest...))
+		}
+	}
+	return tokens
+}
+
+func buildPagedQueries(token []byte) []*pb.LedgerQuery {
+	cursor, _ := binary.Uvarint(token)
+	queries := []*pb.LedgerQuery{
+		{Kind: &pb.LedgerQuery_Accounts{Accounts: &pb.AccountsQuery{Limit: 1, PageToken: token}}},
+		{Kind: &pb.LedgerQuery_OpenSwaps{OpenSwaps: &pb.OpenSwapsQuery{Limit: 1, PageToken: token}}},
+		{Kind: &pb.LedgerQuery_Payments{Payments: &pb.PaymentsQuery{
+			Debtor: "alice", Id: "x", Limit: 1, PageToken: token,
+		}}},
+		{Kind: &pb.LedgerQuery_Statement{Statement: &pb.StatementQuery{
+			Participant: "alice", Limit: 1, PageToken: token,
+		}}},
+		{Kind: &pb.LedgerQuery_Positions{Positions: &pb.PositionsQuery{
+			Participant: "alice", ByCounterparty: true, Limit: 1, PageToken: token,
+		}}},
+		{Kind: &pb.LedgerQuery_ParticipantEvents{ParticipantEvents: &pb.ParticipantEventsQuery{
+			Participant: "alice", AfterCursor: cursor, Limit: 1,
+		}}},
+	}
+	for _, filter := range []*pb.ObligationsQuery{
+		{}, {Participant: "alice"},
+		{State: pb.ObligationState_OBLIGATION_STATE_OPEN}, {State: pb.ObligationState_OBLIGATION_STATE_SETTLED},
+	} {
+		filter.Limit, filter.PageToken = 1, token
+		queries = append(queries, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: filter}})
+	}
+	return queries
+}
+
+// TestEveryListEndsFromAnyPageToken accepts a rejection, but no panic, endless page or endless series of pages.
+func TestEveryListEndsFromAnyPageToken(t *testing.T) {
+	const maxTokenNumberCount, maxPageCount = 5, 20
+	f := newFundedFixture(t)
+	for index := range 2 {
+		f.requireAccepted(&pb.PayObligationCommand{RequestId: fmt.Sprint(index), Debtor: "alice", Id: "x", Amount: 50})
+	}
+	f.advanceTo(startMS + 1000)
+	for _, firstToken := range listBoundaryTokens(maxTokenNumberCount) {
+		for queryIndex := range buildPagedQueries(nil) {
+			for token, pageCount := firstToken, 0; len(token) > 0; pageCount++ {
+				query := buildPagedQueries(token)[queryIndex]
+				request := machine.Request{Caller: machine.RoleGateway, Payload: pb.Encode(query)}
+				encoded, err := f.ledger.Query(request)(f.history.GetReader())
+				if err != nil && !errors.Is(err, machine.ErrCursorExpired) || pageCount > maxPageCount {
+					t.Fatalf("query={%v} has error=%v after page_count=%d", query, err, pageCount)
+				}
+				result := new(pb.LedgerQueryResult)
+				f.decodeMessage(encoded, result)
+				token = result.NextPageToken
+				if token != nil && len(result.EventBatches) > 0 {
+					token = binary.AppendUvarint(nil, result.EventBatches[len(result.EventBatches)-1].Cursor)
+				}
+			}
+		}
+	}
+}
+
+func TestListAfterALargeEntryHasFullPages(t *testing.T) {
+	// The cancellations take over 16 MiB.
+	const debtCount, maxPageCount = 36_000, 12
+	for _, participant := range []string{"alice", ""} {
+		f := newFixture(t)
+		var posts, cancellations []any
+		for index := range debtCount {
+			id := fmt.Sprint(index)
+			posts = append(posts, &pb.PostCommand{
+				Debtor: "alice", Id: id, Creditor: "bob", Amount: 1, Reference: strings.Repeat("r", 500),
+			})
+			cancellations = append(cancellations, &pb.CancelObligationCommand{RequestId: id, Debtor: "alice", Id: id})
+		}
+		f.applyEntry(buildRequestAs(machine.RoleGateway, posts))
+		f.applyEntry(buildRequestAs(machine.RoleGateway, cancellations))
+		query, listedCount := &pb.ObligationsQuery{Participant: participant, Limit: 10_000}, 0
+		for pageCount := 0; pageCount == 0 || len(query.PageToken) > 0 && pageCount < maxPageCount; pageCount++ {
+			page := f.listObligations(query)
+			query.PageToken, listedCount = page.NextPageToken, listedCount+len(page.Obligations)
+		}
+		if listedCount != debtCount {
+			t.Errorf("participant=%q: %d pages list %d debts, expected %d",
+				participant, maxPageCount, listedCount, debtCount)
 		}
 	}
 }

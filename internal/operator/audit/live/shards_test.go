@@ -3,6 +3,7 @@ package live_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,5 +67,16 @@ func TestDetachedAuditFailsOnlyTheOutcomeThatNoGatewayGaveInTime(t *testing.T) {
 	if late := report.LateOutcomes; len(late) != 1 || late[0].SubmissionID != "unanswered" || report.GetError() == nil {
 		t.Errorf("late_outcomes=%v and error=%v, expected a failure for only submission_id=unanswered",
 			late, report.GetError())
+	}
+}
+
+func TestDetachedAuditFailsWithoutAShard(t *testing.T) {
+	cluster := clustertest.Start(t, "finder_count=0", "replica_count=1")
+	cluster.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "coordinator"})
+	auditor := audit.New(audit.Config{LedgerCount: ledgerCount, Detached: true})
+	options := live.Options{UnreachableTimeout: 3 * time.Second}
+	err := finishAudit(t, live.Follow(t.Context(), cluster.NewOperatorClient(), auditor, options)).Report.GetError()
+	if err == nil || !strings.Contains(err.Error(), "shard=1 could not be read") {
+		t.Errorf("result = %v, expected a failure that names shard=1", err)
 	}
 }

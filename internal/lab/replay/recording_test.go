@@ -1,13 +1,59 @@
 package replay
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/operator/dayfile"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+func TestBatchedOutcomesAreTimedByTheirReceipt(t *testing.T) {
+	var format dayfile.Format
+	format.AddLedger("USD", 2)
+	recorder := newRecorder(format, time.Minute)
+	startTime := recorder.startClock()
+	createSample := func(scheduledMS int64, offset time.Duration) outcomeSample {
+		return outcomeSample{
+			status: pb.CycleStatus_CYCLE_STATUS_SETTLED, scheduledMS: scheduledMS, receivedAt: startTime.Add(offset),
+		}
+	}
+	recorder.recordOutcomes(
+		createSample(2000, 2700*time.Millisecond), createSample(100, 400*time.Millisecond),
+		createSample(0, -time.Second))
+	report := recorder.createReport()
+	if expected := (Latency{P50: 300, P99: 700, Max: 700}); report.Latency != expected {
+		t.Errorf("latency is %+v, expected %+v", report.Latency, expected)
+	}
+	for second, expectedCount := range []int64{1, 0, 1} {
+		if count := report.Series[second].CyclesSettled; count != expectedCount {
+			t.Errorf("second=%d: cycles_settled=%d, expected %d", second, count, expectedCount)
+		}
+	}
+}
+
+func TestPostingTableKeepsEveryRowAndItsTime(t *testing.T) {
+	obligations := []dayfile.Obligation{
+		{ID: "1", Debtor: "A", Creditor: "B", Ledger: 1, Amount: 5},
+		{ID: "1", Debtor: "B", Creditor: "C", Ledger: 1, Amount: 6, AtMS: 15},
+		{ID: "1", Debtor: "A", Creditor: "C", Ledger: 14, Amount: 7, AtMS: 16},
+		{ID: "longer", Debtor: "C", Creditor: "A", Ledger: 2, Amount: 1 << 50, AtMS: dayfile.MaxAtMS},
+	}
+	table := newPostingTable(obligations)
+	events := slices.Collect(table.iterateEvents)
+	for index, posted := range obligations {
+		atMS := table.findAtMS(table.hashIdentity(posted.Ledger, posted.Debtor, posted.ID))
+		if events[index] != posted.ToEvent() || atMS != posted.AtMS {
+			t.Errorf("row %d is %+v with at_ms=%d, expected %+v", index, events[index], atMS, posted)
+		}
+	}
+	if atMS := table.findAtMS(table.hashIdentity(13, "B", "1")); atMS != -1 {
+		t.Errorf("an absent obligation has at_ms=%d, expected -1", atMS)
+	}
+}
 
 func TestFundingTrackerFindsTheEventThatMadeACycleFundable(t *testing.T) {
 	const startMS, skewMS = 1_000_000, 700

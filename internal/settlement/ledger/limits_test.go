@@ -1,11 +1,63 @@
 package ledger_test
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/longtest"
 )
+
+func TestOneDebtorCannotUseUpTheLedger(t *testing.T) {
+	longtest.SkipIfShort(t)
+	const openDebtLimit, batchSize = 1_000_000, 9_000
+	f := newFixture(t)
+	// The limit is reached within an entry, while earlier posts are still deferred.
+	f.ledger = ledger.New(ledger.Config{ID: 1, LedgerCount: ledgerCount, GetWorkerCount: func(int) int { return 2 }})
+	for first := 0; first < openDebtLimit; first += batchSize {
+		posts := make([]any, batchSize)
+		for offset := range posts {
+			index := first + offset
+			posts[offset] = &pb.PostCommand{
+				Debtor:   "alice",
+				Id:       strconv.Itoa(index),
+				Creditor: strconv.Itoa(index % 1000),
+				Amount:   1,
+			}
+		}
+		f.applyEntry(buildRequest(posts))
+	}
+	if openCount := f.ledger.GetStatus().OpenObligationCount; openCount != openDebtLimit {
+		t.Errorf("open_obligation_count=%d, expected %d", openCount, openDebtLimit)
+	}
+	f.restartLedger()
+	f.expectCode(
+		&pb.PostCommand{Debtor: "alice", Id: "next", Creditor: "0", Amount: 1},
+		pb.ErrorCode_ERROR_CODE_OVERLOADED,
+	)
+	f.requireAccepted(&pb.PostCommand{Debtor: "bob", Id: "next", Creditor: "carol", Amount: 1})
+	f.requireAccepted(&pb.CancelObligationCommand{RequestId: "r", Debtor: "alice", Id: "0"})
+	f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "another", Creditor: "carol", Amount: 1})
+}
+
+func TestDebtorsShareShrinksAsTheLedgerFills(t *testing.T) {
+	f := newFixture(t)
+	f.ledger.RaiseOpenCount(ledger.MaxOpenObligations - 600)
+	for debtor, expectedCount := range []int{100, 83} {
+		name, count := string(rune('a'+debtor)), 0
+		for ; count < 600; count++ {
+			result := f.executeCommand(&pb.PostCommand{Debtor: name, Id: f.newRequestID(), Creditor: "z", Amount: 1})
+			if result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_OVERLOADED {
+				break
+			}
+		}
+		if count != expectedCount {
+			t.Errorf("debtor=%q has posted %d obligations, expected %d", name, count, expectedCount)
+		}
+	}
+}
 
 // A gateway without the registry knows a member that has no account only by its note.
 func TestRenewedMemberNoteOutlastsIDRetention(t *testing.T) {

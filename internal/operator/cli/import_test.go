@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/api/contract"
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/operator/dayfile"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
+)
+
+// singleBatchGateway refuses the token after the first call of AddMembers.
+type singleBatchGateway struct{ answeringGateway }
+
+func (g *singleBatchGateway) AddMembers(context.Context, *pb.AddMembersRequest) (*pb.AddMembersResponse, error) {
+	if g.writeCount.Add(1) > 1 {
+		return nil, contract.EncodeError(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "the token has expired"))
+	}
+	return &pb.AddMembersResponse{}, nil
+}
+
+func TestMemberImportReportsItsAppliedBatches(t *testing.T) {
+	api, err := client.New(startGateway(t, &singleBatchGateway{}))
+	require.NoError(t, err)
+	job := &memberImportJob{session: &session{ctx: t.Context(), api: api}}
+	_, err = job.addMembers(make([]dayfile.Member, client.MaxBatchItems+1))
+	const expected = "member_count=10000 rows have applied, so repeat the command"
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error=%v, expected %q", err, expected)
+	}
+}
+
+func TestImportPrintsEachKindOfRetryCauseOnce(t *testing.T) {
+	var errorOutput bytes.Buffer
+	job := &importJob{session: &session{command: newRootCommand(Extension{})}}
+	job.command.SetErr(&errorOutput)
+	for _, message := range []string{
+		`participant "alice" exceeds participant_rate_limit=10 per second; retry in 250ms`,
+		`participant "bob" exceeds participant_rate_limit=10 per second; retry in 1.5s`,
+		`participant "alice" exceeds 500 posts a day (participant_id_limit=500); retry in 2m52s`,
+		`participant "alice" exceeds 500 posts a day (participant_id_limit=500); retry in 9s`,
+	} {
+		job.recordRetryCause(pb.NewError(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, "%s", message))
+	}
+	for _, limitName := range []string{"participant_rate_limit", "participant_id_limit"} {
+		if strings.Count(errorOutput.String(), limitName) != 1 {
+			t.Errorf("stderr=%q, expected %s once", &errorOutput, limitName)
+		}
+	}
+}
+
+// rejectingGateway repeats an earlier rejection of its one post.
+type rejectingGateway struct {
+	cervanev1connect.UnimplementedClearingServiceHandler
+}
+
+func (rejectingGateway) WriteStream(
+	_ context.Context, stream *connect.BidiStream[pb.WriteBatchRequest, pb.WriteBatchResponse],
+) error {
+	if _, err := stream.Receive(); err != nil {
+		return err
+	}
+	rejection := &pb.Error{Code: pb.ErrorCode_ERROR_CODE_SUSPENDED, NextAttempt: 1}
+	return stream.Send(&pb.WriteBatchResponse{Results: []*pb.WriteResult{{Error: rejection}}})
+}
+
+func TestFirstRejectionCountsAsAnAnswer(t *testing.T) {
+	api, err := client.New(startGateway(t, rejectingGateway{}))
+	require.NoError(t, err)
+	job := &importJob{session: &session{api: api}, attempts: map[int]*pb.PostObligationRequest{}}
+	answerCount := 0
+	unanswered, err := job.postRound(t.Context(), []*dayfile.Obligation{{}}, nil, func() { answerCount++ })
+	if err != nil || len(unanswered) != 1 || answerCount != 1 {
+		t.Errorf("error=%v, unanswered_count=%d and answer_count=%d, expected one answer and one new attempt",
+			err, len(unanswered), answerCount)
+	}
+}
