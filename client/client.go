@@ -12,8 +12,6 @@ package client
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -36,9 +34,13 @@ const (
 
 // Config describes how to reach a cluster.
 type Config struct {
-	// Addresses lists gateways as host:port. The client uses one, and moves to
-	// the next when it cannot be reached, or cannot reach the cluster.
+	// Addresses lists gateways as host:port. A name stands for all its IP addresses. The client uses
+	// one at random, and moves to another when it cannot be reached, or cannot reach the cluster.
+	// $HTTPS_PROXY and $NO_PROXY apply.
 	Addresses []string
+	// KeepAddressOrder tries Addresses in their order, for example to prefer the gateway of the client's site.
+	// It is off so that clients spread over the gateways; see journal/decisions/sdk-connections.md.
+	KeepAddressOrder bool
 	// Token is a participant's or an operator's bearer token.
 	Token string
 	// CAFile is the PEM file of the authority that signed the gateways'
@@ -71,17 +73,10 @@ func New(config Config) (*Client, error) {
 	if len(config.Addresses) == 0 {
 		return nil, errors.New("client: Addresses is empty, expected at least one host:port")
 	}
-	for _, address := range config.Addresses {
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			return nil, fmt.Errorf("client: address=%q, expected host:port: %w", address, err)
-		}
-	}
-	trust, err := loadTrustStore(config.CAFile)
+	transport, err := newFailoverTransport(config)
 	if err != nil {
 		return nil, err
 	}
-	transport := newFailoverTransport(config.Addresses, trust)
-	transport.compressStreams = config.CompressStreams
 	return newClient(transport, config.Token, cmp.Or(config.RetryTimeout, DefaultRetryTimeout)), nil
 }
 
@@ -112,7 +107,7 @@ func (c *Client) WithToken(token string) *Client {
 }
 
 // Close closes the connections that have no call in progress.
-func (c *Client) Close() { c.transport.base.CloseIdleConnections() }
+func (c *Client) Close() { c.transport.closeIdleConnections(c.transport.shared) }
 
 // GetError returns the API error that err is or carries, or nil if err is nil.
 // A failure to get an answer is UNAVAILABLE, and so is any later failure of the same call

@@ -119,6 +119,7 @@ func startTLSServer(t *testing.T, server *httptest.Server) client.Config {
 	}
 	return client.Config{
 		Addresses: []string{server.Listener.Addr().String()}, CAFile: caFile, RetryTimeout: time.Minute,
+		KeepAddressOrder: true,
 	}
 }
 

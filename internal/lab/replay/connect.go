@@ -17,7 +17,7 @@ func (r *run) getTokenLifetime() time.Duration {
 }
 
 func (r *run) connectClients() (err error) {
-	clientConfig := client.Config{Addresses: r.access.GetGatewayAddresses(), CAFile: r.access.GetCAFile()}
+	clientConfig := client.Config{Addresses: r.access.GetGatewayAddresses(), KeepAddressOrder: true, CAFile: r.access.GetCAFile()}
 	clientConfig.CompressStreams = !r.access.IsLocal()
 	clientConfig.Token, _, err = r.access.IssueToken(auth.ScopeOperator, r.id, r.getTokenLifetime())
 	if err != nil {

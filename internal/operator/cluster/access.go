@@ -121,7 +121,7 @@ func (a *Access) GetTokenIssuer() *auth.TokenIssuer { return a.issuer }
 // NewClientConfig returns what the SDK needs to act as an operator.
 func (a *Access) NewClientConfig() (client.Config, error) {
 	token, _, err := a.IssueToken(auth.ScopeOperator, auth.AdminID.String(), toolTokenLifetime)
-	return client.Config{Addresses: a.GetGatewayAddresses(), CAFile: a.GetCAFile(), Token: token}, err
+	return client.Config{Addresses: a.GetGatewayAddresses(), KeepAddressOrder: true, CAFile: a.GetCAFile(), Token: token}, err
 }
 
 // IssueRenewableToolToken signs a token like that of NewClientConfig, which is renewable for auth.MaxTokenLifetime.

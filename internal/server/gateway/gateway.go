@@ -25,6 +25,7 @@ import (
 	"github.com/cervane/cervane/internal/server/gateway/paging"
 	"github.com/cervane/cervane/internal/server/gateway/queries"
 	"github.com/cervane/cervane/internal/server/gateway/quota"
+	"github.com/cervane/cervane/internal/server/gateway/readiness"
 	"github.com/cervane/cervane/internal/server/gateway/streams"
 	"github.com/cervane/cervane/internal/server/gateway/tokens"
 	"github.com/cervane/cervane/internal/server/gateway/writes"
@@ -66,6 +67,10 @@ type Config struct {
 	Registerer prometheus.Registerer
 }
 
+func (c Config) hasOtherGateway() bool {
+	return len(c.GetCluster().ListNodes(config.RoleGateway, 0)) > 1
+}
+
 // These aliases give the embedded services distinct field names.
 type (
 	actionService  = actions.Service
@@ -95,10 +100,11 @@ type Gateway struct {
 	*tokenService
 	*writeService
 
-	config  Config
-	members *members.Directory
-	quotas  *quota.Table
-	metrics *metrics
+	config    Config
+	members   *members.Directory
+	quotas    *quota.Table
+	metrics   *metrics
+	readiness *readiness.Monitor
 }
 
 // New returns a gateway, which does nothing until Serve is called.
@@ -125,6 +131,7 @@ func New(config Config) (*Gateway, error) {
 	g.tokenService = tokens.NewService(tokens.Config{
 		Issuer: config.TokenIssuer, Verifier: config.TokenVerifier, GetSettings: config.GetSettings, Logger: config.Logger,
 	}, groups, g.members, g.actionService)
+	g.readiness = readiness.NewMonitor(g.GetLastAnsweredPoll, config.hasOtherGateway, config.Logger)
 	g.memberService = members.NewService(groups, g.members, g.tokenService, config.Logger)
 	g.controlService = controls.NewService(groups, g.members, g.quotas, config.GetSettings, config.Logger)
 	g.writeService = writes.NewService(groups, g.members, g.quotas, registerer)
@@ -149,6 +156,7 @@ func New(config Config) (*Gateway, error) {
 func (g *Gateway) runBackgroundTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { g.FollowRevocations(ctx) })
+	tasks.Go(func() { g.readiness.WatchLedgers(ctx) })
 	tasks.Go(func() { g.FlushActionsPeriodically(ctx) })
 	tasks.Go(func() { g.members.RunBackgroundTasks(ctx) })
 	tasks.Go(func() { g.TrackOutcomes(ctx) })

@@ -111,7 +111,7 @@ func (g *Gateway) NewHandler() http.Handler {
 	mux.Handle(cervanev1connect.ClearingServiceStreamParticipantEventsProcedure,
 		g.requireToken(httpio.CoalesceWrites(service, httpio.ParticipantFlushDelay), errorWriter))
 	mux.Handle("/", httpio.LimitAnonymousResponse(g.newAnonymousHandler(options)))
-	return httpio.LimitBody(mux, getBodyLimits)
+	return httpio.LimitBody(g.readiness.TrackStreams(mux), getBodyLimits)
 }
 
 func (g *Gateway) newAnonymousHandler(options connect.HandlerOption) http.Handler {
@@ -121,6 +121,7 @@ func (g *Gateway) newAnonymousHandler(options connect.HandlerOption) http.Handle
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
 	mux.Handle(grpchealth.NewHandler(healthChecker{g}, options))
+	mux.Handle("GET "+contract.ProbePath, g.readiness.NewProbeHandler(g.CheckReadiness))
 	mux.Handle("GET /openapi.json", newOpenAPIHandler())
 	if g.config.Console != nil {
 		mux.Handle("/", g.config.Console)
@@ -128,10 +129,10 @@ func (g *Gateway) newAnonymousHandler(options connect.HandlerOption) http.Handle
 	return mux
 }
 
-// CheckReadiness returns nil once the gateway can authenticate clients, has the
+// CheckReadiness returns nil while the gateway can authenticate clients, reaches a ledger, has the
 // stored settings in its cluster file, and has tried to reach the registry.
 func (g *Gateway) CheckReadiness() error {
-	return cmp.Or(g.CheckLoaded(), g.config.CheckSettings(), g.members.CheckStarted())
+	return cmp.Or(g.CheckLoaded(), g.readiness.CheckLedgers(), g.config.CheckSettings(), g.members.CheckStarted())
 }
 
 type healthChecker struct{ gateway *Gateway }

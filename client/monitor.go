@@ -1,0 +1,168 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/cervane/cervane/internal/api/contract"
+	"github.com/cervane/cervane/internal/base/wait"
+)
+
+// A frozen gateway and an overloaded one are both silent, so a client leaves its gateway only once another one has
+// answered while the first still has not. See journal/decisions/sdk-connections.md.
+const (
+	// callProbeDelay is the longest silence before a probe while a call awaits an answer.
+	callProbeDelay = time.Second
+	// A search for a replacement starts if no byte arrives within probeTimeout of a probe. This timeout and the following
+	// ones are shortened at random, by up to half, so that the clients of a gateway do not act together.
+	probeTimeout = 1200 * time.Millisecond
+	// The same endpoint is a replacement too after these delays, because it may be a load balancer.
+	silentRedialDelay  = 4 * time.Second
+	unreadyRedialDelay = 500 * time.Millisecond
+	// abandonTimeout closes a silent connection without a replacement.
+	abandonTimeout = 16 * time.Second
+	// The searches of a client whose gateway stays unready back off up to maxSearchDelay.
+	minSearchDelay = 2 * time.Second
+	maxSearchDelay = time.Minute
+
+	// For latencyRetention, the timeouts grow by twice the last measured latency, up to maxLatencyAllowance.
+	latencyRetention    = time.Minute
+	maxLatencyAllowance = 5 * time.Second
+	// Silence is counted in ticks, so that a pause of this process does not pass for one of the gateway.
+	silenceTick = 50 * time.Millisecond
+)
+
+// applyJitter returns a random duration from limit / 2 to limit.
+func applyJitter(limit time.Duration) time.Duration { return limit - rand.N(limit/2+1) }
+
+// monitorConnection probes c whenever it is silent, and replaces it if its gateway fails. It returns once c is closed.
+func (p *gatewayPool) monitorConnection(c *connection) {
+	var searchDelay time.Duration
+	var nextSearchAt time.Time
+	stopSearch := context.CancelFunc(func() {})
+	for c.waitUntilProbeIsDue() {
+		if c.http.Reserve() != nil {
+			// After GOAWAY the connection takes no probe, and ends with its calls.
+			wait.SleepUnlessDone(c.ctx, callProbeDelay)
+			continue
+		}
+		switch err := p.superviseProbe(c); {
+		case err == nil:
+			stopSearch()
+			searchDelay, nextSearchAt = 0, time.Time{}
+		case c.ctx.Err() == nil && time.Now().After(nextSearchAt):
+			stopSearch()
+			stopSearch = p.startSearch(c, unreadyRedialDelay, err)
+			searchDelay = min(max(2*searchDelay, minSearchDelay), maxSearchDelay)
+			nextSearchAt = time.Now().Add(applyJitter(searchDelay))
+		}
+	}
+}
+
+// superviseProbe returns the result of a probe for which c has a reservation. It closes c if that stays silent.
+func (p *gatewayPool) superviseProbe(c *connection) error {
+	allowance := c.getLatencyAllowance()
+	searchAfter, abandonAfter := applyJitter(probeTimeout)+allowance, applyJitter(abandonTimeout)+allowance
+	result := make(chan error, 1)
+	go func() { result <- c.sendProbe(c.ctx) }()
+	ticker := time.NewTicker(silenceTick)
+	defer ticker.Stop()
+	var silence time.Duration
+	stopSearch := context.CancelFunc(func() {})
+	defer func() { stopSearch() }()
+	for readAt := c.readAt.Load(); ; {
+		select {
+		case err := <-result:
+			return err
+		case <-ticker.C:
+		}
+		if latest := c.readAt.Load(); latest != readAt {
+			stopSearch()
+			readAt, silence = latest, 0
+			continue
+		}
+		silence += silenceTick
+		if silence >= abandonAfter {
+			c.closeWithCause(abandonedError{fmt.Errorf("%s has sent nothing for %s", c.address, silence)})
+		} else if silence >= searchAfter && silence-silenceTick < searchAfter {
+			reason := fmt.Errorf("%s has not answered a probe within %s", c.address, silence)
+			stopSearch = p.startSearch(c, silentRedialDelay, reason)
+		}
+	}
+}
+
+// startSearch looks for a replacement of c, until every endpoint has been tried, c is closed or stop is called.
+func (p *gatewayPool) startSearch(c *connection, redialDelay time.Duration, reason error) (stop context.CancelFunc) {
+	ctx, stop := context.WithCancel(c.ctx)
+	go p.replaceConnection(ctx, c, applyJitter(redialDelay), reason)
+	return stop
+}
+
+// waitUntilProbeIsDue returns false once c is closed.
+func (c *connection) waitUntilProbeIsDue() bool {
+	for {
+		delay := c.getProbeDelay()
+		if delay <= 0 {
+			return c.ctx.Err() == nil
+		}
+		select {
+		case <-time.After(delay):
+		case <-c.waitStarted:
+		case <-c.ctx.Done():
+			return false
+		}
+	}
+}
+
+func (c *connection) getProbeDelay() time.Duration {
+	interval, allowance := time.Duration(c.probeInterval.Load()), c.getLatencyAllowance()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	readAt := time.Duration(c.readAt.Load())
+	switch {
+	case c.waitingCount > 0 || c.waitStartedAt > readAt:
+		return max(readAt, c.waitStartedAt) + min(interval, callProbeDelay) + allowance - c.getAge()
+	case c.callCount > 0:
+		return readAt + interval + allowance - c.getAge()
+	}
+	return idleConnectionTimeout
+}
+
+// sendProbe returns nil unless the gateway, or a proxy before it, fails or reports that it is not ready.
+func (c *connection) sendProbe(ctx context.Context) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, "https://"+c.address+contract.ProbePath, nil)
+	if err != nil {
+		c.http.Release()
+		return err
+	}
+	startedAt := c.getAge()
+	response, err := c.http.RoundTrip(request)
+	if err != nil {
+		return fmt.Errorf("probe %s: %w", c.address, err)
+	}
+	defer response.Body.Close()
+	c.observeLatency(c.getAge() - startedAt)
+	c.observeHeader(response.Header)
+	if response.StatusCode >= http.StatusBadGateway {
+		return fmt.Errorf("%s is not ready: path=%s has HTTP status %q", c.address, contract.ProbePath, response.Status)
+	}
+	return nil
+}
+
+func (c *connection) observeLatency(latency time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.latency, c.measuredAt = latency, c.getAge()
+}
+
+func (c *connection) getLatencyAllowance() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.getAge()-c.measuredAt > latencyRetention {
+		return 0
+	}
+	return min(2*c.latency, maxLatencyAllowance)
+}

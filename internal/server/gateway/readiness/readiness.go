@@ -1,0 +1,122 @@
+// Package readiness tells clients and load balancers whether to stay with a gateway.
+// See journal/decisions/sdk-connections.md.
+package readiness
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/api/contract"
+	"github.com/cervane/cervane/internal/base/wait"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// isolationTimeout exceeds the 1.5 s between the answers of one ledger while the others do not answer. It is counted in
+	// sleeps of checkInterval, which an overload or a pause of this process prolongs just as it delays the answers.
+	isolationTimeout = 2 * time.Second
+	checkInterval    = 100 * time.Millisecond
+
+	// Each open stream adds probeIntervalPerStream to the interval, which bounds the probes of idle clients at 1,000/s.
+	probeIntervalPerStream = time.Millisecond
+	minProbeInterval       = 500 * time.Millisecond
+)
+
+var errIsolated = pb.NewError(apierror.Unavailable, "no ledger has answered the gateway for %s", isolationTimeout)
+
+// Monitor detects that a gateway is cut off from every ledger.
+type Monitor struct {
+	getLastAnswer   func() time.Time
+	hasOtherGateway func() bool
+	logger          *slog.Logger
+	isIsolated      atomic.Bool
+	streamCount     atomic.Int64
+	// responseStreams is the set of open *context.CancelCauseFunc of the streams whose client sends nothing.
+	responseStreams sync.Map
+}
+
+// NewMonitor takes a function whose result changes whenever a ledger has answered a periodic poll.
+func NewMonitor(getLastAnswer func() time.Time, hasOtherGateway func() bool, logger *slog.Logger) *Monitor {
+	return &Monitor{getLastAnswer: getLastAnswer, hasOtherGateway: hasOtherGateway, logger: logger}
+}
+
+// WatchLedgers returns when ctx ends. When the gateway becomes isolated, it ends the open streams once, so that idle
+// clients move at no cost until then. Later calls are still served, because some need no ledger.
+func (m *Monitor) WatchLedgers(ctx context.Context) {
+	var lastAnswer time.Time
+	var silence time.Duration
+	for wait.SleepUnlessDone(ctx, checkInterval) {
+		silence += checkInterval
+		if latest := m.getLastAnswer(); latest.IsZero() || !latest.Equal(lastAnswer) {
+			lastAnswer, silence = latest, 0
+		}
+		isIsolated := silence >= isolationTimeout
+		if m.isIsolated.Swap(isIsolated) == isIsolated {
+			continue
+		}
+		m.logger.Warn("the gateway's access to the ledgers has changed", "reaches_any_ledger", !isIsolated)
+		if isIsolated && m.hasOtherGateway() {
+			for key := range m.responseStreams.Range {
+				(*key.(*context.CancelCauseFunc))(errIsolated)
+			}
+		}
+	}
+}
+
+// CheckLedgers returns an error while the gateway is isolated.
+func (m *Monitor) CheckLedgers() error {
+	if m.isIsolated.Load() {
+		return errIsolated
+	}
+	return nil
+}
+
+func (m *Monitor) setProbeInterval(writer http.ResponseWriter) {
+	interval := max(time.Duration(m.streamCount.Load())*probeIntervalPerStream, minProbeInterval)
+	writer.Header().Set(contract.ProbeIntervalHeader, strconv.FormatInt(interval.Milliseconds(), 10))
+}
+
+// NewProbeHandler serves contract.ProbePath. It does not give anonymous clients the error of checkReadiness.
+func (m *Monitor) NewProbeHandler(checkReadiness func() error) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		m.setProbeInterval(writer)
+		writer.Header().Set("Cache-Control", "no-store")
+		if checkReadiness() != nil {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})
+}
+
+// TrackStreams counts the streaming calls of service, and lets WatchLedgers end them.
+func (m *Monitor) TrackStreams(service http.Handler) http.Handler {
+	// sendsRequests has the path of each streaming method, and whether its client streams too.
+	sendsRequests := map[string]bool{}
+	descriptor := pb.File_cervane_v1_api_proto.Services().Get(0)
+	for index := range descriptor.Methods().Len() {
+		if method := descriptor.Methods().Get(index); method.IsStreamingServer() {
+			sendsRequests["/"+string(descriptor.FullName())+"/"+string(method.Name())] = method.IsStreamingClient()
+		}
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		isBidirectional, isStream := sendsRequests[request.URL.Path]
+		if isStream {
+			m.streamCount.Add(1)
+			defer m.streamCount.Add(-1)
+			m.setProbeInterval(writer)
+		}
+		if isStream && !isBidirectional {
+			ctx, cancel := context.WithCancelCause(request.Context())
+			defer cancel(nil)
+			m.responseStreams.Store(&cancel, nil)
+			defer m.responseStreams.Delete(&cancel)
+			request = request.WithContext(ctx)
+		}
+		service.ServeHTTP(writer, request)
+	})
+}
