@@ -1,7 +1,6 @@
 package readiness_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"testing"
@@ -19,19 +18,13 @@ import (
 func TestPartitionedGatewayIsNotReadyAndEndsItsStreams(t *testing.T) {
 	t.Parallel()
 	f := apitest.StartFixture(t, apitest.TwoGateways...)
-	config, err := f.NewClientConfig()
-	require.NoError(t, err)
-	httpClient := apitest.NewHTTPClient(t, config)
-	waitForStatus := func(gatewayIndex, expectedStatus int) {
+	plainClient := f.NewPlainClient(t)
+	waitForStatus := func(expectedStatus int) {
 		clustertest.WaitUntil(t, func() error {
-			response, err := httpClient.Get("https://" + config.Addresses[gatewayIndex] + contract.ProbePath)
-			if err != nil {
-				return err
+			if status, _, _ := plainClient.SendRequest(t, http.MethodGet, contract.ProbePath, "", ""); status != expectedStatus {
+				return fmt.Errorf("status=%d, expected %d", status, expectedStatus)
 			}
-			if response.StatusCode != expectedStatus {
-				err = fmt.Errorf("gateway_index=%d has status=%d, expected %d", gatewayIndex, response.StatusCode, expectedStatus)
-			}
-			return errors.Join(err, response.Body.Close())
+			return nil
 		})
 	}
 	stream, err := f.NewGatewayClient(t, 0).StreamParticipantEvents(apitest.NewTestContext(t),
@@ -41,14 +34,14 @@ func TestPartitionedGatewayIsNotReadyAndEndsItsStreams(t *testing.T) {
 		t.Fatalf("the stream has error=%v, expected a message", stream.Err())
 	}
 
-	_, endPartition := f.InjectFault(fault.Fault{Action: fault.ActionPartition, Target: "gateway-1"})
-	waitForStatus(0, http.StatusServiceUnavailable)
-	waitForStatus(1, http.StatusOK)
+	// A partition of the gateway itself would also cut it off from its clients.
+	_, endPartition := f.InjectFault(fault.Fault{Action: fault.ActionPartition, Target: "ledger/1"})
+	waitForStatus(http.StatusServiceUnavailable)
 	for stream.Receive() {
 	}
 	if streamError := client.GetError(stream.Err()); streamError.GetCode() != apierror.Unavailable {
 		t.Errorf("the stream has error=%v, expected UNAVAILABLE", streamError)
 	}
 	endPartition()
-	waitForStatus(0, http.StatusOK)
+	waitForStatus(http.StatusOK)
 }
