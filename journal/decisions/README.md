@@ -11,6 +11,7 @@
 - [The close pays inside the ledger](close-payments.md) (known issue)
 - [Columnar history](columnar-history.md)
 - [Completion of the legs that a ledger has lost](completion-of-lost-legs.md)
+- [Serving every member at once](connected-members.md)
 - [What the console says when it does not know](console-uncertain-results.md)
 - [A console with no build step and no backend of its own](console-without-build-step.md)
 - [Continuous backups, and the end of `reapply`](continuous-backup.md)

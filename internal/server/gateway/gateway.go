@@ -136,7 +136,7 @@ func New(config Config) (*Gateway, error) {
 	g.controlService = controls.NewService(groups, g.members, g.quotas, config.GetSettings, config.Logger)
 	g.writeService = writes.NewService(groups, g.members, g.quotas, registerer)
 	g.queryService = queries.NewService(groups, pageTokens)
-	g.streamService = streams.NewService(groups, g.queryService, config.Cluster, config.GetFileSettings)
+	g.streamService = streams.NewService(groups, g.queryService, config.Cluster, config.GetFileSettings, registerer)
 	g.finderService = finders.NewService(config.Finders, groups, g.queryService, config.GetSettings)
 	g.cycleService = cycles.NewService(cycles.Config{
 		Shards: config.Cluster.Settings.GetShards(), GetSettings: config.GetSettings, HasRefundGuard: hasRefundGuard,

@@ -109,7 +109,7 @@ func (g *Gateway) NewHandler() http.Handler {
 	mux.Handle(cervanev1connect.ClearingServiceStreamLedgerEventsProcedure,
 		g.requireToken(httpio.CoalesceWrites(bulkService, httpio.LedgerFlushDelay), errorWriter))
 	mux.Handle(cervanev1connect.ClearingServiceStreamParticipantEventsProcedure,
-		g.requireToken(httpio.CoalesceWrites(service, httpio.ParticipantFlushDelay), errorWriter))
+		g.requireToken(httpio.DeferFlushes(service), errorWriter))
 	mux.Handle("/", httpio.LimitAnonymousResponse(g.newAnonymousHandler(options)))
 	return httpio.LimitBody(g.readiness.TrackStreams(mux), getBodyLimits)
 }

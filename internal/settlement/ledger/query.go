@@ -161,6 +161,10 @@ func (l *Ledger) GetStatus() *pb.LedgerStatus {
 }
 
 func (l *Ledger) listAccounts(query *pb.AccountsQuery, result *pb.LedgerQueryResult) *pb.Error {
+	for _, participant := range query.CheckedParticipants {
+		number := l.accounts.FindNumber(participant)
+		result.IsResponsive = append(result.IsResponsive, number == compact.None || !l.accounts.GetAccount(number).IsUnresponsive)
+	}
 	if query.Participant != "" {
 		if number := l.accounts.FindNumber(query.Participant); number != compact.None {
 			result.Accounts = []*pb.Account{l.describeAccount(number)}

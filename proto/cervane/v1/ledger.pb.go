@@ -3897,11 +3897,13 @@ func (x *OpenStateQuery) GetAsDebtGraph() bool {
 type AccountsQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty lists every account, the issuer's included, in opening order.
-	Participant   string `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
-	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	PageToken     []byte `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Participant string `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	Limit       uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	PageToken   []byte `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// The result has an element of is_responsive for each of these.
+	CheckedParticipants []string `protobuf:"bytes,4,rep,name=checked_participants,json=checkedParticipants,proto3" json:"checked_participants,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *AccountsQuery) Reset() {
@@ -3951,6 +3953,13 @@ func (x *AccountsQuery) GetLimit() uint32 {
 func (x *AccountsQuery) GetPageToken() []byte {
 	if x != nil {
 		return x.PageToken
+	}
+	return nil
+}
+
+func (x *AccountsQuery) GetCheckedParticipants() []string {
+	if x != nil {
+		return x.CheckedParticipants
 	}
 	return nil
 }
@@ -4735,14 +4744,16 @@ type LedgerQueryResult struct {
 	TimeMs int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Cursor uint64 `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Empty on the last page.
-	NextPageToken []byte              `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	Status        *LedgerStatus       `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
-	Accounts      []*Account          `protobuf:"bytes,6,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	Obligations   []*Obligation       `protobuf:"bytes,7,rep,name=obligations,proto3" json:"obligations,omitempty"`
-	Submissions   []*SubmissionRecord `protobuf:"bytes,8,rep,name=submissions,proto3" json:"submissions,omitempty"`
-	Relay         *RelayCommand       `protobuf:"bytes,9,opt,name=relay,proto3" json:"relay,omitempty"`
-	EventBatches  []*LedgerEventBatch `protobuf:"bytes,10,rep,name=event_batches,json=eventBatches,proto3" json:"event_batches,omitempty"`
-	Statement     *Statement          `protobuf:"bytes,11,opt,name=statement,proto3" json:"statement,omitempty"`
+	NextPageToken []byte        `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	Status        *LedgerStatus `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
+	Accounts      []*Account    `protobuf:"bytes,6,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// False for each participant whose LockRecord is unresponsive. A replica of release 0.4.0 leaves the list empty.
+	IsResponsive []bool              `protobuf:"varint,230,rep,packed,name=is_responsive,json=isResponsive,proto3" json:"is_responsive,omitempty"`
+	Obligations  []*Obligation       `protobuf:"bytes,7,rep,name=obligations,proto3" json:"obligations,omitempty"`
+	Submissions  []*SubmissionRecord `protobuf:"bytes,8,rep,name=submissions,proto3" json:"submissions,omitempty"`
+	Relay        *RelayCommand       `protobuf:"bytes,9,opt,name=relay,proto3" json:"relay,omitempty"`
+	EventBatches []*LedgerEventBatch `protobuf:"bytes,10,rep,name=event_batches,json=eventBatches,proto3" json:"event_batches,omitempty"`
+	Statement    *Statement          `protobuf:"bytes,11,opt,name=statement,proto3" json:"statement,omitempty"`
 	// A journal batch with every account, the nettable amount of every pair that has one, and the pause.
 	DebtGraph    []byte               `protobuf:"bytes,12,opt,name=debt_graph,json=debtGraph,proto3" json:"debt_graph,omitempty"`
 	AccountNames []string             `protobuf:"bytes,20,rep,name=account_names,json=accountNames,proto3" json:"account_names,omitempty"`
@@ -4844,6 +4855,13 @@ func (x *LedgerQueryResult) GetStatus() *LedgerStatus {
 func (x *LedgerQueryResult) GetAccounts() []*Account {
 	if x != nil {
 		return x.Accounts
+	}
+	return nil
+}
+
+func (x *LedgerQueryResult) GetIsResponsive() []bool {
+	if x != nil {
+		return x.IsResponsive
 	}
 	return nil
 }
@@ -5881,12 +5899,13 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\rDepositsQuery\x127\n" +
 	"\bdeposits\x18\x01 \x03(\v2\x1b.cervane.v1.TransferCommandR\bdeposits\"4\n" +
 	"\x0eOpenStateQuery\x12\"\n" +
-	"\ras_debt_graph\x18\x01 \x01(\bR\vasDebtGraph\"f\n" +
+	"\ras_debt_graph\x18\x01 \x01(\bR\vasDebtGraph\"\x99\x01\n" +
 	"\rAccountsQuery\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\fR\tpageToken\"\x98\x03\n" +
+	"page_token\x18\x03 \x01(\fR\tpageToken\x121\n" +
+	"\x14checked_participants\x18\x04 \x03(\tR\x13checkedParticipants\"\x98\x03\n" +
 	"\x10ObligationsQuery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12 \n" +
@@ -5949,14 +5968,15 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xc3\f\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xe9\f\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12&\n" +
 	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\x120\n" +
 	"\x06status\x18\x05 \x01(\v2\x18.cervane.v1.LedgerStatusR\x06status\x12/\n" +
-	"\baccounts\x18\x06 \x03(\v2\x13.cervane.v1.AccountR\baccounts\x128\n" +
+	"\baccounts\x18\x06 \x03(\v2\x13.cervane.v1.AccountR\baccounts\x12$\n" +
+	"\ris_responsive\x18\xe6\x01 \x03(\bR\fisResponsive\x128\n" +
 	"\vobligations\x18\a \x03(\v2\x16.cervane.v1.ObligationR\vobligations\x12>\n" +
 	"\vsubmissions\x18\b \x03(\v2\x1c.cervane.v1.SubmissionRecordR\vsubmissions\x12.\n" +
 	"\x05relay\x18\t \x01(\v2\x18.cervane.v1.RelayCommandR\x05relay\x12A\n" +

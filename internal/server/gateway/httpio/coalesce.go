@@ -8,10 +8,8 @@ import (
 )
 
 const (
-	LedgerFlushDelay = 40 * time.Millisecond
-	// On an agent's connection, each flush waits for the replies to its locks. See journal/decisions/lock-window.md.
-	ParticipantFlushDelay = 5 * time.Millisecond
-	coalesceBufferBytes   = 128 << 10
+	LedgerFlushDelay    = 40 * time.Millisecond
+	coalesceBufferBytes = 128 << 10
 )
 
 // coalesceBuffers lets a stream hold a buffer only while it has something to flush.

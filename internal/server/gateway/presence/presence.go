@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
-	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -61,39 +60,47 @@ func (r *Reporter) ReportInBackground(ctx context.Context, ledgers []*groupclien
 	}
 }
 
-// StartReports reports a participant's presence on one ledger now, and
-// again after each miss among the batches that observe is given, until ctx ends.
-func StartReports(
-	ctx context.Context, ledger *groupclient.Ledger, participant string,
-) (observe func(*pb.LedgerEventBatch)) {
-	if !access.GetCaller(ctx).MayLockLegs() {
-		return func(*pb.LedgerEventBatch) {}
+// Schedule runs the reports of one stream on one ledger. It has a goroutine only while a report is due. The zero value is
+// ready for use.
+type Schedule struct {
+	mutex sync.Mutex
+	// delays has the delay of the running report, and that of at most one more.
+	delays []time.Duration
+}
+
+// AddReport reports participant's presence delay after the end of any running report, unless ctx ends first.
+func (s *Schedule) AddReport(ctx context.Context, ledger *groupclient.Ledger, participant string, delay time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.delays) == 0 {
+		go s.runReports(ctx, ledger, participant, delay)
 	}
-	delays := make(chan time.Duration, 1)
-	go func() {
-		for delay := time.Duration(0); wait.SleepUnlessDone(ctx, delay); {
+	if len(s.delays) < 2 {
+		s.delays = append(s.delays, delay)
+	}
+}
+
+func (s *Schedule) runReports(ctx context.Context, ledger *groupclient.Ledger, participant string, delay time.Duration) {
+	for hasNext := true; hasNext && wait.SleepUnlessDone(ctx, delay); {
+		if reportPresence(ctx, ledger, participant).GetRetryable() {
 			delay = presenceRetryDelay
-			if reportPresence(ctx, ledger, participant).GetRetryable() {
-				continue
-			}
-			select {
-			case delay = <-delays:
-			case <-ctx.Done():
-				return
-			}
+			continue
 		}
-	}()
-	return func(batch *pb.LedgerEventBatch) {
-		for _, event := range batch.Events {
-			record := event.GetAccount().GetLockRecord()
-			if !record.GetUnresponsive() {
-				continue
-			}
-			age := time.Duration(event.TimeMs-record.MissedAtMs) * time.Millisecond
-			select {
-			case delays <- min(max(age/presenceAgeDivisor, minPresenceDelay), maxPresenceDelay):
-			default:
-			}
+		s.mutex.Lock()
+		s.delays = s.delays[1:]
+		if hasNext = len(s.delays) > 0; hasNext {
+			delay = s.delays[0]
 		}
+		s.mutex.Unlock()
 	}
+}
+
+// GetReportDelay returns the delay of the report that answers a miss in event, or 0 if it has none.
+func GetReportDelay(event *pb.LedgerEvent) time.Duration {
+	record := event.GetAccount().GetLockRecord()
+	if !record.GetUnresponsive() {
+		return 0
+	}
+	age := time.Duration(event.TimeMs-record.MissedAtMs) * time.Millisecond
+	return min(max(age/presenceAgeDivisor, minPresenceDelay), maxPresenceDelay)
 }

@@ -1,200 +1,264 @@
 package streams
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cervane/cervane/internal/base/concurrent"
-	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/groupclient"
-	"github.com/cervane/cervane/internal/settlement/journal"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// maxListenerBytes is the backlog at which a listener is dropped. Its stream
-// then catches up from the ledger's history, so nothing is lost (S10).
-const maxListenerBytes = 512 << 10
+const (
+	// maxHeldPages bounds the pages of events that have been read and not yet sent.
+	maxHeldPages = 8
+	// maxCursorStep is less than the cursors that a restore or an accepted loss skips. Only the ledger can tell which
+	// cursors it has undone, so a subscription ends at a larger step.
+	maxCursorStep = 1 << 15
+)
 
-// maxHeldPages bounds the pages of events that have been read and not yet sent.
-const maxHeldPages = 8
+var errCursorsSkipped = errors.New("the ledger has skipped cursors")
 
-// eventFeed shares one subscription to a ledger among all participant streams,
-// and holds it only while there is one.
+// eventFeed shares one subscription to a ledger among all participants' streams, and holds it only while there is one.
+// See journal/decisions/connected-members.md.
 type eventFeed struct {
-	ledger *groupclient.Ledger
+	ledger  *groupclient.Ledger
+	tips    tipReader
+	metrics feedMetrics
 	// heldPages has maxHeldPages slots for each caller and participant.
 	heldPages *concurrent.KeyedSemaphore
+	// historyReads has an element for each read of a page of history that is running.
+	historyReads chan struct{}
 
-	mutex sync.Mutex
-	// current is nil while there is no listener.
+	mutex         sync.Mutex
+	followerCount int
+	// current is nil until a follower asks for it.
 	current *feedSubscription
 }
 
 // eventFeeds holds the eventFeed of each ledger.
-type eventFeeds struct{ byLedger sync.Map }
+type eventFeeds struct {
+	byLedger sync.Map
+	metrics  feedMetrics
+}
 
 func (f *eventFeeds) getFeed(ledger *groupclient.Ledger) *eventFeed {
-	feed, _ := f.byLedger.LoadOrStore(ledger.Number, newEventFeed(ledger))
+	feed, found := f.byLedger.Load(ledger.Number)
+	if !found {
+		feed, _ = f.byLedger.LoadOrStore(ledger.Number, newEventFeed(ledger, f.metrics))
+	}
 	return feed.(*eventFeed)
 }
 
-// feedSubscription is guarded by its feed's mutex.
-type feedSubscription struct {
-	cancel    context.CancelFunc
-	listeners map[string]map[*feedListener]struct{}
-	// started is closed when the subscription has its position, or has ended.
-	started chan struct{}
-	// Every batch up to cursor has been handed to the listeners.
-	cursor uint64
-	timeMS int64
+func newEventFeed(ledger *groupclient.Ledger, metrics feedMetrics) *eventFeed {
+	return &eventFeed{
+		ledger: ledger, tips: tipReader{ledger: ledger}, heldPages: concurrent.NewKeyedSemaphore(maxHeldPages),
+		historyReads: make(chan struct{}, maxHistoryReads), metrics: metrics,
+	}
 }
 
-// feedListener receives one participant's events.
-type feedListener struct {
-	feed         *eventFeed
-	subscription *feedSubscription
-	participant  string
-	changed      chan struct{}
-
-	// The feed's mutex guards the other fields. The participant's listeners share each batch.
-	batches   []*pb.LedgerEventBatch
-	byteCount int
-	isDropped bool
-}
-
-func newEventFeed(ledger *groupclient.Ledger) *eventFeed {
-	return &eventFeed{ledger: ledger, heldPages: concurrent.NewKeyedSemaphore(maxHeldPages)}
-}
-
-// addListener returns a listener, which the caller closes. Once its
-// subscription has started, it gets every event that commits from then on.
-func (f *eventFeed) addListener(participant string) *feedListener {
+// addFollowers changes the number of followers by count, and returns it.
+func (f *eventFeed) addFollowers(count int) int {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.current == nil {
-		ctx, cancel := context.WithCancel(context.Background())
-		f.current = &feedSubscription{
-			cancel: cancel, listeners: map[string]map[*feedListener]struct{}{}, started: make(chan struct{}),
-		}
-		go f.runSubscription(ctx, f.current)
+	f.followerCount += count
+	if f.followerCount == 0 && f.current != nil {
+		f.current.cancel()
+		f.current = nil
 	}
-	listener := &feedListener{
-		feed: f, subscription: f.current, participant: participant, changed: make(chan struct{}, 1),
-	}
-	if f.current.listeners[participant] == nil {
-		f.current.listeners[participant] = map[*feedListener]struct{}{}
-	}
-	f.current.listeners[participant][listener] = struct{}{}
-	return listener
+	return f.followerCount
 }
 
-func (f *eventFeed) runSubscription(ctx context.Context, subscription *feedSubscription) {
-	markStarted := sync.OnceFunc(func() { close(subscription.started) })
-	defer markStarted()
-	var renderer journal.Renderer
-	handleRecord := func(cursor uint64, timeMS int64, record []byte) error {
-		err := f.ledger.Names.PrepareRenderer(ctx, &renderer, record)
-		if err == nil {
-			err = f.distributeEvents(subscription, &renderer, cursor, timeMS, record)
+// getSubscription returns a subscription that has its position, or has ended. The caller must count as a follower.
+func (f *eventFeed) getSubscription(ctx context.Context) (*feedSubscription, error) {
+	f.mutex.Lock()
+	if f.current == nil || f.current.ctx.Err() != nil {
+		f.current = newSubscription(f.ledger)
+		go f.current.receiveRecords()
+	}
+	subscription := f.current
+	f.mutex.Unlock()
+	subscription.waitForCursor(ctx, 0)
+	return subscription, ctx.Err()
+}
+
+// feedSubscription passes each record of a ledger to the listeners of its parties, and keeps the latest in a window.
+type feedSubscription struct {
+	ledger *groupclient.Ledger
+	// ctx is done once the subscription has ended.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// progress has no events. It is stored after the listeners have got every batch up to its cursor, and is nil until
+	// the ledger's first answer, which has initialCursor.
+	progress      atomic.Pointer[eventBatch]
+	initialCursor uint64
+	backfill      windowBackfill
+
+	mutex     sync.Mutex
+	window    *recordWindow
+	renderer  eventRenderer
+	listeners map[string][]*ledgerFollower
+	// advanced, unless nil, is closed at the next change of progress.
+	advanced chan struct{}
+}
+
+func newSubscription(ledger *groupclient.Ledger) *feedSubscription {
+	s := &feedSubscription{ledger: ledger, window: &recordWindow{}, listeners: map[string][]*ledgerFollower{}}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.backfill.slot = make(chan struct{}, 1)
+	return s
+}
+
+func (s *feedSubscription) receiveRecords() {
+	// Whatever ends the subscription, its listeners recover from the ledger's history.
+	_ = s.ledger.Client.Subscribe(s.ctx, machine.StreamEvents, replica.CursorTip, s.addRecord)
+	s.cancel()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, listeners := range s.listeners {
+		for _, listener := range listeners {
+			listener.dropQueue()
 		}
-		if err == nil {
-			markStarted()
-		}
+	}
+}
+
+// addRecord is a replica.RecordHandler. The first record is a heartbeat.
+func (s *feedSubscription) addRecord(cursor uint64, timeMS int64, data []byte) error {
+	previous := s.progress.Load()
+	if previous != nil && cursor-previous.cursor > maxCursorStep {
+		return errCursorsSkipped
+	}
+	var renderer eventRenderer
+	if err := s.ledger.Names.PrepareRenderer(s.ctx, &renderer.Renderer, data); err != nil {
 		return err
 	}
-	// Whatever ends the subscription, its listeners recover from the ledger's history.
-	_ = f.ledger.Client.Subscribe(ctx, machine.StreamEvents, replica.CursorTip, handleRecord)
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for _, listeners := range subscription.listeners {
-		for listener := range listeners {
-			listener.dropLocked()
-		}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if previous == nil {
+		s.initialCursor, s.window.startCursor = cursor, cursor
 	}
-}
-
-// distributeEvents renders only the events that have a listener.
-func (f *eventFeed) distributeEvents(
-	subscription *feedSubscription, renderer *journal.Renderer, cursor uint64, timeMS int64, record []byte,
-) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	batches := map[string]*pb.LedgerEventBatch{}
-	var reader journal.Reader
-	for reader.Reset(record); reader.ReadRecord(); {
-		payer, payee := renderer.Names.GetName(reader.Payer), renderer.Names.GetName(reader.Payee)
-		if subscription.listeners[payer] == nil && subscription.listeners[payee] == nil {
-			continue
-		}
-		event, err := renderer.BuildEvent(&reader)
-		if err != nil {
+	if len(data) > 0 {
+		s.renderer.Ledger, s.renderer.Names = renderer.Ledger, renderer.Names
+		if err := s.distributeEventsLocked(cursor, data); err != nil {
 			return err
 		}
-		for _, participant := range [...]string{payer, payee} {
-			if event == nil || subscription.listeners[participant] == nil {
-				continue
-			}
-			batch := batches[participant]
-			if batch == nil {
-				batch = &pb.LedgerEventBatch{Cursor: cursor}
-				batches[participant] = batch
-			}
-			batch.Events, batch.TimeMs = append(batch.Events, event), event.TimeMs
-		}
+		s.window.addRecord(journalRecord{cursor: cursor, data: bytes.Clone(data)}, &renderer.Names)
 	}
-	if err := reader.GetError(); err != nil {
+	s.progress.Store(&eventBatch{cursor: cursor, timeMS: timeMS})
+	if s.advanced != nil {
+		close(s.advanced)
+		s.advanced = nil
+	}
+	return nil
+}
+
+func (s *feedSubscription) distributeEventsLocked(cursor uint64, record []byte) error {
+	batches := map[string]*eventBatch{}
+	err := s.renderer.renderRecord(record, func(participant string) *eventBatch {
+		if s.listeners[participant] == nil {
+			return nil
+		}
+		batch := batches[participant]
+		if batch == nil {
+			batch = &eventBatch{cursor: cursor}
+			batches[participant] = batch
+		}
+		return batch
+	})
+	if err != nil {
 		return err
 	}
-	subscription.cursor, subscription.timeMS = cursor, timeMS
 	for participant, batch := range batches {
-		size := batch.SizeVT()
-		for listener := range subscription.listeners[participant] {
-			listener.addBatchLocked(batch, size)
+		if len(batch.events) == 0 {
+			continue
+		}
+		for _, listener := range s.listeners[participant] {
+			listener.enqueueBatch(batch)
 		}
 	}
 	return nil
 }
 
-func (l *feedListener) addBatchLocked(batch *pb.LedgerEventBatch, size int) {
-	l.byteCount += size
-	if l.byteCount > maxListenerBytes {
-		l.dropLocked()
-		return
+// waitForCursor returns when the subscription has reached cursor or has ended, or when ctx ends.
+func (s *feedSubscription) waitForCursor(ctx context.Context, cursor uint64) {
+	hasReachedCursor := func() bool {
+		progress := s.progress.Load()
+		return progress != nil && progress.cursor >= cursor
 	}
-	l.batches = append(l.batches, batch)
-	wait.NotifyWaiter(l.changed)
+	for !hasReachedCursor() {
+		s.mutex.Lock()
+		if s.advanced == nil {
+			s.advanced = make(chan struct{})
+		}
+		advanced := s.advanced
+		s.mutex.Unlock()
+		if hasReachedCursor() {
+			return
+		}
+		select {
+		case <-advanced:
+		case <-s.ctx.Done():
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
-// takeBatches returns the waiting batches, and a batch without events that
-// marks the position after them. ok is false if the listener was dropped.
-func (l *feedListener) takeBatches() (batches []*pb.LedgerEventBatch, progress *pb.LedgerEventBatch, ok bool) {
-	l.feed.mutex.Lock()
-	defer l.feed.mutex.Unlock()
-	batches, l.batches, l.byteCount = l.batches, nil, 0
-	return batches, &pb.LedgerEventBatch{Cursor: l.subscription.cursor, TimeMs: l.subscription.timeMS}, !l.isDropped
+// waitForTip is waitForCursor for a cursor that the ledger has applied. A replica that is slower than tipTimeout
+// leaves the caller to read the history.
+func (s *feedSubscription) waitForTip(ctx context.Context, cursor uint64) {
+	const tipTimeout = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, tipTimeout)
+	defer cancel()
+	s.waitForCursor(ctx, cursor)
 }
 
-func (l *feedListener) close() {
-	l.feed.mutex.Lock()
-	defer l.feed.mutex.Unlock()
-	l.dropLocked()
+// addListener gives listener every batch after progress, and returns the records from its cursor up to that. progress is
+// nil, and nothing is added, if the window lacks any of them or has not reached tipCursor.
+//
+// isAtTip states that the cursor is that of a linearizable read which began after the subscription had its position.
+// That cursor may be ahead of the subscription, or behind initialCursor by entries that the state machine does not see.
+func (s *feedSubscription) addListener(
+	listener *ledgerFollower, tipCursor uint64, isAtTip bool,
+) (records []journalRecord, progress *eventBatch) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	cursor, progress := listener.cursor, s.progress.Load()
+	if isAtTip {
+		cursor = max(cursor, s.initialCursor)
+	}
+	// A partial cursor exceeds every other one.
+	if s.ctx.Err() != nil || cursor < s.window.startCursor || !isAtTip && progress.cursor < max(cursor, tipCursor) {
+		return nil, nil
+	}
+	participant := listener.stream.participant
+	listener.resetQueue()
+	s.listeners[participant] = append(s.listeners[participant], listener)
+	return s.window.findRecords(participant, cursor), progress
 }
 
-func (l *feedListener) dropLocked() {
-	if l.isDropped {
-		return
+func (s *feedSubscription) removeListener(listener *ledgerFollower) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	participant := listener.stream.participant
+	s.listeners[participant] = slices.DeleteFunc(s.listeners[participant],
+		func(other *ledgerFollower) bool { return other == listener })
+	if len(s.listeners[participant]) == 0 {
+		delete(s.listeners, participant)
 	}
-	l.isDropped, l.batches = true, nil
-	wait.NotifyWaiter(l.changed)
-	listeners := l.subscription.listeners
-	delete(listeners[l.participant], l)
-	if len(listeners[l.participant]) == 0 {
-		delete(listeners, l.participant)
-	}
-	if len(listeners) == 0 {
-		l.subscription.cancel()
-		l.feed.current = nil
-	}
+}
+
+// hasCursor reports whether the window has every record that the subscription has received after cursor.
+func (s *feedSubscription) hasCursor(cursor uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return cursor >= s.window.startCursor && !pb.IsPartialCursor(cursor)
 }

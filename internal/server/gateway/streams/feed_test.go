@@ -7,22 +7,22 @@ import (
 
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/groupclient"
-	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-func TestOneCallerEncodesFewLiveBatchesAtOnce(t *testing.T) {
+func TestOneCallerEncodesFewLargeBatchesAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const streamCount = 5 * maxHeldPages
 		ctx := access.WithCaller(t.Context(), &access.Caller{})
-		feed, finish := newEventFeed(groupclient.NewLedger(0, nil, "USD")), make(chan struct{})
+		feed, finish := newEventFeed(groupclient.NewLedger(0, nil, "USD"), newFeedMetrics(nil)), make(chan struct{})
 		var startedCount atomic.Int64
 		for range streamCount {
-			follower := &participantFollower{feed: feed, encodesEvents: true, handle: func(*pb.LedgerEventBatch) error {
+			follower := &newEventStream("alice", 1, watchSink(func(*eventBatch) error {
 				startedCount.Add(1)
 				<-finish
 				return nil
-			}}
-			go func() { _ = follower.deliverLiveBatches(ctx, []*pb.LedgerEventBatch{{Cursor: 1}}) }()
+			})).followers[0]
+			follower.feed = feed
+			go func() { _ = follower.deliverFeedBatches(ctx, []*eventBatch{{cursor: 1}}, maxUnslottedBytes+1) }()
 		}
 		synctest.Wait()
 		concurrentCount := startedCount.Load()

@@ -1,22 +1,16 @@
 package streams
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	"github.com/cervane/cervane/internal/api/contract"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// redactEvent returns the event that participant sees, without the counterparty's funds
-// and token. It does not modify event, which the counterparty's streams share.
-func redactEvent(event *pb.LedgerEvent, participant string) *pb.LedgerEvent {
-	event = &pb.LedgerEvent{TimeMs: event.TimeMs, Kind: event.Kind, Actor: redactActor(event, participant)}
-	if event.GetTransfer() == nil && event.GetLeg() == nil {
-		return event
-	}
-	event = proto.CloneOf(event)
+// redactEvent removes from event what participant must not see: the counterparty's funds and token.
+func redactEvent(event *pb.LedgerEvent, participant string) {
+	event.Actor = redactActor(event, participant)
 	contract.SetCycleID(event.GetLeg())
 	switch transfer, leg := event.GetTransfer(), event.GetLeg(); {
+	case transfer == nil && leg == nil:
 	case transfer != nil && transfer.Payer == participant:
 		transfer.PayeeBalance, transfer.HiddenParty = 0, pb.HiddenParty_HIDDEN_PARTY_PAYEE
 	case transfer != nil:
@@ -26,7 +20,6 @@ func redactEvent(event *pb.LedgerEvent, participant string) *pb.LedgerEvent {
 	default:
 		leg.PayerBalance, leg.PayerReserved, leg.HiddenParty = 0, 0, pb.HiddenParty_HIDDEN_PARTY_PAYER
 	}
-	return event
 }
 
 // redactActor returns nil for a third party, which can claim a leg with the cycle's secret.

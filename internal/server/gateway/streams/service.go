@@ -3,6 +3,9 @@
 package streams
 
 import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/gateway/queries"
 	"github.com/cervane/cervane/internal/server/groupclient"
@@ -20,6 +23,26 @@ type Service struct {
 }
 
 // NewService returns a service that subscribes to a group only while a call needs it.
-func NewService(groups *groupclient.Cluster, queries *queries.Service, cluster *config.Cluster, getFileSettings func() config.Settings) *Service {
-	return &Service{groups: groups, queries: queries, cluster: cluster, getFileSettings: getFileSettings}
+func NewService(
+	groups *groupclient.Cluster, queries *queries.Service, cluster *config.Cluster, getFileSettings func() config.Settings,
+	registerer prometheus.Registerer,
+) *Service {
+	return &Service{
+		groups: groups, queries: queries, cluster: cluster, getFileSettings: getFileSettings,
+		feeds: eventFeeds{metrics: newFeedMetrics(registerer)},
+	}
+}
+
+type feedMetrics struct{ historyPages, droppedQueues prometheus.Counter }
+
+func newFeedMetrics(registerer prometheus.Registerer) feedMetrics {
+	factory := promauto.With(registerer)
+	return feedMetrics{
+		historyPages: factory.NewCounter(prometheus.CounterOpts{
+			Name: "history_pages_total", Help: "Pages of participants' events that were read from a ledger instead of memory.",
+		}),
+		droppedQueues: factory.NewCounter(prometheus.CounterOpts{
+			Name: "stream_catch_ups_total", Help: "Times that a participant's open stream had to catch up with a ledger.",
+		}),
+	}
 }

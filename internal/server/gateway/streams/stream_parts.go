@@ -1,6 +1,7 @@
 package streams
 
 import (
+	"iter"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -51,18 +52,33 @@ func sendRecord[T any, Message interface {
 	if err != nil {
 		return pb.NewError(apierror.Internal, "decode the record at cursor=%d: %v", *cursor, err)
 	}
-	fields := make([]byte, 0, min(len(record), maxPartBytes))
 	for binaryPart, binaryCursor := range pb.SplitBatch(position, *cursor, items) {
-		for part, partCursor := range pb.SplitPart(position, binaryCursor, binaryPart, maxPartBytes) {
-			*cursor, fields = partCursor, fields[:0]
-			for _, item := range part {
-				fields = protowire.AppendBytes(protowire.AppendTag(fields, itemField, protowire.BytesType), item)
-			}
-			if err := stream.Send(httpio.AttachEncodedFields(message, fields)); err != nil {
-				return err
-			}
+		parts := pb.SplitPart(position, binaryCursor, binaryPart, maxPartBytes)
+		if err := sendParts(stream, message, cursor, itemField, parts); err != nil {
+			return err
 		}
 		position = pb.DecodeCursor(binaryCursor)
+	}
+	return nil
+}
+
+// sendParts sends message once with the items and the cursor of each of parts. cursor points into message.
+func sendParts[T any, Message interface {
+	*T
+	proto.Message
+}](
+	stream *connect.ServerStream[T], message Message,
+	cursor *uint64, itemField protowire.Number, parts iter.Seq2[[]encodedItem, uint64],
+) error {
+	var fields []byte
+	for part, partCursor := range parts {
+		*cursor, fields = partCursor, fields[:0]
+		for _, item := range part {
+			fields = protowire.AppendBytes(protowire.AppendTag(fields, itemField, protowire.BytesType), item)
+		}
+		if err := stream.Send(httpio.AttachEncodedFields(message, fields)); err != nil {
+			return err
+		}
 	}
 	return nil
 }

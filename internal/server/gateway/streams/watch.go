@@ -71,21 +71,18 @@ func watchValue[Message any, Value interface {
 	if readError != nil {
 		return readError
 	}
-	follower := &participantFollower{feed: s.feeds.getFeed(ledger), participant: last.participant, cursor: last.cursor}
 	followCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(WatchIdleTimeout, cancel)
 	defer watchdog.Stop()
-	follower.handle = func(batch *pb.LedgerEventBatch) error {
+	events := newEventStream(last.participant, 1, watchSink(func(batch *eventBatch) error {
 		watchdog.Stop()
 		defer watchdog.Reset(WatchIdleTimeout)
-		if len(batch.Events) == 0 || batch.Cursor <= last.cursor {
+		if len(batch.events) == 0 || batch.cursor <= last.cursor {
 			return nil
 		}
 		current, readError := read()
 		if readError != nil {
-			// The follower's next attempt delivers this batch again.
-			follower.cursor = last.cursor
 			return readError
 		}
 		hasChanged := !proto.Equal(current.value, last.value)
@@ -97,8 +94,9 @@ func watchValue[Message any, Value interface {
 			return err
 		}
 		return errWatchFinished
-	}
-	switch err := follower.followEvents(followCtx); {
+	}))
+	events.followers[0].feed, events.followers[0].cursor = s.feeds.getFeed(ledger), last.cursor
+	switch err := events.followLedgers(followCtx); {
 	case errors.Is(err, errWatchFinished):
 		return nil
 	case followCtx.Err() != nil && ctx.Err() == nil:
@@ -107,3 +105,10 @@ func watchValue[Message any, Value interface {
 		return err
 	}
 }
+
+// watchSink is the eventSink of a watch, whose messages need no flush.
+type watchSink func(*eventBatch) error
+
+func (s watchSink) sendBatch(_ uint32, _ uint64, batch *eventBatch) error { return s(batch) }
+
+func (watchSink) flush() {}

@@ -84,6 +84,7 @@ const (
 	LedgerQueryResultNextPageToken         = 4
 	LedgerQueryResultStatus                = 5
 	LedgerQueryResultAccounts              = 6
+	LedgerQueryResultIsResponsive          = 230
 	LedgerQueryResultObligations           = 7
 	LedgerQueryResultSubmissions           = 8
 	LedgerQueryResultRelay                 = 9

@@ -1,0 +1,59 @@
+package streams
+
+import (
+	"time"
+
+	"github.com/cervane/cervane/internal/server/gateway/presence"
+	"github.com/cervane/cervane/internal/settlement/journal"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// eventBatch holds what one participant sees of one log entry. Without events, it reports progress. That participant's
+// streams share it, so it is not modified once it is complete.
+type eventBatch struct {
+	// cursor is partial only in a page of history.
+	cursor uint64
+	timeMS int64
+	// events is the encoded field of a pb.LedgerEventBatch.
+	events []byte
+	// presenceDelay is not 0 if the participant has missed a lock; see presence.GetReportDelay.
+	presenceDelay time.Duration
+}
+
+// addEvent modifies event.
+func (b *eventBatch) addEvent(event *pb.LedgerEvent, participant string) {
+	redactEvent(event, participant)
+	b.events, _ = pb.AppendField(b.events, eventsField, event)
+	b.timeMS, b.presenceDelay = event.TimeMs, max(b.presenceDelay, presence.GetReportDelay(event))
+}
+
+// eventRenderer turns the records of a ledger's journal into participants' batches. It is not safe for concurrent use.
+type eventRenderer struct {
+	journal.Renderer
+	encodedEvent []byte
+}
+
+// renderRecord adds each event of record to the batch that getBatch returns for each of its parties. It renders only the
+// events for which one of those is not nil.
+func (r *eventRenderer) renderRecord(record []byte, getBatch func(participant string) *eventBatch) error {
+	var reader journal.Reader
+	for reader.Reset(record); reader.ReadRecord(); {
+		parties := [...]string{r.Names.GetName(reader.Payer), r.Names.GetName(reader.Payee)}
+		batches := [...]*eventBatch{getBatch(parties[0]), getBatch(parties[1])}
+		if batches == [2]*eventBatch{} {
+			continue
+		}
+		r.encodedEvent = r.AppendEvent(r.encodedEvent[:0], &reader)
+		for side, batch := range batches {
+			if batch == nil || len(r.encodedEvent) == 0 {
+				continue
+			}
+			event := &pb.LedgerEvent{}
+			if err := event.UnmarshalVT(r.encodedEvent); err != nil {
+				return err
+			}
+			batch.addEvent(event, parties[side])
+		}
+	}
+	return reader.GetError()
+}
