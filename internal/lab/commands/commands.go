@@ -18,6 +18,7 @@ func Run(arguments []string, input io.Reader, output, errorOutput io.Writer) int
 			newBenchCommand(),
 			newChaosCommand(),
 			newDemoCommand(),
+			newMemberWorkerCommand(),
 			newReplayCommand(),
 			newScenarioCommand(),
 			newWorkloadCommand(),

@@ -161,7 +161,7 @@ func (l *Local) getProcess(id config.NodeID) *supervisor.Process {
 
 func (l *Local) buildArguments(id config.NodeID) []string {
 	arguments := []string{
-		l.options.Executable, "node", "--config", l.layout.getNodePath(id, nodeFileName), "--supervised",
+		l.options.Executable, "node", "--config", l.GetNodeFilePath(id), "--supervised",
 	}
 	if l.options.EnableFaults {
 		arguments = append(arguments, "--enable-faults")
@@ -209,6 +209,11 @@ func (l *Local) GetCrashes() []Crash {
 
 // GetLogPath returns the file that receives a node's output.
 func (l *Local) GetLogPath(id config.NodeID) string { return l.layout.getNodePath(id, logFileName) }
+
+// GetNodeFilePath returns the file that a node reads at each start.
+func (l *Local) GetNodeFilePath(id config.NodeID) string {
+	return l.layout.getNodePath(id, nodeFileName)
+}
 
 // GetDataDirectory returns the directory of a node's replica or log archive.
 func (l *Local) GetDataDirectory(id config.NodeID) string {
