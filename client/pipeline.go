@@ -85,6 +85,8 @@ type Pipeline[Item pipelineItem, Result pipelineResult] struct {
 	done           chan struct{}
 	// lastBatchAt belongs to the sending goroutine.
 	lastBatchAt time.Time
+	// completionMutex runs the handlers of overlapping streams one at a time.
+	completionMutex sync.Mutex
 
 	mutex  sync.Mutex
 	closed bool
@@ -389,6 +391,8 @@ func (p *Pipeline[Item, Result]) scheduleRetry(entry *pipelineEntry[Result], res
 func (p *Pipeline[Item, Result]) completeEntries(
 	entries []*pipelineEntry[Result], getResult func(index int) Result,
 ) {
+	p.completionMutex.Lock()
+	defer p.completionMutex.Unlock()
 	now, finished := time.Now(), make([]finishedEntry[Result], 0, len(entries))
 	for index, entry := range entries {
 		if result := getResult(index); !p.scheduleRetry(entry, result, now) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -22,7 +23,8 @@ type itemStream[Result any] struct {
 	receive                     func() ([]Result, error)
 	closeRequest, closeResponse func() error
 	// buffer is reused by each batch.
-	buffer []byte
+	buffer    []byte
+	sentBytes int64
 }
 
 // adaptStream hides the message types of a streaming method.
@@ -118,12 +120,16 @@ func (p *Pipeline[Item, Result]) runStreams(ctx context.Context) {
 	defer close(p.done)
 	retryTicker := time.NewTicker(itemRetryInterval)
 	defer retryTicker.Stop()
+	var draining errgroup.Group
+	draining.SetLimit(maxDrainingStreams)
 	for ctx.Err() == nil {
-		if entries := p.waitForEntries(ctx, retryTicker.C); len(entries) > 0 {
-			p.runStream(ctx, entries, retryTicker.C)
-			time.Sleep(minRetryDelay)
+		for entries := p.waitForEntries(ctx, retryTicker.C); len(entries) > 0; {
+			if entries = p.runStream(ctx, entries, retryTicker.C, &draining); len(entries) == 0 {
+				time.Sleep(minRetryDelay)
+			}
 		}
 	}
+	_ = draining.Wait() // No task returns an error.
 	p.abandonEntries()
 }
 
@@ -143,46 +149,63 @@ func (p *Pipeline[Item, Result]) waitForEntries(
 	}
 }
 
-// runStream sends entries, and later ones, until the stream fails.
+// runStream sends entries, and later ones, until the stream fails or reaches the limit of its size. It then returns the
+// entries for the next stream, and draining awaits the results of this one.
 func (p *Pipeline[Item, Result]) runStream(
-	ctx context.Context, entries []*pipelineEntry[Result], retryTicks <-chan time.Time,
-) {
+	ctx context.Context, entries []*pipelineEntry[Result], retryTicks <-chan time.Time, draining *errgroup.Group,
+) (unsent []*pipelineEntry[Result]) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
 	transport := p.httpClient.transport
 	openingToken, gatewayIndex := p.httpClient.getToken(), transport.currentIndex.Load()
 	stream, err := p.openStream(ctx)
 	if err != nil {
+		cancel(nil)
 		p.failEntries(entries, classifyError(err))
-		return
+		return nil
 	}
 	sent := &sentEntries[Result]{blocks: map[uint64]*sentBlock[Result]{}}
 	var receiver sync.WaitGroup
 	receiver.Go(func() { cancel(p.receiveResults(stream, sent)) })
 	for {
+		entries, unsent = splitAtBodyLimit(entries, stream.sentBytes, transport.bodyLimit.Load())
 		// After io.EOF, the receiver gets the gateway's reason.
 		if err := sendEntries(stream, sent, entries); err != nil && !errors.Is(err, io.EOF) {
 			cancel(err)
 		}
-		if ctx.Err() != nil {
+		if ctx.Err() != nil || len(unsent) > 0 {
 			break
 		}
 		entries = p.waitForEntries(ctx, retryTicks)
 	}
-	// The HTTP/2 transport notices the cancellation only once the request body ends.
-	// The stream has failed already, so closing it has nothing more to report.
+	// The HTTP/2 transport notices a cancellation only once the request body ends. The receiver reports a failure.
 	_ = stream.closeRequest()
-	receiver.Wait()
-	_ = stream.closeResponse()
-	cause := classifyError(context.Cause(ctx))
-	// Only a stream that was refused at its start says something about its items, and only for that token.
-	if sent.hasResults || p.httpClient.isRenewed(cause, openingToken) {
-		cause = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the stream ended before the result: %v", cause)
+	finishStream := func() error {
+		receiver.Wait()
+		_ = stream.closeResponse()
+		unanswered, streamError := sent.listEntries(), context.Cause(ctx)
+		if len(unanswered) == 0 && len(unsent) > 0 {
+			return nil
+		}
+		cause := classifyError(streamError)
+		// Only a stream that was refused at its start says something about its items, and only for that token.
+		if sent.hasResults || p.httpClient.isRenewed(cause, openingToken) {
+			cause = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the stream ended before the result: %v", cause)
+		}
+		if len(unanswered) > 0 && errors.Is(streamError, errCallReset) {
+			transport.bodyLimit.lowerBelow(stream.sentBytes)
+		}
+		if !errors.Is(streamError, context.Canceled) {
+			transport.leaveIfUnavailable(gatewayIndex, cause)
+		}
+		p.failEntries(unanswered, cause)
+		return nil
 	}
-	if !errors.Is(context.Cause(ctx), context.Canceled) {
-		transport.leaveIfUnavailable(gatewayIndex, cause)
+	if len(unsent) > 0 {
+		draining.Go(finishStream)
+	} else {
+		_ = finishStream()
 	}
-	p.failEntries(sent.listEntries(), cause)
+	return unsent
 }
 
 func sendEntries[Result any](
@@ -194,6 +217,7 @@ func sendEntries[Result any](
 		stream.buffer, itemCount = append(stream.buffer, entry.encoded...), itemCount+1
 		if itemCount == pipelineBatchItems || len(stream.buffer) >= pipelineBatchBytes || index == len(entries)-1 {
 			err := stream.send(stream.buffer)
+			stream.sentBytes += int64(len(stream.buffer))
 			stream.buffer, itemCount = stream.buffer[:0], 0
 			if err != nil {
 				return err

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -22,6 +23,7 @@ type failoverTransport struct {
 	// after silenceTimeout without a byte. A healthy one reports its progress at least every 5 s.
 	silenceTimeout time.Duration
 	addresses      []string
+	bodyLimit      bodyLimit
 }
 
 func newFailoverTransport(config Config) (*failoverTransport, error) {
@@ -96,6 +98,10 @@ func (t *failoverTransport) runExchange(call *exchange, request *http.Request, b
 		defer call.finishCall()
 		return nil, t.reportFailure(ctx, call.connection, err)
 	}
+	if response.StatusCode == http.StatusRequestEntityTooLarge {
+		defer call.finishCall()
+		return nil, errors.Join(explainBodyRefusal(request), response.Body.Close())
+	}
 	call.setWaiting(false)
 	call.connection.observeHeader(response.Header)
 	onRead, _ := ctx.Value(bodyReadCallbackKey{}).(func())
@@ -115,6 +121,9 @@ func (t *failoverTransport) reportFailure(ctx context.Context, c *connection, er
 		return errors.New(cause.Error())
 	}
 	t.leaveGateway(c.endpoint.index)
+	if c.http.Err() == nil {
+		return fmt.Errorf("%w: %w", errCallReset, err)
+	}
 	return err
 }
 

@@ -3,6 +3,7 @@
 package dnscache
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync"
@@ -94,4 +95,26 @@ func (c *Cache) startLookup(host string) (running *lookup, hasResult bool) {
 		}
 	}()
 	return running, len(running.addresses) > 0
+}
+
+// DialTCP connects to the first IP address of address, a host:port, that accepts. They share the time until the
+// deadline of ctx.
+func (c *Cache) DialTCP(ctx context.Context, address string) (net.Conn, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	ipAddresses, err := c.LookupHost(ctx, host)
+	for index, ipAddress := range ipAddresses {
+		var dialer net.Dialer
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+			dialer.Timeout = time.Until(deadline) / time.Duration(len(ipAddresses)-index)
+		}
+		connection, dialError := dialer.DialContext(ctx, "tcp", net.JoinHostPort(ipAddress, port))
+		if dialError == nil {
+			return connection, nil
+		}
+		err = cmp.Or(err, dialError)
+	}
+	return nil, err
 }

@@ -65,6 +65,7 @@ func (f *clusterFlag) withAccess(
 			return err
 		}
 		defer access.Close()
+		access.WaitForLookups(command.Context())
 		return run(command, arguments, access)
 	}
 }

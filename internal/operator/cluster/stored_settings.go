@@ -97,6 +97,7 @@ func OpenRunning(ctx context.Context, path string) (*Access, error) {
 	if err != nil {
 		return nil, err
 	}
+	access.WaitForLookups(ctx)
 	running := *access.Config
 	running.Settings, err = access.GetStoredSettings(ctx)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/cervane/cervane/internal/base/dnscache"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
 )
@@ -53,6 +54,7 @@ type Network struct {
 	credentials *auth.Credentials
 	cluster     atomic.Pointer[config.Cluster]
 	peerOptions func(peer config.NodeID) []grpc.DialOption
+	names       *dnscache.Cache
 
 	mutex       sync.Mutex
 	connections map[config.NodeID]sharedConnection
@@ -68,6 +70,7 @@ func NewNetwork(
 ) *Network {
 	network := &Network{
 		credentials: credentials, peerOptions: peerOptions, connections: map[config.NodeID]sharedConnection{},
+		names: dnscache.New(net.DefaultResolver.LookupHost),
 	}
 	network.cluster.Store(cluster)
 	return network
@@ -76,6 +79,18 @@ func NewNetwork(
 // SetCluster changes the addresses and generations that later connections use.
 func (n *Network) SetCluster(cluster *config.Cluster) {
 	n.cluster.Store(cluster)
+}
+
+// WaitForLookups resolves the host of each node, so that a slow nameserver does not use up the timeout of a first call.
+func (n *Network) WaitForLookups(ctx context.Context) {
+	var lookups sync.WaitGroup
+	for _, node := range n.cluster.Load().Nodes {
+		if host, _, err := net.SplitHostPort(node.Address); err == nil {
+			// A connection to the node reports a failure.
+			lookups.Go(func() { _, _ = n.names.LookupHost(ctx, host) })
+		}
+	}
+	lookups.Wait()
 }
 
 // GetConnection returns the shared connection to peer. It connects on first use
@@ -160,7 +175,7 @@ func (n *Network) buildDialOptions(handshakes *handshaker) []grpc.DialOption {
 			if err != nil {
 				return nil, err
 			}
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
+			return n.names.DialTCP(ctx, address)
 		}),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)),
 		experimental.WithBufferPool(buffers),
