@@ -1,6 +1,7 @@
 # decisions
 
 - [Actors on events, and searches by counterparty](actors-and-search.md)
+- [Apply the netting window only where it pays](adaptive-netting-window.md)
 - [The files of the log archive](archive-store.md)
 - [A retry is a new swap with a new hashlock](attempts-with-new-hashlocks.md)
 - [Backup and restore across independent groups](backup.md)

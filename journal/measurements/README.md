@@ -19,6 +19,7 @@
 - [The checks on the finished code](final-check.md)
 - [One finder, with batched memory access and parallel search](finder-throughput.md)
 - [The independent check](independent-check.md)
+- [The latency of a cycle](latency-of-a-cycle.md)
 - [The cost of a leg](leg-cost.md)
 - [An hour at the peak, an idle cluster and half an hour of scarce cash](long-runs.md)
 - [Cut the maximum circulation by falling thresholds](netting-value.md)

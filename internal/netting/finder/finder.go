@@ -37,7 +37,7 @@ type Config struct {
 	Incarnation string
 	SetOff      bool
 	// NettingWindow is how long a debt waits, from its arrival at its ledger,
-	// before it is netted against debts of other amounts.
+	// before it is netted against debts of other amounts. getWindowMS says when it applies.
 	NettingWindow time.Duration
 	// MaxInFlight bounds the cycles that are submitted and not finished.
 	MaxInFlight int

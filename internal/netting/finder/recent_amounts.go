@@ -28,11 +28,15 @@ type recentSlot struct {
 	index int32
 }
 
-// findBucket has no random seed, because evictions must repeat in the simulation.
-func (r *recentAmounts) findBucket(amount int64) (bucket *[bucketSlotCount]recentSlot, tag uint32) {
+// mixBits is a hash without a random seed, because evictions must repeat in the simulation.
+func mixBits(value uint64) uint64 {
 	const multiplier = 0x9e3779b97f4a7c15
-	high, low := bits.Mul64(uint64(amount), multiplier)
-	hash := (high ^ low) * multiplier
+	high, low := bits.Mul64(value, multiplier)
+	return (high ^ low) * multiplier
+}
+
+func (r *recentAmounts) findBucket(amount int64) (bucket *[bucketSlotCount]recentSlot, tag uint32) {
+	hash := mixBits(uint64(amount))
 	return &r.buckets[hash>>(64-r.bucketBits)], uint32(hash) | 1
 }
 

@@ -76,6 +76,7 @@ func (f *Finder) IsWaitingForTime() bool {
 // SetTime advances the time at which the next inputs arrive. nowMS may have any origin and must not decrease.
 func (f *Finder) SetTime(nowMS int64) {
 	f.nowMS = nowMS
+	f.window.arrivals.advanceTime(nowMS)
 }
 
 // Plan calls SetTime and returns new cycles to submit, which the caller may keep. It does

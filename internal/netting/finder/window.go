@@ -58,6 +58,9 @@ type windowState struct {
 	// participant is its creditor.
 	index  compact.HashIndex
 	recent recentAmounts
+	// arrivals and chains decide whether the window applies.
+	arrivals arrivalCounter
+	chains   chainDetector
 	// candidates holds the postings that may complete a cycle of equal amounts.
 	candidates                fairQueue[int32]
 	lastArrivalMS, stallEndMS int64
@@ -97,6 +100,7 @@ func (f *Finder) addPosting(changed debt, amount int64) {
 	index := window.postings.Add(posting{debt: changed, amount: amount, originMS: originMS})
 	window.queues[changed.ledger].Push(index)
 	window.lastArrivalMS = f.nowMS
+	f.observePosting(window.postings.Get(index))
 	previous := window.recent.swapPosting(amount, index)
 	if previous == compact.None {
 		return
@@ -109,7 +113,7 @@ func (f *Finder) addPosting(changed debt, amount int64) {
 
 // closeWindow adds the waiting postings to the graph once the oldest has waited for the netting window.
 func (f *Finder) closeWindow() {
-	window, windowMS := &f.window, f.config.NettingWindow.Milliseconds()
+	window, windowMS := &f.window, f.getWindowMS()
 	// Chains that wait for capacity stay whole: the general search would take several times the legs.
 	extensionMS := f.getExtensionMS()
 	window.dueIndexes = window.dueIndexes[:0]
