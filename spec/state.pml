@@ -48,6 +48,8 @@
 #define ANSWER_BEFORE_FIRST_TIMEOUT 17
 #define ANSWER_WITHOUT_HISTORY 18
 #define ANSWER_IGNORES_WATERMARKS 19
+#define PARALLEL_REVEAL_WITHOUT_NOT_AFTER 20
+#define PARALLEL_REVEAL_NOT_RELAYED 21
 
 /* The lease ends at the first timeout, which is its latest possible end. */
 #define FIRST_TIMEOUT 1
@@ -97,6 +99,7 @@ byte excluded_ledgers[ATTEMPT_COUNT];
 /* The coordinator's knowledge may be stale, and no reveal margin is assumed. */
 #define WAS_LOCKED(a, leg) (STATE(a, leg) == LOCKED || IS_CLAIMED(a, leg) || IS_REFUNDED(a, leg))
 #define FOLLOWS_SAME_LEDGER(unused, leg) (ledger_of[leg] == ledger_of[((leg) + LEG_COUNT - 1) % LEG_COUNT])
+#define IS_LAST_LEDGER(ledger) ((ledger) == ledger_of[LEG_COUNT - 1])
 #define IS_SET_OFF(leg) (has_set_off && FOLLOWS_SAME_LEDGER(0, leg))
 
 /* The refund guard. */

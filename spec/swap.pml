@@ -38,10 +38,11 @@ end:
   :: d_step { attempt > 0 -> cancel(ledger, 0, true) }
   :: d_step { phase == ABORTED || (FLAW == CANCEL_WITHOUT_ABORT && phase == REVEALED) -> cancel(ledger, attempt, false) }
   :: d_step { ABANDON -> abandon(ledger) }
-  /* The reveal (S3). */
+  /* The reveal (S3). With the guard it goes to any ledgers at once, and each copy has not_after and is relayed. */
   :: d_step {
-       phase == REVEALED && (ledger == ledger_of[LEG_COUNT - 1] || GUARD || FLAW == UNGUARDED_REVEAL_ANYWHERE) ->
-       claim(ledger, FLAW != NO_NOT_AFTER, FLAW == REVEAL_NOT_RELAYED)
+       phase == REVEALED && (IS_LAST_LEDGER(ledger) || GUARD || FLAW == UNGUARDED_REVEAL_ANYWHERE) ->
+       claim(ledger, FLAW != NO_NOT_AFTER && (FLAW != PARALLEL_REVEAL_WITHOUT_NOT_AFTER || IS_LAST_LEDGER(ledger)),
+             FLAW == REVEAL_NOT_RELAYED || (FLAW == PARALLEL_REVEAL_NOT_RELAYED && !IS_LAST_LEDGER(ledger)))
      }
   /* The reveal's answer EXPIRED, and the cancellation once no ledger can make the first claim (S2). */
   :: d_step {

@@ -40,12 +40,15 @@ func (w *world) decodeResults(payload, response []byte) (results []*pb.LedgerRes
 	}
 	var reader wire.ResultReader
 	for reader.Reset(response); ; {
-		_, legs, isRead := reader.ReadResult()
+		decoded, legs, isRead := reader.ReadResult()
 		if !isRead {
 			w.requireNoError(reader.GetError())
 			return results
 		}
-		result := &pb.LedgerResult{}
+		result := &pb.LedgerResult{Duplicate: decoded.Duplicate}
+		if decoded.ErrorCode != pb.ErrorCode_ERROR_CODE_UNSPECIFIED {
+			result.Error = &pb.Error{Code: decoded.ErrorCode}
+		}
 		for _, leg := range legs {
 			result.Legs = append(result.Legs, &pb.LegStatus{LegIndex: uint32(leg.LegIndex), State: leg.State})
 		}

@@ -54,9 +54,10 @@ func requireOutcomeAfterRecovery(c *Cluster, expected pb.CycleStatus) {
 	c.RequireCleanAudit()
 }
 
-// claimAllButLedger3 leaves a triangle whose secret only ledger 2 and the dead ledger 1 have.
+// claimAllButLedger3 leaves a triangle whose secret only ledger 2 and the dead ledger 1 have. Ledger 2 would
+// relay a parallel reveal by itself, so that no inquiry would be needed.
 func claimAllButLedger3(t *testing.T, ledgersWithoutClaim ...uint32) *Cluster {
-	c := NewCluster(t)
+	c := NewCluster(t, "parallel_reveal=false")
 	loseCommands(c, wire.CommandClaim, ledgersWithoutClaim...)
 	c.GetLedger(3).IsWatcherPaused = true
 	c.StartCycle(heldID, 100, NewTriangle()...)

@@ -25,7 +25,7 @@ func TestKnownIssueEscrowIsReleasedByItsBoundWhileAnotherLedgerIsDown(t *testing
 		cluster := startLockedTriangle(t)
 		cluster.Intercept = func(message *sim.Message) {
 			if message.HasCommand(wire.CommandClaim) {
-				message.IsLost, message.IsResponseLost = expected == pb.LegRefunded, true
+				message.IsLost, message.IsResponseLost = expected == pb.LegRefunded || message.Ledger != 1, true
 			}
 		}
 		cluster.DropNotices = true

@@ -23,6 +23,8 @@ type attempt struct {
 	// The first claim, which every other ledger must learn, or 0.
 	revealLedger uint32
 	revealTimeMS int64
+	// relayedAtMS has the time of each further claim that is no follow-up, by ledger.
+	relayedAtMS map[uint32]int64
 }
 
 func (a *attempt) countLegs(state pb.LegState) (count int) {
@@ -120,7 +122,7 @@ func (r *rules) observeRecord(record *pb.CycleRecord) {
 		for _, superseded := range retained {
 			r.recordDecision(superseded, false)
 		}
-		current = &attempt{legStates: make([]pb.LegState, len(record.GetLegs()))}
+		current = &attempt{legStates: make([]pb.LegState, len(record.GetLegs())), relayedAtMS: map[uint32]int64{}}
 		r.byHashlock[string(terms.GetHashlock())] = current
 		r.bySubmission[id] = append(r.bySubmission[id], current)
 		r.attempts, r.confidential = append(r.attempts, current), append(r.confidential, current)
@@ -244,7 +246,7 @@ func (r *rules) observeLedgerEntry(
 	for requestIndex, request := range entry.Requests {
 		results := w.decodeResults(request.Payload, responses[requestIndex])
 		for index, command := range w.decodeCommands(request.Payload) {
-			r.checkResult(&command, results[index], entry.TimeMS)
+			r.checkResult(ledger, &command, results[index], entry.TimeMS)
 		}
 	}
 }
@@ -264,11 +266,23 @@ func (r *rules) observeLeg(ledger uint32, timeMS int64, event *pb.LegEvent) {
 	}
 }
 
-func (r *rules) checkResult(command *wire.Command, result *pb.LedgerResult, timeMS int64) {
+func (r *rules) observeClaim(ledger uint32, command *wire.Command, result *pb.LedgerResult, timeMS int64) {
+	switch a := r.findAttemptOfSecret(command.Secret[:]); {
+	case a == nil:
+	case a.revealLedger == 0:
+		r.world.statistics["rejected reveals"]++
+	case command.FollowUp || ledger == a.revealLedger || result.GetDuplicate():
+	case result.GetError() == nil:
+		a.relayedAtMS[ledger] = timeMS
+		r.world.statistics["parallel reveals"]++
+	case result.GetError().GetCode() == pb.ErrorCode_ERROR_CODE_EXPIRED:
+		r.world.statistics["parallel reveals that expired"]++
+	}
+}
+
+func (r *rules) checkResult(ledger uint32, command *wire.Command, result *pb.LedgerResult, timeMS int64) {
 	if command.Kind == wire.CommandClaim {
-		if a := r.findAttemptOfSecret(command.Secret[:]); a != nil && a.revealLedger == 0 {
-			r.world.statistics["rejected reveals"]++
-		}
+		r.observeClaim(ledger, command, result, timeMS)
 	}
 	legs := result.GetLegs()
 	if len(legs) == 0 || command.Kind != wire.CommandReserve || legs[0].GetState() != pb.LegState_LEG_STATE_QUEUED {
@@ -306,7 +320,11 @@ func (r *rules) checkWatermark(ledger, source uint32, watermarkMS int64) {
 		return
 	}
 	for _, a := range r.attempts {
-		if a.revealLedger != source || a.revealTimeMS >= watermarkMS {
+		revealTimeMS, isRelayed := a.relayedAtMS[source]
+		if a.revealLedger == source {
+			revealTimeMS, isRelayed = a.revealTimeMS, true
+		}
+		if !isRelayed || revealTimeMS >= watermarkMS {
 			continue
 		}
 		for index, leg := range a.record.GetLegs() {

@@ -37,6 +37,7 @@ func (s Settings) BuildCoordinatorConfig() driver.Config {
 		ReservationTimeout: s.ReservationTimeout,
 		RefundGuard:        s.RefundGuard,
 		SetOff:             s.SetOff,
+		IsRevealSerial:     !s.ParallelReveal,
 		MaxInFlight:        s.MaxInFlightCycles,
 		IDRetention:        max(s.IDRetention, s.HistoryRetention),
 		Reservation:        reservationStrategies[s.Reservation],

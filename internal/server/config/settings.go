@@ -50,6 +50,8 @@ type Settings struct {
 	Reservation        string        `key:"reservation" default:"optimistic" oneof:"ordered,optimistic"`
 	ReservationTimeout time.Duration `key:"reservation_timeout" default:"2s" min:"1ms" max:"1h"`
 	MaxInFlightCycles  int           `key:"max_in_flight_cycles" default:"250000" min:"1"`
+	// ParallelReveal is off in the scenarios that need every claim but one to depend on a watcher.
+	ParallelReveal bool `key:"parallel_reveal" default:"true" local:"true" sparse:"true"`
 
 	// Finder.
 	NettingWindow time.Duration `key:"netting_window" default:"350ms" min:"0s" max:"24h"`

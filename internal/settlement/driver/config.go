@@ -28,6 +28,8 @@ type Config struct {
 	ReservationTimeout time.Duration
 	RefundGuard        bool
 	SetOff             bool
+	// IsRevealSerial makes the other claims of a guarded cycle wait for that of the last leg, as without the guard.
+	IsRevealSerial bool
 	// MaxInFlight bounds the PENDING cycles. IN_DOUBT cycles do not count.
 	MaxInFlight int
 	// IDRetention is the time for which a used submission ID is remembered.

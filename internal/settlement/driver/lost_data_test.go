@@ -39,6 +39,7 @@ type lossCluster struct {
 	groups []*lossGroup
 	shard  *coordinator.Machine
 	driver *driver.Driver
+	config driver.Config
 	// isCallLost selects the shard's calls that fail.
 	isCallLost func(call *driver.Call) bool
 }
@@ -81,12 +82,13 @@ func (c *lossCluster) resetShard(lossMS int64) {
 	c.applyRequest(0, machine.RoleSelf, nil)
 	ledgers := make([]driver.LedgerConfig, len(c.groups)-1)
 	ledgers[1].CommitDelay = time.Millisecond
-	c.driver = driver.New(driver.Config{
+	c.config = driver.Config{
 		Ledgers:    ledgers,
 		ShardCount: 1, FirstTimeout: 30 * time.Second, MinStagger: 30 * time.Second, MaxStagger: 30 * time.Second,
 		ClockSkewMargin: time.Second, RefundGuard: true, MaxInFlight: 10, IDRetention: time.Hour,
 		Reservation: pb.ReservationStrategy_RESERVATION_STRATEGY_OPTIMISTIC,
-	}, c.shard.BeginChanges(nil), driver.Standby{}, c.nowMS)
+	}
+	c.driver = driver.New(c.config, c.shard.BeginChanges(nil), driver.Standby{}, c.nowMS)
 	c.runFor(5 * time.Second)
 }
 
@@ -265,8 +267,11 @@ func TestReportedSettlementSurvivesALostClaim(t *testing.T) {
 	c.requireOutcome(pb.CycleStatus_CYCLE_STATUS_SETTLED)
 }
 
+// A parallel reveal would claim the leg on ledger 2, as in TestClaimedCycleAwaitsTheCompletionOfItsLostLeg.
 func TestUnclaimedCycleIsRefundedAfterALedgerLostItsEscrow(t *testing.T) {
 	c := newLossCluster(t)
+	c.config.IsRevealSerial = true
+	c.driver.SetConfig(c.config)
 	c.revealCycle(1, 2)
 	c.resetLedger(1, c.nowMS)
 	c.restoreCalls()

@@ -9,9 +9,14 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// pollIntervalMS is the time without news after which a waiting cycle asks its
-// ledgers, in case a notice was lost.
-const pollIntervalMS = 1_000
+const (
+	// pollIntervalMS is the time without news after which a waiting cycle asks its
+	// ledgers, in case a notice was lost.
+	pollIntervalMS = 1_000
+	// The watchers relay each reveal to every other ledger of its cycle. With more than maxFullRevealCycleCount cycles in
+	// flight that cost matters, and a ledger gets a reveal only if its commit delay requires one.
+	maxFullRevealCycleCount = 10_000
+)
 
 // advanceRevealed claims the legs, and reports the outcome once each has ended (S6).
 func (d *Driver) advanceRevealed(c *cycle) {
@@ -65,15 +70,38 @@ func (d *Driver) isRefundFinal(c *cycle, open wire.LegSet) bool {
 		swap.IsRefundFinal(c.record.Terms.BuildMessage(), refundedCount, d.estimateLatestTimeMS(c))
 }
 
-// selectRevealLegs returns the legs whose ledgers may receive the secret while
-// no claim is known to have committed (S3). With the refund guard, a claim on
-// any ledger before the first timeout reaches all the others.
+// selectRevealLegs returns the legs whose ledgers receive the secret while no claim is known to have committed (S3).
+// With the refund guard, a claim on any ledger before the first timeout reaches all the others, so the claims need not
+// wait for each other. See journal/decisions/parallel-reveal.md.
 func (d *Driver) selectRevealLegs(c *cycle) wire.LegSet {
 	lastLeg := wire.SelectLeg(int(c.record.Terms.HopCount) - 1)
-	if c.record.Terms.RefundGuard && (d.selectUnavailableLegs(c)|c.expiredLegs)&lastLeg != 0 {
+	switch {
+	case !c.record.Terms.RefundGuard:
+		return lastLeg
+	case (d.selectUnavailableLegs(c)|c.expiredLegs)&lastLeg != 0:
+		return c.allLegs
+	case d.config.IsRevealSerial:
+		return lastLeg
+	case len(d.cycles) <= maxFullRevealCycleCount:
 		return c.allLegs
 	}
-	return lastLeg
+	return lastLeg | d.selectCriticalLegs(c)
+}
+
+// selectCriticalLegs returns the legs whose follow-up claim would commit after a reveal on the cycle's slowest ledger.
+func (d *Driver) selectCriticalLegs(c *cycle) (selected wire.LegSet) {
+	ledgers := c.record.Terms.GetLedgers()
+	var maxDelayMS int64
+	for _, ledger := range ledgers {
+		maxDelayMS = max(maxDelayMS, d.links[ledger].commitDelayMS)
+	}
+	firstDelayMS := d.links[ledgers[len(ledgers)-1]].commitDelayMS
+	for index, ledger := range ledgers {
+		if firstDelayMS+d.links[ledger].commitDelayMS > maxDelayMS {
+			selected |= wire.SelectLeg(index)
+		}
+	}
+	return selected
 }
 
 // advanceAborted cancels the legs, reports the outcome and retires the cycle.

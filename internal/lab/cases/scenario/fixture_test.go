@@ -30,13 +30,13 @@ const (
 	triangleAmount = 100
 )
 
-// runWithEachSetting runs test on a new cluster for each strategy, with and without the refund guard.
+// runWithEachSetting runs test on a new cluster for each strategy, with each kind of reveal and without the refund guard.
 func runWithEachSetting(t *testing.T, name string, test func(t *testing.T, cluster *sim.Cluster)) {
 	for _, strategy := range []string{"ordered", "optimistic"} {
-		for _, guard := range []bool{true, false} {
-			t.Run(fmt.Sprintf("%s/%s/guard=%t", name, strategy, guard), func(t *testing.T) {
+		for _, override := range []string{"parallel_reveal=true", "parallel_reveal=false", "refund_guard=false"} {
+			t.Run(fmt.Sprintf("%s/%s/%s", name, strategy, override), func(t *testing.T) {
 				t.Parallel()
-				test(t, sim.NewCluster(t, "reservation="+strategy, fmt.Sprint("refund_guard=", guard)))
+				test(t, sim.NewCluster(t, "reservation="+strategy, override))
 			})
 		}
 	}

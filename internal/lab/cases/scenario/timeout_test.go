@@ -61,9 +61,9 @@ func TestFrozenLedgerWithQueuedFirstClaimSplitsNoCycle(t *testing.T) {
 			runUntilLedgerTime(cluster, 3, swap.GetFinalTimeoutMS(record.Terms)+5_000)
 			cluster.GetLedger(1).IsDown = false
 			cluster.RunFor(3 * time.Second)
-			// Only a live shard with the guard may reveal on another ledger (S3).
+			// Only a shard with the guard may reveal on another ledger (S3). A serial reveal gets there after its death.
 			expected := refunded
-			if isShardAlive && cluster.Settings.RefundGuard {
+			if (isShardAlive || cluster.Settings.ParallelReveal) && cluster.Settings.RefundGuard {
 				expected = settled
 			}
 			if isShardAlive {

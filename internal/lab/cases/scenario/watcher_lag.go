@@ -19,10 +19,10 @@ import (
 // Every ledger gets a commit delay of 2 s, which widens the moment to hit. A
 // burst of cycles is locked after 2 s, and its first claims commit after 4 s,
 // just before the first timeout. The coordinators die in between, so that only
-// the watchers can claim the other legs.
+// the watchers can claim the other legs, whose ledgers get no parallel reveal.
 var lateRevealOverrides = []string{
 	"finder_count=0", "reservation=optimistic", "min_commit_delay=2s", "max_commit_delay=2s",
-	"first_timeout=5s", "reveal_margin=2s",
+	"first_timeout=5s", "reveal_margin=2s", "parallel_reveal=false",
 }
 
 const (
