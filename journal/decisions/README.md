@@ -61,6 +61,7 @@
 - [An outcome is a function of ledger facts](outcome-from-ledger-facts.md)
 - [Under overload the gateway refuses first](overload.md)
 - [Reveal on every ledger at once](parallel-reveal.md)
+- [Hints of admitted posts](post-hints.md)
 - [Threads and the collector when 48 processes share a machine](process-tuning.md)
 - [When a replica is ready](readiness.md)
 - [Repeating the writes that a restore undoes](reapplied-writes.md)

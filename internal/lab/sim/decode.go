@@ -5,7 +5,8 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// decodeCommands returns an element for each command of payload. Of a protobuf command it keeps only a claim.
+// decodeCommands returns an element for each command of payload, unless that is a batch of writes. Of a protobuf
+// command it keeps only a claim.
 func decodeCommands(payload []byte) (commands []wire.Command, err error) {
 	if wire.IsCommandBatch(payload) {
 		reader := wire.NewCommandReader(payload)
@@ -13,6 +14,9 @@ func decodeCommands(payload []byte) (commands []wire.Command, err error) {
 			commands = append(commands, command)
 		}
 		return commands, reader.GetError()
+	}
+	if wire.IsWriteBatch(payload) {
+		return nil, nil
 	}
 	request := &pb.LedgerRequest{}
 	err = request.UnmarshalVT(payload)

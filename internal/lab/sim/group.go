@@ -159,7 +159,9 @@ func (m *member) admitCommand(request machine.Request, isHighPriority bool, done
 	}}
 	if m.core.Submit(m.readClocks(), command) != nil {
 		m.runAfter(0, func() { done(nil) })
+		return
 	}
+	m.publishAdmission(request)
 }
 
 // submitToSelf is replica.Node.Submit. A few commands are delayed, and go to the

@@ -62,8 +62,9 @@ type incarnationState struct {
 	applier *core.Applier
 	role    role
 	// startIndex is the group's last applied index when the incarnation started.
-	startIndex uint64
-	isCaughtUp bool
+	startIndex  uint64
+	isCaughtUp  bool
+	hintStreams []*hintStream
 
 	timerDeadline                         time.Duration
 	writes                                []core.Write

@@ -34,11 +34,11 @@ type reference struct {
 	observe func(entry *machine.Entry, responses [][]byte, records [machine.StreamCount][]byte)
 
 	// index is the cursor of the last entry, and logIndex its Raft index.
-	index, logIndex uint64
-	timeMS          int64
-	entryDigests    map[uint64]uint64
-	stateDigests    map[uint64]uint64
-	leaderByTerm    map[uint64]*incarnationState
+	index, logIndex, term uint64
+	timeMS                int64
+	entryDigests          map[uint64]uint64
+	stateDigests          map[uint64]uint64
+	leaderByTerm          map[uint64]*incarnationState
 	// entryCursors and entryTimesMS have one element for each entry with a time.
 	entryCursors []uint64
 	entryTimesMS []int64
@@ -80,7 +80,7 @@ func (r *reference) observeEntry(m *member, entry *machine.Entry) {
 		r.history.BeginEntry(entry.Index, entry.TimeMS, m.store.History.GetReader().GetHorizonMS())
 		skippedMS := m.applier.GetPosition().Gaps.IDs.SkippedMS
 		r.history.ExpireIDs(entry.TimeMS - r.group.config.IDRetention.Milliseconds() - skippedMS)
-		r.logIndex = m.applier.GetPosition().Index
+		r.logIndex, r.term = m.applier.GetPosition().Index, m.applier.GetPosition().Term
 		r.applyEntry(*entry)
 	} else if digestEntry(entry) != r.entryDigests[entry.Index] {
 		w.failRun("S8", "%s applies another entry at index=%d than a member did before: a commit is lost",

@@ -132,15 +132,19 @@ type finderRole struct {
 	finder  *finder.Finder
 	heardAt map[uint32]time.Duration
 	tracker *outcome.FoundTracker
+	// decoders has the ledgers that are loaded.
+	decoders    map[uint32]*finder.Decoder
+	hintStreams map[uint32]*hintStream
 }
 
 func startFinder(p *process) {
 	w, incarnation := p.world, p.incarnation
 	p.isUp = true
 	r := &finderRole{
-		caller:  caller{p, machine.RoleFinder},
-		finder:  finder.New(w.settings.BuildFinderConfig(fmt.Sprintf("%d-%d", p.index, incarnation))),
-		heardAt: map[uint32]time.Duration{},
+		caller:   caller{p, machine.RoleFinder},
+		finder:   finder.New(w.settings.BuildFinderConfig(fmt.Sprintf("%d-%d", p.index, incarnation))),
+		heardAt:  map[uint32]time.Duration{},
+		decoders: map[uint32]*finder.Decoder{}, hintStreams: map[uint32]*hintStream{},
 	}
 	r.tracker = w.startFoundTracker(r.caller)
 	isCurrent := func() bool { return p.incarnation == incarnation && !w.isDraining }
@@ -172,6 +176,7 @@ func (r *finderRole) followLedger(id uint32, isCurrent func() bool) {
 			return
 		}
 		decoder := r.finder.NewDecoder(id)
+		r.decoders[id] = decoder
 		stateCursor, err := decoder.DecodeOpenState(answer, r.finder.Apply)
 		w.requireNoError(err)
 		source.subscriptions = append(source.subscriptions, &subscription{
@@ -189,6 +194,9 @@ func (r *finderRole) planCycles() {
 	for id := uint32(1); int(id) <= len(w.ledgers); id++ {
 		heardAt, isHeard := r.heardAt[id]
 		r.finder.SetLedgerReachable(id, isHeard && w.now-heardAt < ledgerSilenceTimeout)
+		if decoder := r.decoders[id]; decoder != nil {
+			r.followHints(id, decoder)
+		}
 	}
 	for _, cycle := range r.finder.Plan(w.now.Milliseconds()) {
 		w.statistics["finder submissions"]++

@@ -50,6 +50,7 @@ type rules struct {
 	// confidential holds the attempts of which no leg is claimed.
 	confidential []*attempt
 	outcomeRules
+	hintRules
 	transferIDs map[string]bool
 }
 
@@ -60,6 +61,7 @@ func newRules(w *world) *rules {
 		bySubmission: map[string][]*attempt{},
 		lostCounts:   map[string]int{},
 		outcomeRules: newOutcomeRules(),
+		hintRules:    hintRules{hintedPosts: map[hintedEntry][]wire.PostHint{}, postedIDs: map[postedID]bool{}},
 		transferIDs:  map[string]bool{},
 	}
 }
@@ -232,6 +234,7 @@ func (r *rules) observeLedgerEntry(
 	ledger uint32, entry *machine.Entry, responses [][]byte, batch *pb.LedgerEventBatch,
 ) {
 	w := r.world
+	r.checkHintedPosts(ledger, entry.Index, batch)
 	for _, event := range batch.GetEvents() {
 		if transfer := event.GetTransfer(); transfer != nil {
 			if r.transferIDs[transfer.GetRequestId()] {

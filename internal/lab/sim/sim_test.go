@@ -34,7 +34,7 @@ var requiredStatistics = []string{
 	"shards added", "disks repaired while a member is down", "fault: moving partition",
 	"fault: stream reset", "fault: cut link", "fault: former voting record",
 	"fences lifted while a member is down", "outcomes past the ID horizon",
-	"parallel reveals", "parallel reveals that expired",
+	"parallel reveals", "parallel reveals that expired", "hints confirmed",
 }
 
 var requiredArchiveStatistics = []string{

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -56,6 +57,9 @@ func startWorkload(w *world) *workload {
 	for range w.random.IntN(30) {
 		l.runAfter(w.drawDuration(time.Second, loadDuration), l.moveFunds)
 	}
+	for range w.random.IntN(4) {
+		l.runAfter(w.drawDuration(time.Second, loadDuration), l.postDoubtfulDebts)
+	}
 	l.runEvery(outcomePollInterval, w.pollOutcomes)
 	return l
 }
@@ -67,17 +71,23 @@ func (l *workload) newID() string {
 
 // writeCommand repeats command until it is answered, and gives done its rejection or nil.
 func (l *workload) writeCommand(ledger uint32, command *pb.LedgerCommand, done func(rejection *pb.Error)) {
+	l.writeRequest(ledger, pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{command}}), done)
+}
+
+// writeRequest is writeCommand for a request with one write.
+func (l *workload) writeRequest(ledger uint32, payload []byte, done func(rejection *pb.Error)) {
 	w := l.world
 	l.pendingCount++
-	w.ledgers[ledger-1].submitCommand(l.caller, pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{command}}),
-		false, func(response []byte) {
-			l.pendingCount--
-			if response == nil {
-				l.writeCommand(ledger, command, done)
-			} else {
-				done(decodeMessage[pb.LedgerResponse](w, response).GetResults()[0].GetError())
-			}
-		})
+	w.ledgers[ledger-1].submitCommand(l.caller, payload, false, func(response []byte) {
+		l.pendingCount--
+		if response == nil {
+			l.writeRequest(ledger, payload, done)
+		} else if results := decodeMessage[pb.LedgerResponse](w, response).GetResults(); len(results) > 0 {
+			done(results[0].GetError())
+		} else {
+			done(nil)
+		}
+	})
 }
 
 func (l *workload) transferFunds(ledger uint32, payer, payee string, amount int64) {
@@ -152,17 +162,15 @@ func (l *workload) postRing() {
 
 func (l *workload) postDebt(leg *pb.Leg, amount int64, done func()) {
 	w, id := l.world, leg.GetAllocations()[0].GetObligationId()
-	newCommand := func(amount int64) *pb.LedgerCommand {
-		return &pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{
-			Post: &pb.PostCommand{Debtor: leg.GetPayer(), Id: id, Creditor: leg.GetPayee(), Amount: amount},
-		}}
-	}
-	l.writeCommand(leg.GetLedger(), newCommand(amount), func(rejection *pb.Error) {
+	post := wire.Post{Debtor: leg.GetPayer(), ID: id, Creditor: leg.GetPayee(), Amount: amount}
+	l.writePost(leg.GetLedger(), post, func(rejection *pb.Error) {
 		if rejection != nil {
 			w.failRun("S7", "ledger=%d rejects the new obligation id=%s: %v", leg.GetLedger(), id, rejection)
 		}
 		w.auditor.ObservePost(leg.GetLedger(), leg.GetPayer(), id, leg.GetPayee(), amount)
-		l.reuseID(leg.GetLedger(), newCommand(amount+1))
+		changed := post.BuildMessage()
+		changed.Amount++
+		l.reuseID(leg.GetLedger(), &pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: changed}})
 		if w.drawPercent(10) {
 			l.runAfter(w.drawDuration(0, time.Second), func() { l.changeDebt(leg.GetLedger(), leg.GetPayer(), id) })
 		}

@@ -60,6 +60,8 @@ type Input struct {
 	cursor      uint64
 	isOpenState bool
 	isLast      bool
+	// isHint marks hints and their retractions, which are no part of the journal.
+	isHint bool
 	// header is zero for a heartbeat.
 	header           journal.Header
 	participantCount int
@@ -78,6 +80,9 @@ type Decoder struct {
 	participants     []int32
 	participantCount int
 	input            *Input
+	// cursor is that of the last decoded batch.
+	cursor uint64
+	hints  hintTable
 
 	reader journal.Reader
 	change journal.ObligationChange
@@ -112,15 +117,19 @@ func (d *Decoder) DecodeEvents(cursor uint64, record []byte, visit func(*Input))
 	return d.decodeBatch(cursor, false, record, visit)
 }
 
+func (d *Decoder) newInput() *Input {
+	input := inputPool.Get().(*Input)
+	*input = Input{
+		ledger: d.ledger, events: input.events[:0], accounts: input.accounts[:0], eligibilities: input.eligibilities[:0],
+	}
+	return input
+}
+
 func (d *Decoder) decodeBatch(cursor uint64, isOpenState bool, batch []byte, visit func(*Input)) error {
 	d.reader.Reset(batch)
 	for hasMore := true; hasMore; {
-		d.input = inputPool.Get().(*Input)
-		input := d.input
-		*input = Input{
-			ledger: d.ledger, isOpenState: isOpenState, header: d.reader.Header,
-			events: input.events[:0], accounts: input.accounts[:0], eligibilities: input.eligibilities[:0],
-		}
+		input := d.newInput()
+		d.input, input.isOpenState, input.header = input, isOpenState, d.reader.Header
 		var err error
 		for hasMore && err == nil && len(input.events) < maxInputEventCount {
 			hasMore = d.reader.ReadRecord()
@@ -135,9 +144,11 @@ func (d *Decoder) decodeBatch(cursor uint64, isOpenState bool, batch []byte, vis
 			return fmt.Errorf("decode the journal of ledger %d at cursor=%d: %w", getLedgerID(d.ledger), cursor, err)
 		}
 		d.translateAccounts()
+		d.hints.confirmHints(input.events)
 		input.participantCount = d.participantCount
 		if !hasMore {
-			input.cursor, input.isLast = cursor, true
+			d.cursor, input.cursor, input.isLast = cursor, cursor, true
+			input.events = d.hints.removeHints(input.events, cursor)
 		}
 		visit(input)
 	}
@@ -225,13 +236,18 @@ func (d *Decoder) addAccountName(number uint32, name string) error {
 	}
 	participant := compact.None
 	if name != swap.Issuer {
-		participant = d.finder.names.internName(name)
+		participant = d.internName(name)
 	}
 	if int(number) == len(d.participants) {
 		d.participants = append(d.participants, participant)
 	}
-	d.participantCount = max(d.participantCount, int(participant)+1)
 	return nil
+}
+
+func (d *Decoder) internName(name string) int32 {
+	participant := d.finder.names.internName(name)
+	d.participantCount = max(d.participantCount, int(participant)+1)
+	return participant
 }
 
 // decodeLeg reports false for a transition that changes no figure.

@@ -58,7 +58,9 @@ func (f *Finder) applyInput(input *Input) {
 			f.applyEvent(input, &batch[index])
 		}
 	}
-	state.cursor, state.heardAtMS = max(state.cursor, input.cursor), f.nowMS
+	if !input.isHint {
+		state.cursor, state.heardAtMS = max(state.cursor, input.cursor), f.nowMS
+	}
 	if input.header != (journal.Header{}) {
 		state.openObligationCount = uint64(input.header.OpenObligationCount)
 	}

@@ -76,6 +76,10 @@ type windowState struct {
 func (f *Finder) addPostings(prefetcher *compact.Prefetcher, inputs []*Input) {
 	postings := make([]*event, 0, prefetchCount)
 	for _, input := range inputs {
+		originMS := f.nowMS
+		if !input.isHint {
+			originMS -= f.config.Ledgers[input.ledger].CommitDelay.Milliseconds()
+		}
 		for batch := range slices.Chunk(input.events, prefetchCount) {
 			f.window.reserveAmounts(len(batch))
 			for index := range batch {
@@ -87,16 +91,15 @@ func (f *Finder) addPostings(prefetcher *compact.Prefetcher, inputs []*Input) {
 			}
 			prefetcher.Flush()
 			for _, e := range postings {
-				f.addPosting(debt{e.Pair, input.ledger}, e.debtChange)
+				f.addPosting(debt{e.Pair, input.ledger}, e.debtChange, originMS)
 			}
 			postings = postings[:0]
 		}
 	}
 }
 
-func (f *Finder) addPosting(changed debt, amount int64) {
+func (f *Finder) addPosting(changed debt, amount, originMS int64) {
 	window := &f.window
-	originMS := f.nowMS - f.config.Ledgers[changed.ledger].CommitDelay.Milliseconds()
 	index := window.postings.Add(posting{debt: changed, amount: amount, originMS: originMS})
 	window.queues[changed.ledger].Push(index)
 	window.lastArrivalMS = f.nowMS

@@ -81,6 +81,8 @@ type Hooks struct {
 	// ReduceRecord returns the non-empty form of a record for Client.SubscribeReduced. Unlike
 	// the other hooks, it runs concurrently, and must not use the state machine or modify record.
 	ReduceRecord func(record []byte) []byte
+	// NewPredictor returns the source of one stream of Client.SubscribeHints. It runs concurrently, like ReduceRecord.
+	NewPredictor func() machine.Predictor
 }
 
 // Faults inject failures in tests. Each may be nil, and must be safe for

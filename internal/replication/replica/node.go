@@ -66,6 +66,8 @@ type Node struct {
 	// archive is nil if the group has no log archive. coreMutex guards it.
 	archive *archiveLink
 	rebuild rebuildState
+	// coreMutex guards hintSubscriptions.
+	hintSubscriptions []*hintSubscription
 
 	// isUnpermitted is the result of isStartUnpermitted at the start.
 	isUnpermitted bool
@@ -338,7 +340,9 @@ func (n *Node) submitCommands(commands ...core.Command) []error {
 	refusals := make([]error, len(commands))
 	isRunning := n.driveCore(func(now core.Instant) {
 		for index, command := range commands {
-			refusals[index] = n.core.Submit(now, command)
+			if refusals[index] = n.core.Submit(now, command); refusals[index] == nil {
+				n.publishAdmissionLocked(command.Request)
+			}
 		}
 	})
 	for index := range refusals {

@@ -25,7 +25,10 @@ const maxWholeRecordBytes = 8 << 20
 // into the history, so a slow subscriber delays nothing and buffers nothing.
 func (s *service) Subscribe(request *pb.GroupSubscription, stream pb.GroupService_SubscribeServer) error {
 	n := s.node
-	return s.serveCall(stream.Context(), allowNodes, func(ctx context.Context, _ Caller) error {
+	return s.serveCall(stream.Context(), allowNodes, func(ctx context.Context, caller Caller) error {
+		if request.GetStream() == streamHints {
+			return n.serveHints(ctx, caller, stream)
+		}
 		if request.GetStream() >= uint32(machine.StreamCount) {
 			return status.Errorf(codes.InvalidArgument, "stream=%d, expected less than %d",
 				request.GetStream(), machine.StreamCount)

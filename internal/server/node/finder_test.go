@@ -166,3 +166,20 @@ func TestAdviceNamesAnUnreachableLedger(t *testing.T) {
 	started.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "ledger/2"})
 	waitForLedgers(2)
 }
+
+// Without a hint, the closing post would be two commit delays older than its claim.
+func TestReservationFollowsItsPostWithinTheCommitDelay(t *testing.T) {
+	const commitDelay = 2 * time.Second
+	started := clustertest.Start(t, "ledger_count=1", "replica_count=1", "finder_count=1", "netting_window=0s",
+		fmt.Sprint("min_commit_delay=", commitDelay), fmt.Sprint("max_commit_delay=", commitDelay))
+	api := started.NewOperatorClient()
+	postDebt(t, api, "a", "b", 30)
+	waitForIdleFinder(t, api, 1)
+	postDebt(t, api, "b", "a", 30)
+	waitForIdleFinder(t, api, 0)
+	closed, err := api.GetObligation(t.Context(), &pb.GetObligationRequest{Ledger: 1, Debtor: "b", Id: "debt"})
+	require.NoError(t, err)
+	if openMS := closed.ClosedAtMs - closed.PostedAtMs; openMS < commitDelay.Milliseconds() || openMS >= 2*commitDelay.Milliseconds() {
+		t.Errorf("the obligation was open for %d ms, expected one to two times commit_delay=%s", openMS, commitDelay)
+	}
+}

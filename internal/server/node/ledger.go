@@ -48,7 +48,7 @@ func startLedger(environment *Environment) error {
 	var err error
 	hooks := replica.Hooks{
 		OnLeadership: role.isLeader.Store, OnApplied: func(*machine.Entry) { load.endEntry(time.Now()) },
-		ReduceRecord: journal.ReduceBatch,
+		ReduceRecord: journal.ReduceBatch, NewPredictor: state.NewPredictor,
 	}
 	role.member, err = environment.StartReplica(forwardingLedger{role.state, role}, migration, hooks)
 	if err != nil {

@@ -57,17 +57,20 @@ type graphView struct {
 	// status is a recent status, for readers that must not wait.
 	status      atomic.Pointer[pb.FinderStatus]
 	checkpoints checkpointExchange
+	decoders    []ledgerDecoder
 
 	// The planning goroutine owns these.
 	ledgers, shards []groupSource
 	// now is the start of the current step.
 	startTime, now time.Time
 	applied        []*finder.Input
+	// stopHints is nil while the finder follows no hints.
+	stopHints context.CancelFunc
 }
 
 type ledgerBatch struct {
 	input *finder.Input
-	// source is nil for a part of the open state.
+	// source is nil for a part of the open state, and for hints.
 	source *groupSource
 }
 
@@ -91,8 +94,9 @@ func newView(role *Role) *graphView {
 		wakeUp:      make(chan struct{}, 1),
 		checkpoints: checkpointExchange{mandateChecks: make(chan []finder.MandateCheck)},
 	}
-	for _, client := range role.config.GetLedgerClients() {
+	for index, client := range role.config.GetLedgerClients() {
 		view.ledgers = append(view.ledgers, groupSource{client: client})
+		view.decoders = append(view.decoders, ledgerDecoder{Decoder: view.core.NewDecoder(uint32(index + 1))})
 	}
 	for _, client := range role.config.GetShardClients() {
 		view.shards = append(view.shards, groupSource{client: client})
@@ -113,7 +117,7 @@ func (v *graphView) runUntilFailure(ctx context.Context) error {
 		group.Go(func() error { return v.followShard(ctx, &v.shards[index]) })
 	}
 	group.Go(v.sendSubmissions)
-	group.Go(v.planCycles)
+	group.Go(func() error { return v.planCycles(ctx) })
 	group.Go(func() error { return v.runMandateChecks(ctx) })
 	group.Go(func() error { return v.waitForConfigChange(ctx) })
 	return group.Wait()
@@ -160,19 +164,23 @@ func (v *graphView) wakePlanner() {
 }
 
 func (v *graphView) followLedger(ctx context.Context, ledger uint32) error {
-	source, decoder := &v.ledgers[ledger-1], v.core.NewDecoder(ledger)
+	source, decoder := &v.ledgers[ledger-1], &v.decoders[ledger-1]
 	answer, err := source.client.Query(ctx, finder.EncodeOpenStateQuery(), replica.Linearizable)
 	if err != nil {
 		return fmt.Errorf("query the open state of ledger %d: %w", ledger, err)
 	}
+	decoder.mutex.Lock()
 	cursor, err := decoder.DecodeOpenState(answer, func(input *finder.Input) {
 		v.queueBatch(ledgerBatch{input: input})
 		v.wakePlanner()
 	})
+	decoder.mutex.Unlock()
 	if err != nil {
 		return err
 	}
 	return source.client.SubscribeReduced(ctx, cursor, func(cursor uint64, _ int64, record []byte) error {
+		decoder.mutex.Lock()
+		defer decoder.mutex.Unlock()
 		return decoder.DecodeEvents(cursor, record, func(input *finder.Input) {
 			v.queueBatch(ledgerBatch{input, source})
 			if len(record) > 0 {
@@ -216,7 +224,7 @@ func (v *graphView) followShard(ctx context.Context, source *groupSource) error 
 }
 
 // planCycles alternates between all waiting inputs and one bounded step of planning.
-func (v *graphView) planCycles() error {
+func (v *graphView) planCycles(ctx context.Context) error {
 	v.startTime = time.Now()
 	v.now = v.startTime
 	timer := time.NewTimer(0)
@@ -227,6 +235,7 @@ func (v *graphView) planCycles() error {
 		v.applyInputs()
 		v.checkSources()
 		v.core.SetActive(v.isStarted.Load() && v.role.holdsLease.Load())
+		v.updateHintStreams(ctx)
 		v.checkpoints.synchronizeFinder(v.core, v.now)
 		v.dispatchWork(v.core.Plan(time.Since(v.startTime).Milliseconds()), v.core.TakeJob())
 		if v.now.Sub(statusTime) >= idleInterval {

@@ -220,6 +220,9 @@ func (d *Partition) ListPairs(debtor int32) iter.Seq[*Pair] {
 	}
 }
 
+// GetNettableCount returns the number of obligations with a nettable amount, of which the window has the oldest.
+func (p *Pair) GetNettableCount() int { return int(p.nettableCount) }
+
 // FindNextNettable returns the oldest nettable obligation of owner that is newer than the one at index, or
 // compact.None. With index = compact.None it returns the oldest.
 func (d *Partition) FindNextNettable(owner *Pair, index int32) int32 {
