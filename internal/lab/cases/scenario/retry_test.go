@@ -31,8 +31,8 @@ func TestFailedClaimsAreRetriedWhileNewWorkIsRefused(t *testing.T) {
 		"watcher": machine.RoleSelf, "driver": machine.RoleCoordinator,
 	} {
 		runWithEachSetting(t, name, func(t *testing.T, cluster *sim.Cluster) {
-			_, release := startRevealedTriangle(cluster)
-			release()
+			startTriangle(cluster)
+			cluster.RunUntilLegs(triangleID, 3, pb.LegLocked, 3*time.Second)
 			claimCount, refusedReservationCount := 0, 0
 			cluster.Intercept = func(message *sim.Message) {
 				switch {
