@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
@@ -22,6 +23,9 @@ const (
 	// filePollInterval is the delay until a new backup file takes effect.
 	filePollInterval = time.Second
 	maxRetryInterval = 10 * time.Second
+	// A copy is overdue after twice the interval, and at least after minOverdueCopy. A store that does not answer fails
+	// it only after minutes.
+	minOverdueCopy = 10 * time.Second
 )
 
 // Runner runs the continuous backup that the files in a credentials directory describe, and follows their changes.
@@ -83,7 +87,7 @@ func (r *Runner) Run(ctx context.Context) error {
 		case time.Until(r.nextCopyAt) < filePollInterval/2:
 			r.nextCopyAt = time.Now().Add(r.files.Interval)
 			status := &pb.BackupStatus{Location: r.files.Location.Address}
-			if err := r.copier.CopyArchives(ctx); err != nil && ctx.Err() == nil {
+			if err := r.copyArchives(ctx); err != nil && ctx.Err() == nil {
 				status.Problem, r.nextCopyAt = err.Error(), time.Now().Add(min(r.files.Interval, maxRetryInterval))
 			}
 			status.CutTimeMs = r.copier.GetCutTimeMS()
@@ -91,6 +95,22 @@ func (r *Runner) Run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// copyArchives reports an overdue copy while that continues.
+func (r *Runner) copyArchives(ctx context.Context) error {
+	timeout, result := max(2*r.files.Interval, minOverdueCopy), make(chan error, 1)
+	go func() { result <- r.copier.CopyArchives(ctx) }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(timeout):
+		r.publishStatus(&pb.BackupStatus{
+			Location: r.files.Location.Address, CutTimeMs: r.GetStatus().CutTimeMs,
+			Problem: fmt.Sprintf("a copy has not ended within %s; the store or an archive is slow or does not answer", timeout),
+		})
+		return <-result
+	}
 }
 
 func (r *Runner) publishStatus(status *pb.BackupStatus) {
