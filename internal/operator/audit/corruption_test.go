@@ -283,7 +283,24 @@ var releaseCorruptions = []corruption{
 	}},
 }
 
+// completeAfterLoss gives the claim of leg 0 the cause COMPLETION, on a ledger with a loss that ends at lossEndMS, or none for 0.
+func completeAfterLoss(h *testHistory, cycle *testCycle, lossEndMS int64) {
+	h.moveLegs(cycle, locked, 0)
+	h.moveLegs(cycle, claimed, 0)[0].Cause = pb.ReleaseCause_RELEASE_CAUSE_COMPLETION
+	replicas := []*pb.ReplicaInfo{{}}
+	if lossEndMS != 0 {
+		replicas[0].AcceptedLosses = []*pb.AcceptedLoss{{EndMs: lossEndMS}}
+	}
+	h.addRecord(func(a *Auditor) { a.ObserveLedgerLosses(cycle.legs[0].Ledger, replicas) })
+}
+
 var durabilityCorruptions = []corruption{
+	{"completion without a loss", checkTimeout, func(h *testHistory, cycle *testCycle) { completeAfterLoss(h, cycle, 0) }},
+	{"completion before the loss", checkTimeout, func(h *testHistory, cycle *testCycle) { completeAfterLoss(h, cycle, h.nowMS+1) }},
+	{"completion of a cycle from long after the loss", checkTimeout, func(h *testHistory, cycle *testCycle) {
+		cycle.terms.FirstTimeoutMs += maxLostTimeoutMS
+		completeAfterLoss(h, cycle, h.nowMS)
+	}},
 	{"accepted loss", checkAcceptedLoss, func(h *testHistory, _ *testCycle) {
 		replicas := []*pb.ReplicaInfo{{AcceptedLosses: []*pb.AcceptedLoss{{EndMs: h.nowMS}}}}
 		h.addRecord(func(a *Auditor) { a.ObserveAcceptedLosses("ledger-1", replicas) })

@@ -45,6 +45,7 @@ type ledgerAudit struct {
 	// current batch. A sum of 0 is left out.
 	closeSetOffSums map[string]*big.Int
 
+	completions completionBounds
 	writes      writeMatcher
 	history     historyDigest
 	counts      Counts
@@ -198,6 +199,7 @@ func (l *ledgerAudit) finishAudit(end *historyEnd) {
 		}
 		return
 	}
+	l.checkCompletions()
 	for _, missing := range l.writes.listUnapplied() {
 		l.addViolation(checkAcknowledgedWrite, "the acknowledged %s is not in the history", missing)
 	}

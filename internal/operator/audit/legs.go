@@ -52,7 +52,8 @@ func getClaimTimeoutMS(event *legEvent) int64 {
 
 func isRelayed(event *legEvent) bool { return event.Cause == pb.ReleaseCause_RELEASE_CAUSE_RELAY }
 
-// isCompletion reports whether event repeats a lock or a claim that its ledger has lost. No timeout applies to it.
+// isCompletion reports whether event repeats a lock or a claim that its ledger has lost. No timeout applies to it,
+// so checkCompletions requires a loss that explains it.
 func isCompletion(event *legEvent) bool {
 	return event.Cause == pb.ReleaseCause_RELEASE_CAUSE_COMPLETION
 }
@@ -175,6 +176,7 @@ func (l *ledgerAudit) checkLegTime(event *legEvent, timeMS int64) {
 	}
 	switch {
 	case isCompletion(event):
+		l.completions.addEvent(event, timeMS)
 	case isOpenState(state) && timeMS >= event.Terms.LeaseUntilMs:
 		l.addViolation(checkTimeout, "%s is %s at time_ms=%d, not before lease_until_ms=%d",
 			describeLeg(event), state, timeMS, event.Terms.LeaseUntilMs)

@@ -74,6 +74,7 @@ func (f *Follower) readToEnd(ctx context.Context) (*Result, error) {
 			continue
 		}
 		f.auditor.ObserveFinalState(ledger.Status, accounts[index])
+		f.auditor.ObserveLedgerLosses(uint32(index+1), ledger.Replicas)
 		accounts[index] = f.auditor.AdvanceAccounts(uint32(index+1), accounts[index])
 		if f.options.Reread {
 			rereads.Go(func() error { return f.rereadLedger(ctx, uint32(index+1)) })
