@@ -23,6 +23,8 @@ type commandCall struct {
 	deadline  time.Time
 	callback  ResendCallback
 	sendCount int
+	// isTransfer is true for PriorityTransfer. The deadlines of the other calls ascend.
+	isTransfer bool
 }
 
 func getCallBytes(command *pb.GroupCommand) int { return len(command.GetPayload()) + callOverheadBytes }
@@ -45,8 +47,8 @@ func newCommandTable() *commandTable {
 }
 
 // addCommand assigns the command's ID.
-func (t *commandTable) addCommand(command *pb.GroupCommand, deadline time.Time, callback ResendCallback) error {
-	limit := maxClientNormalBytes
+func (t *commandTable) addCommand(call commandCall) error {
+	command, limit := call.command, maxClientNormalBytes
 	if command.GetHighPriority() {
 		limit = maxClientBytes
 	}
@@ -60,7 +62,7 @@ func (t *commandTable) addCommand(command *pb.GroupCommand, deadline time.Time, 
 	}
 	t.bytes += getCallBytes(command)
 	command.Id = t.firstID + uint64(len(t.calls))
-	t.calls = append(t.calls, commandCall{command: command, deadline: deadline, callback: callback})
+	t.calls = append(t.calls, call)
 	wait.NotifyWaiter(t.added)
 	return nil
 }
@@ -108,17 +110,26 @@ func (t *commandTable) removeLocked(index int) commandCall {
 	return call
 }
 
-// removeExpired also returns the earliest remaining deadline, or the zero time.
-func (t *commandTable) removeExpired(now time.Time) (expired []commandCall, nextDeadline time.Time) {
+// removeExpired also returns the time of its next call. timeout is the least one of a new command.
+func (t *commandTable) removeExpired(now time.Time, timeout time.Duration) (expired []commandCall, nextDeadline time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for len(t.calls) > 0 {
-		if deadline := t.calls[0].deadline; deadline.After(now) {
-			return expired, deadline
+	nextDeadline = now.Add(timeout)
+	for id := t.firstID; id < t.firstID+uint64(len(t.calls)); id = max(id+1, t.firstID) {
+		switch call := &t.calls[id-t.firstID]; {
+		case call.command == nil:
+		case !call.deadline.After(now):
+			expired = append(expired, t.removeLocked(int(id-t.firstID)))
+		default:
+			if call.deadline.Before(nextDeadline) {
+				nextDeadline = call.deadline
+			}
+			if !call.isTransfer {
+				return expired, nextDeadline
+			}
 		}
-		expired = append(expired, t.removeLocked(0))
 	}
-	return expired, time.Time{}
+	return expired, nextDeadline
 }
 
 // close ends every command, and refuses later ones.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -44,4 +45,9 @@ func receiveAnswer(ctx context.Context, answer io.Writer, stream pb.GroupService
 // QueryLinearizable is Query with Linearizable, for callers that take a function.
 func (c *Client) QueryLinearizable(ctx context.Context, payload []byte) ([]byte, error) {
 	return c.Query(ctx, payload, Linearizable)
+}
+
+// GetReadTime returns when bytes have last arrived on the route to the leader, or the zero time.
+func (c *Client) GetReadTime() time.Time {
+	return c.leaders.getLeader().route.getMonitor().GetReadTime()
 }

@@ -19,6 +19,9 @@ var (
 	errResentRefused = errors.New("the leader is overloaded, and an earlier copy of the command may have taken effect")
 )
 
+// minTransferBitsPerSecond is the rate of the slowest link that a command of PriorityTransfer crosses.
+const minTransferBitsPerSecond = 50_000
+
 // Submit sends a command without blocking, and takes ownership of payload. After
 // a failover or a change of route it resends the unanswered commands in their order, so a command can
 // be applied more than once and must be idempotent. No copy is applied after the one that is answered.
@@ -31,14 +34,20 @@ type ResendCallback func(response []byte, isResent bool, err error)
 
 // SubmitReportingResend is Submit with a ResendCallback.
 func (c *Client) SubmitReportingResend(payload []byte, priority Priority, callback ResendCallback) {
+	timeout := c.config.SubmitTimeout
+	if priority == PriorityTransfer {
+		timeout += time.Duration(8*len(payload)) * time.Second / minTransferBitsPerSecond
+	}
 	c.startSending.Do(func() {
 		go c.sendCommands()
 		go c.expireCommands()
 	})
 	err := checkPayloadSize(payload)
 	if err == nil {
-		err = c.commands.addCommand(&pb.GroupCommand{Payload: payload, HighPriority: priority == PriorityHigh},
-			time.Now().Add(c.config.SubmitTimeout), callback)
+		err = c.commands.addCommand(commandCall{
+			command:  &pb.GroupCommand{Payload: payload, HighPriority: priority != PriorityNormal},
+			deadline: time.Now().Add(timeout), callback: callback, isTransfer: priority == PriorityTransfer,
+		})
 	}
 	if err != nil {
 		go callback(nil, false, fmt.Errorf("%s: %w", c.config.Group, err))
@@ -149,18 +158,14 @@ func (c *Client) receiveReplies(stream pb.GroupService_SubmitClient) error {
 }
 
 // expireCommands fails each command at its deadline, and all of them at Close.
-// The deadlines ascend, so it wakes about once per timeout while replies arrive.
+// It wakes about once per timeout while replies arrive.
 func (c *Client) expireCommands() {
 	for c.ctx.Err() == nil {
-		expired, nextDeadline := c.commands.removeExpired(time.Now())
+		expired, nextDeadline := c.commands.removeExpired(time.Now(), c.config.SubmitTimeout)
 		for _, call := range expired {
 			call.callback(nil, false, c.newUnavailableError(errSubmitTimeout, nil))
 		}
-		if nextDeadline.IsZero() {
-			wait.SleepUnlessDone(c.ctx, c.config.SubmitTimeout)
-		} else {
-			wait.SleepUnlessDone(c.ctx, time.Until(nextDeadline))
-		}
+		wait.SleepUnlessDone(c.ctx, time.Until(nextDeadline))
 	}
 	for _, call := range c.commands.close() {
 		call.callback(nil, false, c.newUnavailableError(c.ctx.Err(), nil))

@@ -233,6 +233,8 @@ const (
 	// PriorityHigh is for commands that finish work: claims, relays, cancels and
 	// decisions. They go first in their entry, and bypass the bound on new work.
 	PriorityHigh
+	// PriorityTransfer is PriorityHigh for bulk data. Its timeout also covers the payload's transfer on a slow link.
+	PriorityTransfer
 )
 
 // Consistency selects who answers a query.

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// transferStallTimeout ends a snapshot transfer that makes no progress.
-	transferStallTimeout = 30 * time.Second
+	// transferStallTimeout ends a snapshot transfer whose receiver hangs. A chunk crosses any link that the transport's
+	// keepalive does not end within it.
+	transferStallTimeout = 5 * time.Minute
 	// maxBufferedChunks, a stream's window, can still be on their way when the last one has been sent.
 	maxBufferedChunks = 8
 	// The pause after a failed transfer doubles from minTransferBackoff to maxTransferBackoff. The receiver frees the

@@ -14,7 +14,6 @@ import (
 
 	"github.com/cervane/cervane/internal/base/wait"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // largeSnapshotMachine has an incompressible snapshot that exceeds the window of a stream.
@@ -61,8 +60,7 @@ func (s *throttledTransfer) CloseAndRecv() (*pb.GroupEmpty, error) {
 	return &pb.GroupEmpty{}, s.sleepUntil(s.idleAt)
 }
 
-func TestKnownIssueSnapshotCrossesAVerySlowLink(t *testing.T) {
-	var slowLinkError error
+func TestSnapshotCrossesAVerySlowLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node, err := Start(Config{
 			Group: testGroupName, MemberID: 1, Members: make([]grpc.ClientConnInterface, 1), Directory: t.TempDir(),
@@ -81,8 +79,9 @@ func TestKnownIssueSnapshotCrossesAVerySlowLink(t *testing.T) {
 			}
 			return nil
 		}
-		requireNoError(t, sendSnapshot(1_000_000))
-		slowLinkError = sendSnapshot(200_000)
+		requireNoError(t, sendSnapshot(minTransferBitsPerSecond))
+		if err := sendSnapshot(100); err == nil {
+			t.Error("a stalled transfer has not timed out")
+		}
 	})
-	knownissue.ExpectFailure(t, "ended after 30s", slowLinkError)
 }

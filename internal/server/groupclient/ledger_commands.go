@@ -94,15 +94,24 @@ func (l *Ledger) ExecuteCommand(ctx context.Context, command *pb.LedgerCommand) 
 	return l.ExecuteBatch(ctx, EncodeCommands(access.GetCaller(ctx).GetActor(), command))
 }
 
-// ExecuteBatch is executeCommand for the batch of one command.
+// ExecuteTransfer is ExecuteCommand with replica.PriorityTransfer.
+func (l *Ledger) ExecuteTransfer(ctx context.Context, command *pb.LedgerCommand) *pb.LedgerResult {
+	return l.executeBatch(ctx, EncodeCommands(access.GetCaller(ctx).GetActor(), command), replica.PriorityTransfer)
+}
+
+// ExecuteBatch is ExecuteCommand for the batch of one command.
 func (l *Ledger) ExecuteBatch(ctx context.Context, batch []byte) *pb.LedgerResult {
+	return l.executeBatch(ctx, batch, replica.PriorityHigh)
+}
+
+func (l *Ledger) executeBatch(ctx context.Context, batch []byte, priority replica.Priority) *pb.LedgerResult {
 	if ctx.Err() != nil {
 		return &pb.LedgerResult{Error: l.ConvertError(ctx.Err())}
 	}
 	ctx, cancel := access.NewResponseGraceContext(ctx)
 	defer cancel()
 	results := make(chan *pb.LedgerResult, 1)
-	l.SubmitBatch(batch, 1, replica.PriorityHigh, func(response *pb.LedgerResponse) { results <- response.Results[0] })
+	l.SubmitBatch(batch, 1, priority, func(response *pb.LedgerResponse) { results <- response.Results[0] })
 	select {
 	case result := <-results:
 		return result

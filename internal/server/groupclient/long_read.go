@@ -40,12 +40,14 @@ func limitLongRead(
 	return replica.WithTransferFlag(ctx, isTransferring), cancel
 }
 
-// runLongRead is runQuery without its limit on a read that the ledger has begun, while it answers other queries.
+// runLongRead is runQuery without its limit on a read that the ledger has begun, while it answers other queries
+// or its leader sends data.
 func (l *Ledger) runLongRead(ctx context.Context, query pb.Marshaler, result queryResult) *pb.Error {
 	admissionCtx, cancelAdmission := context.WithTimeout(ctx, QueryTimeout)
 	defer cancelAdmission()
 	ctx, cancel := limitLongRead(ctx, new(atomic.Bool), func(ctx context.Context) bool {
-		return l.probeStatus(ctx, afterAllRevocations) != nil
+		// On a slow link, the probe and the answer wait behind other data.
+		return l.probeStatus(ctx, afterAllRevocations) != nil || time.Since(l.Client.GetReadTime()) < ProbeTimeout
 	})
 	defer cancel()
 	return l.RunLimitedQuery(admissionCtx, ctx, query, result)

@@ -19,9 +19,6 @@ const (
 
 // Writer encodes one ledger's day. Accounts are added in order of participant name.
 type Writer struct {
-	// StoresEachBlock gives each block a record of its own, which takes less time on a slow link.
-	StoresEachBlock bool
-
 	index *pb.ArchiveIndex
 	// storeRecord returns the cursor of the stored record.
 	storeRecord func(record []byte) (uint64, error)
@@ -99,7 +96,7 @@ func (w *Writer) finishBlock() {
 	digest := sha256.Sum256(w.record[offset:])
 	w.entry.Sha256, w.entry.Location = digest[:], w.addLocation(offset)
 	w.index.Blocks, w.entry, w.block = append(w.index.Blocks, w.entry), nil, w.block[:0]
-	if len(w.record) >= recordBytes || w.StoresEachBlock {
+	if len(w.record) >= recordBytes {
 		w.flushRecord()
 	}
 }

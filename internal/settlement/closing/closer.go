@@ -41,8 +41,6 @@ type Closer struct {
 type statementFailure struct {
 	date uint32
 	err  *pb.Error
-	// unstoredDate is the last day of which the ledger has not confirmed a record.
-	unstoredDate uint32
 }
 
 // NewCloser returns a closer, which does nothing until AdvanceCloses is called.

@@ -2,11 +2,9 @@ package closing_test
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/cervane/cervane/internal/replication/machine"
-	"github.com/cervane/cervane/internal/settlement/closing"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/knownissue"
@@ -31,29 +29,6 @@ func (f *fixture) getRetainedFromMS() int64 {
 		{Kind: &pb.LedgerCommand_Retain{Retain: retain}},
 	}}))
 	return f.ledgers[0].GetRetainedFromMS()
-}
-
-func TestKnownIssueCloseEndsAlthoughOneBlockTimesOut(t *testing.T) {
-	const date, maxBytes = monday + 1, 32 << 10
-	w, random := newRandomWriter(t, 0), rand.New(rand.NewPCG(0, 0))
-	for range 2000 {
-		id := fmt.Sprintf("%x%x%x%x", random.Uint64(), random.Uint64(), random.Uint64(), random.Uint64())
-		w.applyText(1, fmt.Sprintf(`post {debtor: "carol" id: %q creditor: "dora" amount: 1}`, id))
-	}
-	w.advanceCloses()
-	_, closeErr := closing.BeginClose(t.Context(), w, &pb.LedgerDay{Date: date})
-	if closeErr != nil {
-		t.Fatal(closeErr)
-	}
-	closer := closing.NewCloser(slowUplink{w.fixture, maxBytes}, "gateway-1")
-	for range 10 {
-		_, closeErr = closer.AdvanceCloses(t.Context())
-	}
-	var err error
-	if closer.GetClosedDate() != date {
-		err = fmt.Errorf("closed_date=%d with error=%q, expected %d", closer.GetClosedDate(), closeErr.GetMessage(), date)
-	}
-	knownissue.ExpectFailure(t, "did not answer", err)
 }
 
 // Only a gateway of release 0.4.0 can plan the payments of version 6. See journal/decisions/close-payments.md.

@@ -1,16 +1,10 @@
 package closing_test
 
 import (
-	"context"
-	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
-	"github.com/cervane/cervane/internal/base/require"
-	"github.com/cervane/cervane/internal/settlement/archive"
 	"github.com/cervane/cervane/internal/settlement/closing"
-	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -45,54 +39,5 @@ func TestSlowReadEndsWhenAnotherGatewayHasClosedTheDay(t *testing.T) {
 	}
 	if pageCount != 1 || slow.GetClosedDate() != monday {
 		t.Errorf("page_count=%d and closed_date=%d, expected 1 and %d", pageCount, slow.GetClosedDate(), monday)
-	}
-}
-
-// slowUplink applies a command of more than maxBytes, but its reply comes after the timeout.
-type slowUplink struct {
-	*fixture
-	maxBytes int
-}
-
-func (e slowUplink) ExecuteOnLedger(
-	ctx context.Context, number uint32, command *pb.LedgerCommand,
-) (*pb.LedgerResult, *pb.Error) {
-	result, err := e.fixture.ExecuteOnLedger(ctx, number, command)
-	if command.SizeVT() > e.maxBytes {
-		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "ledger=%d did not answer", number)
-	}
-	return result, err
-}
-
-func TestCloseEndsAlthoughALargeRecordTimesOut(t *testing.T) {
-	const debtCount = 10_000
-	w, random := newRandomWriter(t, 0), rand.New(rand.NewPCG(0, 0))
-	for range debtCount {
-		id := fmt.Sprintf("%x%x%x%x", random.Uint64(), random.Uint64(), random.Uint64(), random.Uint64())
-		w.applyText(1, fmt.Sprintf(`post {debtor: "carol" id: %q creditor: "dora" amount: 1}`, id))
-	}
-	const date = monday + 1
-	w.advanceCloses()
-	_, err := closing.BeginClose(t.Context(), w, &pb.LedgerDay{Date: date})
-	if err != nil {
-		t.Fatal(err)
-	}
-	closer, failureCount := closing.NewCloser(slowUplink{w.fixture, 200 << 10}, "gateway-1"), 0
-	for range 10 {
-		if _, err = closer.AdvanceCloses(t.Context()); err != nil {
-			failureCount++
-		}
-	}
-	if closer.GetClosedDate() != date || failureCount != 1 {
-		t.Fatalf("closed_date=%d after failure_count=%d with error=%v, expected %d after 1",
-			closer.GetClosedDate(), failureCount, err, date)
-	}
-	unpaidCount, dates := 0, []string{swap.FormatDate(date)}
-	for part, err := range archive.Source(w.readArchive).IterateStatements(t.Context(), dates, "carol") {
-		require.NoError(t, err)
-		unpaidCount += len(part.Unpaid)
-	}
-	if unpaidCount != debtCount {
-		t.Errorf("unpaid_count=%d, expected %d", unpaidCount, debtCount)
 	}
 }

@@ -56,18 +56,15 @@ func (c *Closer) writeStatements(ctx context.Context, ledger uint32, day, previo
 		CutOffCursor: day.CutOffCursor, CutOffAtMs: day.CutOffAtMs, Totals: collector.buildTotals(table.debts),
 		HasExactUnpaid: true,
 	}
-	failure := &c.failures[ledger-1]
 	writer := archive.NewWriter(index, func(record []byte) (uint64, error) {
 		store := &pb.DayCommand_StoreBlocks{StoreBlocks: &pb.StoreBlocksCommand{Date: day.Date, Record: record}}
 		var result *pb.LedgerResult
 		result, err = c.environment.ExecuteOnLedger(ctx, ledger, pb.NewDayCommand(&pb.DayCommand{Kind: store}))
 		if err != nil {
-			failure.unstoredDate = day.Date
 			return 0, err
 		}
 		return result.Day.GetRecordCursor(), nil
 	})
-	writer.StoresEachBlock = failure.unstoredDate == day.Date
 	collector.writeAccounts(writer, accounts, closingBalances, table)
 	seal := &pb.DaySeal{
 		Date: day.Date, Totals: index.Totals, NextAfterCursor: collector.nextAfterCursor,

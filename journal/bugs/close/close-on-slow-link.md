@@ -27,7 +27,9 @@ Small records need more commits. One block of about 128 KiB, and each part of th
 **Tests.** `TestPagesOfACloseCrossASlowLink`, `TestCloseEndsAlthoughEachPageOutlastsTheLease`,
 `TestSlowReadEndsWhenAnotherGatewayHasClosedTheDay`, `TestCloseEndsAlthoughALargeRecordTimesOut`.
 
-## Still open
+## Later
 
-`TestKnownIssueCloseEndsAlthoughOneBlockTimesOut` shows the limit of one block. Not tried: double the timeout of a record after each
-failure.
+A block of 128 KiB still had only 3 s. A command of the close now has that plus its size at 50 kbit/s, which also replaces the records of one block and their test.
+Doubling the timeout after each failure would have rebuilt the day each time. Extending every command's timeout while bytes move would have kept members' writes
+waiting for a ledger without a quorum, whose connection is never silent. The cost: a closer waits for up to three minutes for a record to a ledger that has failed,
+and a write waits behind a whole record. `TestOnlyATransferHasATimeoutThatCoversItsPayload` checks the timeouts.

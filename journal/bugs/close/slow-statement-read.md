@@ -15,4 +15,9 @@ transport's keepalive and a change of leader still do.
 **Cost.** A ledger that falls silent during a transfer is noticed by the keepalive, after 15 s or more instead of 6 s. Other queries keep their 5 s,
 so on such a link a list needs a lower `limit`. At 50 kbit/s the same page still failed after 5 s.
 
-**Tests.** `TestLongReadLastsWhileItsAnswerIsTransferred`, and the expected failure `TestKnownIssueStatementCrossesAVerySlowLink`.
+**Tests.** `TestLongReadLastsWhileItsAnswerIsTransferred`.
+
+## Later
+
+At that rate the answer's header and the probes all waited behind other data. Bytes that arrive from the leader now count as an answered probe, for up to the minute of a read.
+`TestStatementCrossesAVerySlowLink` checks that on a simulated link, and that a silent one still fails after 5 s.

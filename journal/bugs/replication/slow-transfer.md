@@ -16,8 +16,7 @@ every transfer between nodes, in both directions. A peer that has vanished or is
 
 **Tests.** `TestSilentConnectionEndsUnlessATransferAdvances`, and over gRPC `TestTransferOutlastsAPingThatWaitsBehindIt`.
 
-## Still open
+## Later
 
-A transfer ends if a chunk of 1 MiB makes no progress for 30 s, so it needs about 0.5 Mbit/s. `TestKnownIssueSnapshotCrossesAVerySlowLink`
-runs the sender on a simulated clock and stream: it succeeds at 1 Mbit/s, and times out at 200 kbit/s. Not tried: counting the
-acknowledged bytes of the connection as progress.
+A transfer also ended if a chunk of 1 MiB took over 30 s, so it needed about 0.5 Mbit/s. The keepalive already ends a dead link, so that timeout only
+concerns a receiver that hangs, which a new transfer does not cure. It is now 5 minutes. `TestSnapshotCrossesAVerySlowLink` runs the sender at 50 kbit/s on a simulated clock.

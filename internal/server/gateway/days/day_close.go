@@ -64,7 +64,8 @@ func (e closingEnvironment) ExecuteOnLedger(
 	if err != nil {
 		return nil, err
 	}
-	result := ledger.ExecuteCommand(ctx, command)
+	// The statements' records have megabytes.
+	result := ledger.ExecuteTransfer(ctx, command)
 	return result, result.Error
 }
 

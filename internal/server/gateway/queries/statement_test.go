@@ -19,7 +19,6 @@ import (
 	"github.com/cervane/cervane/internal/server/gateway/queries"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // expiringLedger is a connection to a mock ledger on which alice receives a payment of 1 at each time_ms from 1 to 4.
@@ -132,12 +131,22 @@ func TestStatementHasNoEntryWhoseObligationExpiresDuringTheRead(t *testing.T) {
 	}
 }
 
+// busyLink is a SlowLink on which other data keeps arriving.
+type busyLink struct{ grouptest.SlowLink }
+
+func (busyLink) GetReadTime() time.Time        { return time.Now() }
+func (busyLink) CountTransferredBytes() uint64 { return uint64(time.Now().UnixNano()) }
+
 // The link delays the answer's header and every probe by more than QueryTimeout.
-func TestKnownIssueStatementCrossesAVerySlowLink(t *testing.T) {
-	link := grouptest.SlowLink{RoundTrip: groupclient.QueryTimeout + time.Second, TransferTime: time.Minute}
-	knownissue.ExpectFailure(t, "did not answer", grouptest.RunWithLedger(t, link, func(ctx context.Context, groups *groupclient.Cluster) *pb.Error {
+func TestStatementCrossesAVerySlowLink(t *testing.T) {
+	readStatement := func(ctx context.Context, groups *groupclient.Cluster) *pb.Error {
 		query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Statement{Statement: &pb.StatementQuery{}}}
 		_, err := groups.Ledgers[0].ExecuteQuery(ctx, query)
 		return err
-	}))
+	}
+	link := grouptest.SlowLink{RoundTrip: groupclient.QueryTimeout + time.Second, TransferTime: time.Minute}
+	require.NoError(t, grouptest.RunWithLedger(t, busyLink{link}, readStatement))
+	if err := grouptest.RunWithLedger(t, link, readStatement); err == nil {
+		t.Error("the read has outlasted QueryTimeout on a silent link")
+	}
 }
