@@ -29,9 +29,38 @@ terms and, in its journal, the secret. Nobody knows the lost deposits, transfers
 
 **Limits.** A cycle that was wholly on the lost ledger has no surviving secret. Nobody has paid or been paid for it, so its debts are only reopened, and are netted
 again. A partly paid lost debt returns with only its paid part. Its repeated post opens the rest as `ID.rest` (at first it got `ID_CONFLICT`, which lost the rest);
-reopening the settled debt would have needed a new event in statements and the audit. The cycles that a shard has lost too cannot be found, so the run then fails. A run holds all lost cycles in memory.
+reopening the settled debt would have needed a new event in statements and the audit. A run holds all lost cycles in memory.
 
 **Measured** on 4 ledgers, 3 replicas and 4 cores, with opening balances of 0.15 of the gross debts, and all processes killed 12 s after the backup's last copy:
 `accept-loss` took 48 s and completed 80,397 legs. 48 lacked their funds, and 793 were of cycles on that ledger alone. Conservation held. Cycles that were in flight
 get their outcome only after the completion, which can pass their bound. A first version listed the cycles before it read the ledgers' clocks, and so reported 582 legs
 of later cycles, which had settled in between, as missing.
+
+## Cycles that a shard has lost too
+
+The first version found cycles only on the shards. After the loss of a ledger, a shard and the log archive, an independent test had 356 split cycles that
+only the audit listed. Under the default placement all groups share three hosts, so that is likelier than the loss of one group.
+
+Each other ledger of such a cycle has its terms, its secret and its own legs. The run now lists their claims of the interval, and in a ring a leg's
+parties follow from its neighbours. Only the debts that it has paid are unknown.
+
+| Option for the debts | Result |
+|---|---|
+| Open a debt under a made-up ID, and pay that | A member that repeats its lost post, or whose debt is in the copy, owes twice. |
+| Pay without a debt, and credit the pair's later posts | A new kind of balance in the ledger, its statements and the audit. |
+| **Pay the pair's oldest debts, as a found cycle does** | Chosen. The pair's total is right, although another invoice may be marked as paid. If the pair owes too little, its post is lost too, and the leg waits for the repetition. |
+
+The shards' cycles go first, so that an inferred leg takes no debt that one of theirs names. `accept-loss --without` does not wait for lost posts, because it exists to resume service.
+
+**What cannot be inferred.** Let A pay X and X pay B on the lost ledger. The other ledgers have the same state for every X, and X's debts may be lost too. So no rule pays
+the right member in all those runs. Such a cycle is listed for A and B, and its debts stay payable. A guess from the open debts would close the invoices of a member that was not in the cycle.
+
+## Lost restrictions
+
+A suspension for all ledgers was silently absent from the ledger that had lost it. Copying whatever another ledger marks as set for all ledgers, as an
+[added ledger](inherited-controls.md) does, would undo an exemption on this one, even after a decision that lost nothing. So only the members that an operator has configured during the loss
+are compared, after the legs, and once for each loss. A lifted restriction has no such mark, and stays in force. A member's own change is no operator's action, so it repeats that like its other writes.
+
+## The audit
+
+It exempted every leg with the cause `COMPLETION` from the timeouts, so a ledger could have hidden any late claim that way. Such a leg now needs an earlier accepted loss of its ledger, and a first timeout within an hour of the last one.

@@ -65,7 +65,7 @@ rolled back. For a ledger, the command then runs "cluster complete-legs".`,
 		if err != nil && len(decisions) == 0 {
 			return err
 		}
-		// Without GROUP, the shards accept an unproven loss together with the ledgers, in order to resume service.
+		// Without GROUP, the command is to resume service, and so does not wait for the members' lost posts.
 		completed, completionErr := completeLostLegs(command, access, decisions, len(groupNames) == 0)
 		var result any = completed
 		if len(groupNames) > 0 {

@@ -21,12 +21,13 @@ func newClusterCompleteLegsCommand() *cobra.Command {
 		Short: "Complete the legs of settled cycles that a ledger has lost",
 		Long: `After "cluster accept-loss", a ledger may lack its legs of cycles that the other
 ledgers have paid. This command pays each such leg where the funds allow, at most
-once, and lists the rest by member; --json lists each leg and debt. It needs every
-shard and the other ledgers of those cycles.
+once, and lists the rest by member; --json lists each leg and debt. It also restores
+the lost suspensions and limits that were set for all ledgers. It needs every other
+ledger and shard.
 
 "cluster accept-loss" runs it. Repeat it if that has failed, or after repeating
-lost deposits. Until no leg lacks funds, or until "ledger resume", the ledger makes
-no payment and closes no day.`,
+lost deposits and posts. Until no leg lacks those, or until "ledger resume", the
+ledger makes no payment and closes no day.`,
 		Example: `  cervane cluster complete-legs ledger-3 --cluster production`,
 		Args:    cobra.ExactArgs(1),
 	}
@@ -58,7 +59,7 @@ type completedDecision struct {
 
 // completeLostLegs runs the completions of the ledgers in decisions concurrently. The results are valid even after an error.
 func completeLostLegs(
-	command *cobra.Command, access *cluster.Access, decisions []cluster.LossDecision, resumesIfUnsure bool,
+	command *cobra.Command, access *cluster.Access, decisions []cluster.LossDecision, ignoresLostDebts bool,
 ) ([]completedDecision, error) {
 	results, failures := make([]completedDecision, len(decisions)), make([]error, len(decisions))
 	var runs sync.WaitGroup
@@ -66,7 +67,7 @@ func completeLostLegs(
 		results[index].LossDecision = decision
 		if ledger, isLedger := parseLedgerGroup(decision.Group); isLedger {
 			runs.Go(func() {
-				results[index].Completion, failures[index] = completion.CompleteLegs(command.Context(), access, ledger, resumesIfUnsure)
+				results[index].Completion, failures[index] = completion.CompleteLegs(command.Context(), access, ledger, ignoresLostDebts)
 			})
 		}
 	}
@@ -87,14 +88,21 @@ func completeLostLegs(
 }
 
 func writeCompletionReport(writer io.Writer, access *cluster.Access, report *completion.Report) {
-	missing := strconv.Itoa(len(report.MissingLegs)-report.UndoneLegCount) + " still missing"
-	if len(report.ShardsWithLoss) > 0 {
-		missing = `but others may be missing, because a shard has lost the same interval; "cervane audit" lists them`
+	fmt.Fprintf(writer, "ledger-%d: %d lost legs completed, %d still missing.\n",
+		report.Ledger, report.CompletedLegCount, len(report.MissingLegs)-report.UndoneLegCount)
+	if report.InferredLegCount > 0 {
+		fmt.Fprintf(writer, "%d of them were inferred from the other ledgers, and have paid their parties' oldest debts.\n", report.InferredLegCount)
 	}
-	fmt.Fprintf(writer, "ledger-%d: %d lost legs completed, %s.\n", report.Ledger, report.CompletedLegCount, missing)
+	if len(report.ShardsWithLoss) > 0 {
+		fmt.Fprintf(writer, "Shards %v have accepted a loss in the same interval, so an undone cycle that no other ledger has paid is not listed.\n",
+			report.ShardsWithLoss)
+	}
 	if len(report.RestoredDebts) > 0 {
 		fmt.Fprintf(writer, "%d lost debts are restored with only their paid part. Members must repeat their lost posts: the rest opens as ID.rest.\n",
 			len(report.RestoredDebts))
+	}
+	if len(report.RestoredControls) > 0 {
+		fmt.Fprintf(writer, "The lost suspensions and limits of these members are restored: %s.\n", strings.Join(report.RestoredControls, ", "))
 	}
 	if report.UndoneLegCount > 0 {
 		fmt.Fprintf(writer, "%d more belong to cycles that no other ledger has paid. Those are undone, and their debts were opened again.\n",

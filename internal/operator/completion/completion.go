@@ -1,5 +1,6 @@
 // Package completion completes the legs that a ledger has lost with an accepted loss of its data. The shards know the
-// legs of each claimed cycle, and its other ledgers the terms and the secret. No other group changes.
+// legs of each claimed cycle, and its other ledgers the terms and the secret. If a shard has lost the cycle too, its
+// legs are inferred from those on the other ledgers. No other group changes.
 package completion
 
 import (
@@ -38,23 +39,25 @@ type completer struct {
 	ledgers []*groupclient.Ledger
 	shards  []*groupclient.Shard
 	target  *groupclient.Ledger
-	// lastLoss is the latest accepted loss of target.
-	lastLoss *pb.AcceptedLoss
+	// lossStartMS and lossEndMS span the accepted losses of target, on its own clock.
+	lossStartMS, lossEndMS int64
+	// clockDistanceMS bounds the difference between the clocks of two groups.
+	clockDistanceMS int64
 	// awaitsCompletion is that of target at the start of the run.
 	awaitsCompletion bool
 }
 
 // CompleteLegs claims, on ledger, each leg of a claimed cycle that it has lost and whose funds and debts it has. It then
-// lets the ledger move money again. It needs every shard, and the other ledgers of those cycles. It may be repeated.
+// restores the lost restrictions, and lets the ledger move money again. It needs every other group. It may be repeated.
 //
 // It returns both the report and an error, and the ledger still makes no payment, if a leg lacks funds.
-// It does the same if Report.ShardsWithLoss is not empty, unless resumesIfUnsure is set.
-func CompleteLegs(ctx context.Context, access *cluster.Access, ledger uint32, resumesIfUnsure bool) (*Report, error) {
+// It does the same for CauseLostDebt, unless ignoresLostDebts is set.
+func CompleteLegs(ctx context.Context, access *cluster.Access, ledger uint32, ignoresLostDebts bool) (*Report, error) {
 	settings := access.Config.Settings
 	if err := swap.ValidateLedger(ledger, settings.LedgerCount); err != nil {
 		return nil, err
 	}
-	c := &completer{}
+	c := &completer{clockDistanceMS: 2 * settings.GetClockSkewMargin().Milliseconds()}
 	for index := range uint32(settings.LedgerCount) {
 		c.ledgers = append(c.ledgers, access.NewLedgerClient(index+1))
 		defer c.ledgers[index].Close()
@@ -64,6 +67,33 @@ func CompleteLegs(ctx context.Context, access *cluster.Access, ledger uint32, re
 		defer c.shards[index].Close()
 	}
 	c.target = c.ledgers[ledger-1]
+	report, err := c.completeLostCycles(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// A suspension would keep the legs that preceded it from being completed.
+	if report.RestoredControls, err = c.restoreControls(ctx, settings); err != nil {
+		return nil, err
+	}
+	isRepairable := func(leg MissingLeg) bool {
+		return leg.Cause == CauseFunds || leg.Cause == CauseLostDebt && !ignoresLostDebts
+	}
+	if c.awaitsCompletion && slices.ContainsFunc(report.MissingLegs, isRepairable) {
+		// The finder would net the debts of those legs in other cycles, and the legs could then never be completed.
+		return report, fmt.Errorf(`ledger=%d makes no payment while lost legs lack funds or debts. Repeat the lost deposits and posts and run `+
+			`"cervane cluster complete-legs ledger-%[1]d", or leave the cycles split with "cervane ledger resume %[1]d"`, ledger)
+	}
+	if _, err := c.executeCommands(ctx, []*pb.CompletionCommand{{Kind: &pb.CompletionCommand_Finish{Finish: true}}}); err != nil {
+		return nil, err
+	}
+	return report, nil
+}
+
+// completeLostCycles completes the shards' cycles first, because an inferred leg could take the debts that theirs name.
+func (c *completer) completeLostCycles(ctx context.Context) (*Report, error) {
+	if err := c.readLossInterval(ctx); err != nil {
+		return nil, err
+	}
 	lost, err := c.findLostCycles(ctx)
 	if err != nil {
 		return nil, err
@@ -75,36 +105,32 @@ func CompleteLegs(ctx context.Context, access *cluster.Access, ledger uint32, re
 	if err := c.completeCycles(ctx, lost); err != nil {
 		return nil, err
 	}
-	report := buildReport(ledger, lost)
-	report.RestoredDebts = restored
-	if report.ShardsWithLoss, err = c.findShardsWithLoss(ctx, 2*settings.GetClockSkewMargin()); err != nil {
+	shardsWithLoss, err := c.findShardsWithLoss(ctx)
+	if err != nil {
 		return nil, err
 	}
-	if len(report.ShardsWithLoss) > 0 && !resumesIfUnsure {
-		return report, fmt.Errorf(`shards %v have lost cycles of the same interval, so ledger=%d may lack legs that cannot be completed. `+
-			`"cervane audit" lists the unpaid members. Restore the cluster from a backup, or accept that with "cervane ledger resume %[2]d"`,
-			report.ShardsWithLoss, ledger)
+	if len(shardsWithLoss) > 0 {
+		inferred, err := c.inferLostCycles(ctx, lost)
+		if err != nil {
+			return nil, err
+		}
+		lost = append(lost, inferred...)
+		if err := c.completeCycles(ctx, lost); err != nil {
+			return nil, err
+		}
 	}
-	if c.awaitsCompletion && slices.ContainsFunc(report.MissingLegs, func(leg MissingLeg) bool { return leg.Cause == CauseFunds }) {
-		// The finder would net the debts of those legs in other cycles, and the legs could then never be completed.
-		return report, fmt.Errorf(`ledger=%d makes no payment while lost legs lack funds. Deposit those and run `+
-			`"cervane cluster complete-legs ledger-%[1]d", or leave the cycles split with "cervane ledger resume %[1]d"`, ledger)
-	}
-	if _, err := c.executeCommands(ctx, []*pb.CompletionCommand{{Kind: &pb.CompletionCommand_Finish{Finish: true}}}); err != nil {
-		return nil, err
-	}
+	report := buildReport(c.target.Number, lost)
+	report.RestoredDebts, report.ShardsWithLoss = restored, shardsWithLoss
 	return report, nil
 }
 
-// findShardsWithLoss returns the shards with an accepted loss that overlaps the ledger's last one. Each interval is on
-// its own group's clock, and clockDistance bounds their difference.
-func (c *completer) findShardsWithLoss(ctx context.Context, clockDistance time.Duration) (numbers []uint32, err error) {
+// findShardsWithLoss returns the shards with an accepted loss that overlaps those of the ledger.
+func (c *completer) findShardsWithLoss(ctx context.Context) (numbers []uint32, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	isLeader := func(status *pb.MemberStatus) bool { return status.Role == pb.MemberRole_MEMBER_ROLE_LEADER }
 	overlaps := func(loss *pb.AcceptedLoss) bool {
-		return loss.StartMs <= c.lastLoss.EndMs+clockDistance.Milliseconds() &&
-			loss.EndMs >= c.lastLoss.StartMs-clockDistance.Milliseconds()
+		return loss.StartMs <= c.lossEndMS+c.clockDistanceMS && loss.EndMs >= c.lossStartMS-c.clockDistanceMS
 	}
 	for index, shard := range c.shards {
 		// Only a leader is sure to have applied every accepted loss.
@@ -123,31 +149,29 @@ func (c *completer) findShardsWithLoss(ctx context.Context, clockDistance time.D
 	return numbers, nil
 }
 
-// readLossInterval returns the span of the ledger's accepted losses, on its own clock.
-func (c *completer) readLossInterval(ctx context.Context) (startMS, endMS int64, err error) {
+// readLossInterval sets lossStartMS, lossEndMS and awaitsCompletion.
+func (c *completer) readLossInterval(ctx context.Context) error {
 	// After this read, the replica that has answered it reports every loss.
 	result, err := queryLedger(ctx, c.target, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}})
 	if err != nil {
-		return 0, 0, err
+		return err
 	}
 	if result.Version < machine.VersionLegCompletion {
-		return 0, 0, fmt.Errorf("%s %w", c.target.Name, ErrOldVersion)
+		return fmt.Errorf("%s %w", c.target.Name, ErrOldVersion)
 	}
 	c.awaitsCompletion = result.Status.GetAwaitsCompletion()
 	for _, status := range c.target.Client.GetStatus(ctx) {
 		for _, loss := range status.GetAcceptedLosses() {
-			if endMS == 0 || loss.StartMs < startMS {
-				startMS = loss.StartMs
+			if c.lossEndMS == 0 || loss.StartMs < c.lossStartMS {
+				c.lossStartMS = loss.StartMs
 			}
-			if loss.EndMs > endMS {
-				endMS, c.lastLoss = loss.EndMs, loss
-			}
+			c.lossEndMS = max(c.lossEndMS, loss.EndMs)
 		}
 	}
-	if endMS == 0 {
-		return 0, 0, fmt.Errorf("%s %w", c.target.Name, ErrNoLoss)
+	if c.lossEndMS == 0 {
+		return fmt.Errorf("%s %w", c.target.Name, ErrNoLoss)
 	}
-	return startMS, endMS, nil
+	return nil
 }
 
 // restoreDebts opens each lost debt with the amount that the legs of lost have paid of it. No other group knows more.
@@ -181,7 +205,9 @@ func (c *completer) restoreDebts(ctx context.Context, lost []*lostCycle) ([]Rest
 // completeCycles sets the result of each of lost that has a claim. A cycle may need the funds of a later one, because
 // a shard logs outcomes in another order than that of their claims. So it repeats the others while any succeeds.
 func (c *completer) completeCycles(ctx context.Context, lost []*lostCycle) error {
-	pending := slices.DeleteFunc(slices.Clone(lost), func(cycle *lostCycle) bool { return cycle.claim == nil })
+	pending := slices.DeleteFunc(slices.Clone(lost), func(cycle *lostCycle) bool {
+		return cycle.claim == nil || cycle.hasUnknownParty || cycle.isCompleted()
+	})
 	for previousCount := 0; len(pending) != previousCount; {
 		commands := make([]*pb.CompletionCommand, len(pending))
 		for index, cycle := range pending {
@@ -206,19 +232,27 @@ func (c *completer) executeCommands(ctx context.Context, commands []*pb.Completi
 		for _, command := range commands[:max(pb.CountFittingItems(commands, maxRequestBytes), 1)] {
 			batch = append(batch, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Completion{Completion: command}})
 		}
-		responses := make(chan *pb.LedgerResponse, 1)
-		c.target.SubmitCommands(batch, replica.PriorityHigh, func(response *pb.LedgerResponse) { responses <- response })
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case response := <-responses:
-			if response.Cursor == 0 {
-				return nil, fmt.Errorf("write to %s: %w", c.target.Name, response.Results[0].Error)
-			}
-			results, commands = append(results, response.Results...), commands[len(batch):]
+		batchResults, err := c.submitCommands(ctx, batch)
+		if err != nil {
+			return nil, err
 		}
+		results, commands = append(results, batchResults...), commands[len(batch):]
 	}
 	return results, nil
+}
+
+func (c *completer) submitCommands(ctx context.Context, batch []*pb.LedgerCommand) ([]*pb.LedgerResult, error) {
+	responses := make(chan *pb.LedgerResponse, 1)
+	c.target.SubmitCommands(batch, replica.PriorityHigh, func(response *pb.LedgerResponse) { responses <- response })
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case response := <-responses:
+		if response.Cursor == 0 {
+			return nil, fmt.Errorf("write to %s: %w", c.target.Name, response.Results[0].Error)
+		}
+		return response.Results, nil
+	}
 }
 
 func queryLedger(ctx context.Context, ledger *groupclient.Ledger, query *pb.LedgerQuery) (*pb.LedgerQueryResult, error) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/base/require"
@@ -180,7 +181,7 @@ func TestLostLegsAreCompletedOnceAndTheOthersListed(t *testing.T) {
 	}
 }
 
-func TestLedgerStaysSuspendedIfAShardHasLostTheSameInterval(t *testing.T) {
+func TestCyclesThatTheirShardHasLostTooAreInferredFromTheOtherLedgers(t *testing.T) {
 	t.Parallel()
 	t.Run("default clocks", func(t *testing.T) { checkLossOfLedgerAndShard(t) })
 	// The two intervals are shorter than the skew, so their times do not overlap.
@@ -190,42 +191,109 @@ func TestLedgerStaysSuspendedIfAShardHasLostTheSameInterval(t *testing.T) {
 }
 
 func checkLossOfLedgerAndShard(t *testing.T, overrides ...string) {
+	t.Parallel()
 	started := clustertest.Start(t, append(overrides, "ledger_count=2", "finder_count=0", "first_timeout=5s")...)
 	f := &fixture{Cluster: started, t: t, api: started.NewOperatorClient()}
-	f.depositFunds(1, "alice", amount)
-	f.depositFunds(2, "bob", amount)
-	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() { f.settleCycle(f.postRing("split", []uint32{1, 2}, "alice", "bob")) })
-	for _, resumesIfUnsure := range []bool{false, true} {
-		report, err := completion.CompleteLegs(t.Context(), f.Access, 1, resumesIfUnsure)
-		if report == nil || !slices.Equal(report.ShardsWithLoss, []uint32{1}) || (err == nil) != resumesIfUnsure {
-			t.Fatalf("resumes_if_unsure=%t gives report=%+v and err=%v, expected shards_with_loss=[1]", resumesIfUnsure, report, err)
+	for _, participant := range []string{"alice", "carol", "erin"} {
+		f.depositFunds(1, participant, amount)
+	}
+	for _, participant := range []string{"bob", "dave", "grace"} {
+		f.depositFunds(2, participant, amount)
+	}
+	both := []uint32{1, 2}
+	copiedDebts, adjacent := f.postRing("copied-debts", both, "alice", "bob"), f.postRing("adjacent", []uint32{1, 1, 2}, "erin", "frank", "grace")
+	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() {
+		f.settleCycle(copiedDebts)
+		f.settleCycle(adjacent)
+		f.settleCycle(f.postRing("lost-debts", both, "carol", "dave"))
+	})
+	expectReport := func(expected ...completion.Member) {
+		t.Helper()
+		report, err := completion.CompleteLegs(t.Context(), f.Access, 1, false)
+		if report == nil || (err != nil) != (len(expected) > 2) || !slices.Equal(report.ShardsWithLoss, []uint32{1}) ||
+			report.CompletedLegCount != 1 || report.InferredLegCount != 1 || !reflect.DeepEqual(report.Members, expected) {
+			t.Fatalf("report=%+v and err=%v, expected one inferred leg, members=%+v, and an error only while a debt is lost", report, err, expected)
 		}
-		clustertest.WaitUntil(t, func() error {
-			status, err := f.api.GetClusterStatus(t.Context(), &pb.GetClusterStatusRequest{})
-			if err == nil && (status.Ledgers[0].Status == nil || status.Ledgers[0].Status.AwaitsCompletion == resumesIfUnsure) {
-				return fmt.Errorf("status={%v}, expected awaits_completion=%t", status.Ledgers[0].Status, !resumesIfUnsure)
-			}
-			return err
-		})
+	}
+	lostDebt, unknownParty := []completion.Cause{completion.CauseLostDebt}, []completion.Cause{completion.CauseUnknownParty}
+	erin := completion.Member{Name: "erin", LegCount: 1, UnpaidAmount: amount, Causes: unknownParty}
+	grace := completion.Member{Name: "grace", LegCount: 1, UnreceivedAmount: amount, Causes: unknownParty}
+	expectReport(completion.Member{Name: "carol", LegCount: 1, UnpaidAmount: amount, Causes: lostDebt},
+		completion.Member{Name: "dave", LegCount: 1, UnreceivedAmount: amount, Causes: lostDebt}, erin, grace)
+	f.expectBalances(map[string]int64{"alice": 0, "bob": amount, "carol": amount})
+	_, err := f.api.Withdraw(t.Context(), &pb.FundsRequest{Ledger: 1, Participant: "carol", Amount: 1, RequestId: "withdrawal"})
+	if client.GetError(err).GetCode() != pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED {
+		t.Errorf("a withdrawal has err=%v while a leg lacks its debt, expected PAYMENTS_SUSPENDED", err)
+	}
+
+	f.postRing("lost-debts", both, "carol", "dave")
+	expectReport(erin, grace)
+	f.expectBalances(map[string]int64{"alice": 0, "bob": amount, "carol": 0, "dave": amount, "erin": amount})
+	if cycle, err := f.api.SubmitCycle(t.Context(), copiedDebts); cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+		t.Errorf("the repetition has cycle={%v} and err=%v, expected SETTLED", cycle, err)
+	}
+	_, violations := f.runAudit()
+	if len(violations) != 1 || !strings.Contains(violations[0], `["grace"] paid amount=100 without being paid`) {
+		t.Errorf("violations=%q, expected only that of the cycle with an unknown party", violations)
 	}
 }
 
-func TestKnownIssueCycleThatItsShardHasLostTooIsCompleted(t *testing.T) {
+func TestLostRestrictionsForAllLedgersAreRestoredOnce(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "first_timeout=5s", "max_clock_skew=10ms")
+	f := &fixture{Cluster: started, t: t, api: started.NewOperatorClient()}
+	requestCount := 0
+	setSuspended := func(participant string, isSuspended bool, ledgers ...uint32) {
+		t.Helper()
+		requestCount++
+		_, err := f.api.ConfigureParticipant(t.Context(), &pb.ConfigureParticipantRequest{
+			RequestId: fmt.Sprint("change-", requestCount), Participant: participant, Suspended: &isSuspended, Ledgers: ledgers,
+		})
+		require.NoError(t, err)
+	}
+	expectSuspended := func(expectedRestored []string, expected map[string]bool) {
+		t.Helper()
+		report, err := completion.CompleteLegs(t.Context(), f.Access, 1, false)
+		if err != nil || !slices.Equal(report.RestoredControls, expectedRestored) {
+			t.Fatalf("report=%+v and err=%v, expected restored_controls=%v", report, err, expectedRestored)
+		}
+		for participant, isSuspended := range expected {
+			if account, _ := f.api.GetAccount(t.Context(), &pb.GetAccountRequest{Ledger: 1, Participant: participant}); account.GetSuspended() != isSuspended {
+				t.Errorf("%s has account={%v}, expected suspended=%t", participant, account, isSuspended)
+			}
+		}
+	}
+	f.depositFunds(1, "alice", amount)
+	f.depositFunds(2, "bob", amount)
+	setSuspended("exempted", true)
+	setSuspended("exempted", false, 1)
+	time.Sleep(4 * f.Config.Settings.GetClockSkewMargin())
+	f.depositFunds(1, "carol", amount)
+	f.loseWrites([]string{"ledger-1"}, func() {
+		f.settleCycle(f.postRing("before-suspension", []uint32{1, 2}, "alice", "bob"))
+		setSuspended("alice", true)
+		setSuspended("bob", true, 2)
+		setSuspended("carol", true)
+		setSuspended("carol", false)
+	})
+	expectSuspended([]string{"alice"}, map[string]bool{"alice": true, "bob": false, "carol": false, "exempted": false})
+	f.expectBalances(map[string]int64{"alice": 0, "bob": amount})
+	setSuspended("alice", false, 1)
+	expectSuspended(nil, map[string]bool{"alice": false})
+}
+
+// No group knows that frank, and not another debtor and creditor of the two, was between erin and grace.
+func TestKnownIssueConsecutiveLegsThatTheirShardHasLostTooAreCompleted(t *testing.T) {
 	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "first_timeout=5s")
 	f := &fixture{Cluster: started, t: t, api: started.NewOperatorClient()}
-	f.depositFunds(1, "alice", amount)
-	f.depositFunds(2, "bob", amount)
-	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() { f.settleCycle(f.postRing("split", []uint32{1, 2}, "alice", "bob")) })
-	_, err := completion.CompleteLegs(t.Context(), f.Access, 1, true)
+	f.depositFunds(1, "erin", amount)
+	f.depositFunds(2, "grace", amount)
+	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() { f.settleCycle(f.postRing("split", []uint32{1, 1, 2}, "erin", "frank", "grace")) })
+	report, err := completion.CompleteLegs(t.Context(), f.Access, 1, false)
 	require.NoError(t, err)
-	var payer *pb.Account
-	clustertest.WaitUntil(t, func() (err error) {
-		payer, err = f.api.GetAccount(t.Context(), &pb.GetAccountRequest{Ledger: 1, Participant: "alice"})
-		return err
-	})
-	if payer.Balance != 0 {
-		err = fmt.Errorf("the payer of the lost leg has balance=%d, expected 0", payer.Balance)
+	if len(report.MissingLegs) > 0 {
+		err = fmt.Errorf("missing_legs=%+v, expected none", report.MissingLegs)
 	}
-	knownissue.ExpectFailure(t, "the payer of the lost leg", err)
+	knownissue.ExpectFailure(t, string(completion.CauseUnknownParty), err)
 }

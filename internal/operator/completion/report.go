@@ -17,6 +17,10 @@ const (
 	CauseFunds Cause = "INSUFFICIENT_FUNDS"
 	// CauseDebt: a debt of such a leg is closed, held, not due, or too small.
 	CauseDebt Cause = "DEBT_NOT_PAYABLE"
+	// CauseLostDebt: a shard has lost the cycle too, and the payer of such a leg owes its payee less than the amount.
+	CauseLostDebt Cause = "DEBT_LOST"
+	// CauseUnknownParty: a shard has lost the cycle too, and no group knows the member between two lost legs.
+	CauseUnknownParty Cause = "PARTY_UNKNOWN"
 	// CauseSuspension: a party of such a leg is suspended.
 	CauseSuspension Cause = "SUSPENDED"
 	// CauseClosedDay: the ledger has closed the cycle's business day since.
@@ -32,6 +36,8 @@ type Report struct {
 	Ledger uint32 `json:"ledger"`
 	// CompletedLegCount counts the legs that were missing at the start of this run, and no longer are.
 	CompletedLegCount int `json:"completed_leg_count"`
+	// InferredLegCount counts those of them whose debts no group knows. They have paid their parties' oldest debts.
+	InferredLegCount int `json:"inferred_leg_count"`
 	// UndoneLegCount counts the MissingLegs with CauseNoClaim.
 	UndoneLegCount int `json:"undone_leg_count"`
 	// Members has each party of the other MissingLegs, in order of name.
@@ -39,7 +45,9 @@ type Report struct {
 	MissingLegs []MissingLeg `json:"missing_legs"`
 	// RestoredDebts are the lost debts that this run has opened.
 	RestoredDebts []RestoredDebt `json:"restored_debts"`
-	// ShardsWithLoss have lost cycles of the same interval, whose legs are in none of the other fields.
+	// RestoredControls has the members whose lost suspension, self-locking or escrow cap this run has set again.
+	RestoredControls []string `json:"restored_controls"`
+	// ShardsWithLoss have lost cycles of the same interval, so that no field has those that were only on this ledger.
 	ShardsWithLoss []uint32 `json:"shards_with_loss,omitempty"`
 }
 
@@ -62,7 +70,7 @@ type Member struct {
 	Causes []Cause `json:"causes"`
 }
 
-// MissingLeg is a lost leg that could not be completed.
+// MissingLeg is a lost leg that could not be completed. With CauseUnknownParty, Payer and Payee may be empty.
 type MissingLeg struct {
 	SubmissionID  string   `json:"submission_id"`
 	CycleID       string   `json:"cycle_id"`
@@ -86,12 +94,14 @@ func buildReport(ledger uint32, lost []*lostCycle) *Report {
 	for _, cycle := range lost {
 		for index, leg := range cycle.iterateLegs(ledger) {
 			if cycle.isCompleted() {
-				report.CompletedLegCount++
+				if report.CompletedLegCount++; len(leg.Allocations) == 0 {
+					report.InferredLegCount++
+				}
 				continue
 			}
 			missing := MissingLeg{
 				SubmissionID: cycle.SubmissionId, CycleID: cycle.CycleId, LegIndex: index, Payer: leg.Payer, Payee: leg.Payee,
-				Amount: cycle.Amount, Cause: getCause(cycle.result),
+				Amount: cycle.Amount, Cause: cycle.getCause(),
 			}
 			for _, allocation := range leg.Allocations {
 				missing.ObligationIDs = append(missing.ObligationIDs, allocation.ObligationId)
@@ -105,19 +115,25 @@ func buildReport(ledger uint32, lost []*lostCycle) *Report {
 			addLeg(leg.Payee, missing.Cause).UnreceivedAmount += cycle.Amount
 		}
 	}
+	// An unknown party has neither paid nor been paid.
+	delete(members, "")
 	for _, name := range slices.Sorted(maps.Keys(members)) {
 		report.Members = append(report.Members, *members[name])
 	}
 	return report
 }
 
-// getCause takes the result of a cycle that is not completed, or nil if there was no command.
-func getCause(result *pb.LedgerResult) Cause {
-	switch {
+// getCause requires that the cycle is not completed.
+func (c *lostCycle) getCause() Cause {
+	switch result := c.result; {
+	case c.hasUnknownParty:
+		return CauseUnknownParty
 	case result == nil:
 		return CauseNoClaim
 	case result.Error != nil:
 		return CauseRejection
+	case result.Refusal == pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION && c.shard == nil:
+		return CauseLostDebt
 	case result.Refusal == pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION:
 		return CauseDebt
 	case result.Refusal == pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_SUSPENDED:

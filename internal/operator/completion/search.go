@@ -22,10 +22,12 @@ const (
 	pollInterval = time.Second
 )
 
-// lostCycle is a shard's cycle of which the ledger has no claim.
+// lostCycle is a cycle of which the ledger has no claim.
 type lostCycle struct {
 	*pb.Cycle
-	shard *groupclient.Shard
+	// shard is nil if the cycle is inferred from the other ledgers. hasUnknownParty can be true only then.
+	shard           *groupclient.Shard
+	hasUnknownParty bool
 	// claim is nil unless another ledger has claimed a leg.
 	claim *pb.LostLegs
 	// result is that of the last command with claim.
@@ -47,17 +49,20 @@ func (c *lostCycle) iterateLegs(ledger uint32) iter.Seq2[int, *pb.Leg] {
 	}
 }
 
+func listCycles(lost []*lostCycle) (cycles []*pb.Cycle) {
+	for _, cycle := range lost {
+		cycles = append(cycles, cycle.Cycle)
+	}
+	return cycles
+}
+
 func hasLedger(cycle *pb.Cycle, ledger uint32) bool {
 	return slices.ContainsFunc(cycle.Legs, func(leg *pb.Leg) bool { return leg.Ledger == ledger })
 }
 
-// findLostCycles returns, oldest first, the cycles that are SETTLED or have a claim, and lack the ledger's legs.
+// findLostCycles returns, oldest first, the shards' cycles that are SETTLED or have a claim, and lack the ledger's legs.
 func (c *completer) findLostCycles(ctx context.Context) ([]*lostCycle, error) {
-	startMS, endMS, err := c.readLossInterval(ctx)
-	if err != nil {
-		return nil, err
-	}
-	lost, err := c.listDecidedCycles(ctx, startMS, endMS)
+	lost, err := c.listDecidedCycles(ctx, c.lossStartMS, c.lossEndMS)
 	if err != nil {
 		return nil, err
 	}
@@ -222,13 +227,12 @@ func (c *completer) readClaims(ctx context.Context, source *groupclient.Ledger, 
 		return source == c.target || cycle.claim != nil || !hasLedger(cycle.Cycle, source.Number)
 	})
 	for page := range slices.Chunk(unknown, pageSize) {
-		cycles, held := make([]*pb.Cycle, len(page)), &pb.HeldSwapsQuery{}
-		for index, cycle := range page {
+		held := &pb.HeldSwapsQuery{}
+		for _, cycle := range page {
 			hashlock, err := swap.ParseCycleID(cycle.CycleId)
 			if err != nil {
 				return err
 			}
-			cycles[index] = cycle.Cycle
 			held.Swaps = append(held.Swaps,
 				&pb.HeldSwap{Hashlock: hashlock, SubmissionId: cycle.SubmissionId, FirstTimeoutMs: cycle.FirstTimeoutMs})
 		}
@@ -236,7 +240,7 @@ func (c *completer) readClaims(ctx context.Context, source *groupclient.Ledger, 
 		if err != nil {
 			return err
 		}
-		records, err := readSubmissions(ctx, source, cycles)
+		records, err := readSubmissions(ctx, source, listCycles(page))
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/ledger/accounts"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
@@ -161,7 +162,11 @@ func (l *Ledger) validateLostLegs(lost *pb.LostLegs) (wire.Terms, *pb.Error) {
 	for index, leg := range lost.Legs {
 		if uint32(terms.Ledgers[index]) == l.config.ID {
 			position := &wire.Command{Terms: terms, LegIndex: uint8(index), SetOff: leg.GetSetOff()}
-			if err := cmp.Or(swap.ValidateLeg(leg, terms.Amount), validatePosition(position, l.config.ID)); err != nil {
+			err := swap.ValidateParties("payer", leg.GetPayer(), "payee", leg.GetPayee())
+			if len(leg.GetAllocations()) > 0 {
+				err = swap.ValidateLeg(leg, terms.Amount)
+			}
+			if err = cmp.Or(err, validatePosition(position, l.config.ID)); err != nil {
 				return terms, err
 			}
 		}
@@ -211,11 +216,11 @@ func (l *Ledger) addLostLegs(state *swaps.Swap, legs []*pb.Leg) pb.RefusalReason
 			continue
 		}
 		added := l.swaps.AddLeg(state, uint8(index))
-		added.IsSetOff = source.SetOff
+		added.IsSetOff, added.IsPairLeg = source.SetOff, len(source.Allocations) == 0
 		l.setParties(added, source.Payer, source.Payee, &unresolvedParties)
 		var allocations []debts.NamedAllocation
 		err := parseLeg(&allocations, source.Payer, source.Payee, wire.AppendAllocationMessages(nil, source.Allocations), state.Amount)
-		if err != nil || !l.resolveAllocations(added, allocations) {
+		if err != nil || added.Payer == compact.None || !added.IsPairLeg && !l.resolveAllocations(added, allocations) {
 			return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
 		}
 		if reason := l.checkFundsAndDebts(state, added, 0); reason != noRefusal {
@@ -223,4 +228,29 @@ func (l *Ledger) addLostLegs(state *swaps.Swap, legs []*pb.Leg) pb.RefusalReason
 		}
 	}
 	return noRefusal
+}
+
+// listClaimedSwaps finds the cycles that another ledger and their shard have both lost.
+func (l *Ledger) listClaimedSwaps(query *pb.ClaimedSwapsQuery, result *pb.LedgerQueryResult) (historyStep, *pb.Error) {
+	var afterCursor uint64
+	if _, err := decodePageToken(query.PageToken, &afterCursor); err != nil {
+		return nil, err
+	}
+	view := l.captureView("")
+	readPage := func(afterCursor uint64) (err error) {
+		var nextCursor uint64
+		if result.ClaimedSwaps, nextCursor, err = view.ListClaimedSwaps(query, afterCursor); nextCursor != 0 {
+			result.NextPageToken = encodePageToken(&nextCursor)
+		}
+		return err
+	}
+	return func(history machine.HistoryReader) error {
+		if view.SetHistory(history); afterCursor != 0 {
+			return readPage(afterCursor)
+		}
+		if query.FromMs <= journal.GetIndexedFromMS(history) {
+			return view.ReadFromCursor(0, 0, readPage)
+		}
+		return view.ReadFromCursor(query.FromMs, 0, readPage)
+	}, nil
 }

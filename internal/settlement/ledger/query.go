@@ -97,6 +97,8 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 		return l.readReveals(kind.Reveals, result)
 	case *pb.LedgerQuery_HeldSwaps:
 		return l.readSwapEvidence(kind.HeldSwaps, result)
+	case *pb.LedgerQuery_ClaimedSwaps:
+		return l.listClaimedSwaps(kind.ClaimedSwaps, result)
 	case *pb.LedgerQuery_ParticipantEvents:
 		step = l.readParticipantEvents(kind.ParticipantEvents, result)
 	case *pb.LedgerQuery_Statement:

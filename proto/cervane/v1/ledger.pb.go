@@ -1945,7 +1945,7 @@ type LostLegs struct {
 	Terms  *SwapTerms `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
 	Digest uint64     `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	Secret []byte     `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
-	// Every leg of the cycle, with its allocations, by leg index.
+	// Every leg of the cycle, by leg index. One without allocations pays its payer's oldest debts to its payee.
 	Legs          []*Leg `protobuf:"bytes,4,rep,name=legs,proto3" json:"legs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2920,6 +2920,7 @@ type LedgerQuery struct {
 	//	*LedgerQuery_MemberNotes
 	//	*LedgerQuery_HeldSwaps
 	//	*LedgerQuery_Forwarded
+	//	*LedgerQuery_ClaimedSwaps
 	Kind          isLedgerQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3178,6 +3179,15 @@ func (x *LedgerQuery) GetForwarded() *ForwardedQuery {
 	return nil
 }
 
+func (x *LedgerQuery) GetClaimedSwaps() *ClaimedSwapsQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_ClaimedSwaps); ok {
+			return x.ClaimedSwaps
+		}
+	}
+	return nil
+}
+
 type isLedgerQuery_Kind interface {
 	isLedgerQuery_Kind()
 }
@@ -3301,6 +3311,11 @@ type LedgerQuery_Forwarded struct {
 	Forwarded *ForwardedQuery `protobuf:"bytes,131,opt,name=forwarded,proto3,oneof"`
 }
 
+type LedgerQuery_ClaimedSwaps struct {
+	// Answered with claimed_swaps and next_page_token.
+	ClaimedSwaps *ClaimedSwapsQuery `protobuf:"bytes,190,opt,name=claimed_swaps,json=claimedSwaps,proto3,oneof"`
+}
+
 func (*LedgerQuery_Status) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Accounts) isLedgerQuery_Kind() {}
@@ -3348,6 +3363,8 @@ func (*LedgerQuery_MemberNotes) isLedgerQuery_Kind() {}
 func (*LedgerQuery_HeldSwaps) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Forwarded) isLedgerQuery_Kind() {}
+
+func (*LedgerQuery_ClaimedSwaps) isLedgerQuery_Kind() {}
 
 // HeldSwapsQuery asks a ledger what it can prove about swaps that the refund guard holds on some ledger.
 type HeldSwapsQuery struct {
@@ -4348,6 +4365,76 @@ func (x *OpenSwapsQuery) GetPageToken() []byte {
 	return nil
 }
 
+// ClaimedSwapsQuery lists the swaps that also have a leg on other_ledger, once for each leg that this ledger has claimed
+// from about from_ms until until_ms. It omits those whose history has expired.
+type ClaimedSwapsQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OtherLedger   uint32                 `protobuf:"varint,1,opt,name=other_ledger,json=otherLedger,proto3" json:"other_ledger,omitempty"`
+	FromMs        int64                  `protobuf:"varint,2,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	UntilMs       int64                  `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	PageToken     []byte                 `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimedSwapsQuery) Reset() {
+	*x = ClaimedSwapsQuery{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimedSwapsQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimedSwapsQuery) ProtoMessage() {}
+
+func (x *ClaimedSwapsQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimedSwapsQuery.ProtoReflect.Descriptor instead.
+func (*ClaimedSwapsQuery) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *ClaimedSwapsQuery) GetOtherLedger() uint32 {
+	if x != nil {
+		return x.OtherLedger
+	}
+	return 0
+}
+
+func (x *ClaimedSwapsQuery) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *ClaimedSwapsQuery) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *ClaimedSwapsQuery) GetPageToken() []byte {
+	if x != nil {
+		return x.PageToken
+	}
+	return nil
+}
+
 type RevealsQuery struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	DestinationLedger uint32                 `protobuf:"varint,1,opt,name=destination_ledger,json=destinationLedger,proto3" json:"destination_ledger,omitempty"`
@@ -4360,7 +4447,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4372,7 +4459,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4385,7 +4472,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -4423,7 +4510,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +4522,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +4535,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -4489,7 +4576,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4501,7 +4588,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4514,7 +4601,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -4562,7 +4649,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4574,7 +4661,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4587,7 +4674,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -4611,7 +4698,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4623,7 +4710,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4636,7 +4723,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -4681,7 +4768,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4693,7 +4780,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4706,7 +4793,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -4782,14 +4869,15 @@ type LedgerQueryResult struct {
 	LossAcceptedBeforeMs int64           `protobuf:"varint,131,opt,name=loss_accepted_before_ms,json=lossAcceptedBeforeMs,proto3" json:"loss_accepted_before_ms,omitempty"`
 	Refunds              []*RefundRecord `protobuf:"bytes,180,rep,name=refunds,proto3" json:"refunds,omitempty"`
 	// For a status query: the version of the latest entry. A replica of release 0.4.0 leaves it 0.
-	Version       uint32 `protobuf:"varint,181,opt,name=version,proto3" json:"version,omitempty"`
+	Version       uint32       `protobuf:"varint,181,opt,name=version,proto3" json:"version,omitempty"`
+	ClaimedSwaps  []*SwapTerms `protobuf:"bytes,190,rep,name=claimed_swaps,json=claimedSwaps,proto3" json:"claimed_swaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4801,7 +4889,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4814,7 +4902,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -5041,6 +5129,13 @@ func (x *LedgerQueryResult) GetVersion() uint32 {
 	return 0
 }
 
+func (x *LedgerQueryResult) GetClaimedSwaps() []*SwapTerms {
+	if x != nil {
+		return x.ClaimedSwaps
+	}
+	return nil
+}
+
 type LedgerStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -5085,7 +5180,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5097,7 +5192,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5110,7 +5205,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -5320,7 +5415,7 @@ type SubmissionRecord struct {
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5332,7 +5427,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5345,7 +5440,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -5448,7 +5543,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5460,7 +5555,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5473,7 +5568,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -5527,7 +5622,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[60]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5539,7 +5634,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[60]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5552,7 +5647,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -5836,7 +5931,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\vlocked_legs\x18\x01 \x01(\rR\n" +
 	"lockedLegs\x12,\n" +
 	"\x12has_missing_report\x18\x02 \x01(\bR\x10hasMissingReport\x123\n" +
-	"\arefusal\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\"\xd7\v\n" +
+	"\arefusal\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\"\x9e\f\n" +
 	"\vLedgerQuery\x127\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.cervane.v1.LedgerStatusQueryH\x00R\x06status\x127\n" +
 	"\baccounts\x18\x02 \x01(\v2\x19.cervane.v1.AccountsQueryH\x00R\baccounts\x12@\n" +
@@ -5864,7 +5959,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\fmember_notes\x18I \x01(\v2\x17.cervane.v1.MemberNotesH\x00R\vmemberNotes\x12<\n" +
 	"\n" +
 	"held_swaps\x18\x82\x01 \x01(\v2\x1a.cervane.v1.HeldSwapsQueryH\x00R\theldSwaps\x12;\n" +
-	"\tforwarded\x18\x83\x01 \x01(\v2\x1a.cervane.v1.ForwardedQueryH\x00R\tforwardedB\x06\n" +
+	"\tforwarded\x18\x83\x01 \x01(\v2\x1a.cervane.v1.ForwardedQueryH\x00R\tforwarded\x12E\n" +
+	"\rclaimed_swaps\x18\xbe\x01 \x01(\v2\x1d.cervane.v1.ClaimedSwapsQueryH\x00R\fclaimedSwapsB\x06\n" +
 	"\x04kind\"\\\n" +
 	"\x0eHeldSwapsQuery\x12*\n" +
 	"\x05swaps\x18\x01 \x03(\v2\x14.cervane.v1.HeldSwapR\x05swaps\x12\x1e\n" +
@@ -5938,6 +6034,12 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\foverdue_only\x18\x02 \x01(\bR\voverdueOnly\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\x89\x01\n" +
+	"\x11ClaimedSwapsQuery\x12!\n" +
+	"\fother_ledger\x18\x01 \x01(\rR\votherLedger\x12\x17\n" +
+	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x19\n" +
+	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\x12\x1d\n" +
+	"\n" +
 	"page_token\x18\x04 \x01(\fR\tpageToken\"t\n" +
 	"\fRevealsQuery\x12-\n" +
 	"\x12destination_ledger\x18\x01 \x01(\rR\x11destinationLedger\x12\x17\n" +
@@ -5968,7 +6070,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xe9\f\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xa6\r\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -6004,7 +6106,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"held_swaps\x18\x82\x01 \x01(\v2\x1b.cervane.v1.HeldSwapsAnswerR\theldSwaps\x126\n" +
 	"\x17loss_accepted_before_ms\x18\x83\x01 \x01(\x03R\x14lossAcceptedBeforeMs\x123\n" +
 	"\arefunds\x18\xb4\x01 \x03(\v2\x18.cervane.v1.RefundRecordR\arefunds\x12\x19\n" +
-	"\aversion\x18\xb5\x01 \x01(\rR\aversion\"\xb6\t\n" +
+	"\aversion\x18\xb5\x01 \x01(\rR\aversion\x12;\n" +
+	"\rclaimed_swaps\x18\xbe\x01 \x03(\v2\x15.cervane.v1.SwapTermsR\fclaimedSwaps\"\xb6\t\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -6081,7 +6184,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -6133,40 +6236,41 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*ObligationKeysQuery)(nil),     // 47: cervane.v1.ObligationKeysQuery
 	(*SubmissionsQuery)(nil),        // 48: cervane.v1.SubmissionsQuery
 	(*OpenSwapsQuery)(nil),          // 49: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 50: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 51: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 52: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 53: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 54: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),          // 55: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),       // 56: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 57: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 58: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 59: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 60: cervane.v1.LegRecord
-	nil,                             // 61: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*DayCommand)(nil),              // 62: cervane.v1.DayCommand
-	(*Error)(nil),                   // 63: cervane.v1.Error
-	(*Actor)(nil),                   // 64: cervane.v1.Actor
-	(*Obligation)(nil),              // 65: cervane.v1.Obligation
-	(*Account)(nil),                 // 66: cervane.v1.Account
-	(*LegStatus)(nil),               // 67: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 68: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 69: cervane.v1.ObligationState
-	(*DayResult)(nil),               // 70: cervane.v1.DayResult
-	(*OperatorAction)(nil),          // 71: cervane.v1.OperatorAction
-	(*CycleSubmission)(nil),         // 72: cervane.v1.CycleSubmission
-	(*SwapTerms)(nil),               // 73: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 74: cervane.v1.Leg
-	(*OperatorActionsQuery)(nil),    // 75: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                // 76: cervane.v1.DayQuery
-	(ObligationEligibility)(0),      // 77: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),        // 78: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 79: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 80: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 81: cervane.v1.Position
-	(*DerivedRefusal)(nil),          // 82: cervane.v1.DerivedRefusal
-	(CycleStatus)(0),                // 83: cervane.v1.CycleStatus
+	(*ClaimedSwapsQuery)(nil),       // 50: cervane.v1.ClaimedSwapsQuery
+	(*RevealsQuery)(nil),            // 51: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 52: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 53: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 54: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 55: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),          // 56: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),       // 57: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 58: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 59: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 60: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 61: cervane.v1.LegRecord
+	nil,                             // 62: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*DayCommand)(nil),              // 63: cervane.v1.DayCommand
+	(*Error)(nil),                   // 64: cervane.v1.Error
+	(*Actor)(nil),                   // 65: cervane.v1.Actor
+	(*Obligation)(nil),              // 66: cervane.v1.Obligation
+	(*Account)(nil),                 // 67: cervane.v1.Account
+	(*LegStatus)(nil),               // 68: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 69: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 70: cervane.v1.ObligationState
+	(*DayResult)(nil),               // 71: cervane.v1.DayResult
+	(*OperatorAction)(nil),          // 72: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),         // 73: cervane.v1.CycleSubmission
+	(*SwapTerms)(nil),               // 74: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 75: cervane.v1.Leg
+	(*OperatorActionsQuery)(nil),    // 76: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                // 77: cervane.v1.DayQuery
+	(ObligationEligibility)(0),      // 78: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),        // 79: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 80: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 81: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 82: cervane.v1.Position
+	(*DerivedRefusal)(nil),          // 83: cervane.v1.DerivedRefusal
+	(CycleStatus)(0),                // 84: cervane.v1.CycleStatus
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -6183,7 +6287,7 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	9,   // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
 	12,  // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
 	13,  // 13: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
-	62,  // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	63,  // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
 	25,  // 15: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
 	24,  // 16: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
 	19,  // 17: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
@@ -6194,95 +6298,97 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	27,  // 22: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
 	23,  // 23: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
 	17,  // 24: cervane.v1.LedgerCommand.completion:type_name -> cervane.v1.CompletionCommand
-	63,  // 25: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	64,  // 25: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
 	3,   // 26: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
-	64,  // 27: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
+	65,  // 27: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
 	2,   // 28: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
-	63,  // 29: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	65,  // 30: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	66,  // 31: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	67,  // 32: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	68,  // 33: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	69,  // 34: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	70,  // 35: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	63,  // 36: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	66,  // 37: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	71,  // 38: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
-	68,  // 39: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	72,  // 40: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	64,  // 29: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	66,  // 30: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	67,  // 31: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	68,  // 32: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	69,  // 33: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	70,  // 34: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	71,  // 35: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	64,  // 36: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	67,  // 37: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	72,  // 38: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	69,  // 39: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	73,  // 40: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
 	5,   // 41: cervane.v1.CompletionCommand.restore_debt:type_name -> cervane.v1.PostCommand
 	18,  // 42: cervane.v1.CompletionCommand.complete_legs:type_name -> cervane.v1.LostLegs
-	73,  // 43: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
-	74,  // 44: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
+	74,  // 43: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
+	75,  // 44: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
 	22,  // 45: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
 	21,  // 46: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
 	20,  // 47: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
 	32,  // 48: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
-	68,  // 49: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
+	69,  // 49: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
 	40,  // 50: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
 	44,  // 51: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
 	45,  // 52: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
 	48,  // 53: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
 	49,  // 54: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	50,  // 55: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	51,  // 55: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
 	43,  // 56: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	51,  // 57: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	52,  // 58: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	53,  // 59: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	54,  // 60: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	55,  // 61: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	52,  // 57: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	53,  // 58: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	54,  // 59: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	55,  // 60: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	56,  // 61: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
 	41,  // 62: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
 	42,  // 63: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	75,  // 64: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	76,  // 64: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
 	47,  // 65: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	76,  // 66: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	77,  // 66: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
 	39,  // 67: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
 	11,  // 68: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
 	13,  // 69: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
 	34,  // 70: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
 	38,  // 71: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
-	35,  // 72: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
-	37,  // 73: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
-	32,  // 74: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
-	5,   // 75: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10,  // 76: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	69,  // 77: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	77,  // 78: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	46,  // 79: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	63,  // 80: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	57,  // 81: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	66,  // 82: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	65,  // 83: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	58,  // 84: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	30,  // 85: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	78,  // 86: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	79,  // 87: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	80,  // 88: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	81,  // 89: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	81,  // 90: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,   // 91: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	71,  // 92: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13,  // 93: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	70,  // 94: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	82,  // 95: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	25,  // 96: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	24,  // 97: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
-	36,  // 98: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
-	21,  // 99: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
-	61,  // 100: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	15,  // 101: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	59,  // 102: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	68,  // 103: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	83,  // 104: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
-	73,  // 105: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	60,  // 106: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	74,  // 107: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	67,  // 108: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	109, // [109:109] is the sub-list for method output_type
-	109, // [109:109] is the sub-list for method input_type
-	109, // [109:109] is the sub-list for extension type_name
-	109, // [109:109] is the sub-list for extension extendee
-	0,   // [0:109] is the sub-list for field type_name
+	50,  // 72: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
+	35,  // 73: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
+	37,  // 74: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
+	32,  // 75: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
+	5,   // 76: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10,  // 77: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	70,  // 78: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	78,  // 79: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	46,  // 80: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	64,  // 81: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	58,  // 82: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	67,  // 83: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	66,  // 84: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	59,  // 85: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	30,  // 86: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	79,  // 87: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	80,  // 88: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	81,  // 89: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	82,  // 90: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	82,  // 91: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,   // 92: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	72,  // 93: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13,  // 94: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	71,  // 95: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	83,  // 96: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	25,  // 97: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	24,  // 98: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
+	36,  // 99: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
+	21,  // 100: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
+	74,  // 101: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
+	62,  // 102: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	15,  // 103: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	60,  // 104: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	69,  // 105: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	84,  // 106: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
+	74,  // 107: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	61,  // 108: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	75,  // 109: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	68,  // 110: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	111, // [111:111] is the sub-list for method output_type
+	111, // [111:111] is the sub-list for method input_type
+	111, // [111:111] is the sub-list for extension type_name
+	111, // [111:111] is the sub-list for extension extendee
+	0,   // [0:111] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -6353,16 +6459,17 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_MemberNotes)(nil),
 		(*LedgerQuery_HeldSwaps)(nil),
 		(*LedgerQuery_Forwarded)(nil),
+		(*LedgerQuery_ClaimedSwaps)(nil),
 	}
 	file_cervane_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[57].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[58].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   62,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

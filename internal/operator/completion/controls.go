@@ -1,0 +1,121 @@
+package completion
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/groupclient"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// restoreControls repeats the restrictions that an operator has set for all ledgers during the loss, and that another
+// ledger still has. It returns their members. A lifted restriction leaves no such trace, so it stays in force.
+func (c *completer) restoreControls(ctx context.Context, settings config.Settings) ([]string, error) {
+	changes := map[string]*pb.ConfigureAccountCommand{}
+	for _, source := range c.ledgers {
+		if source == c.target {
+			continue
+		}
+		members, err := c.listConfiguredMembers(ctx, source)
+		if err != nil {
+			return nil, err
+		}
+		from, to := settings.GetLedger(source.Number), settings.GetLedger(c.target.Number)
+		for _, member := range members {
+			account, err := readAccount(ctx, source, member)
+			if err != nil {
+				return nil, err
+			}
+			if changes[member] == nil {
+				// The request ID keeps a repeated run from undoing a later change.
+				changes[member] = &pb.ConfigureAccountCommand{
+					RequestId: fmt.Sprint("lost-controls-", c.lossEndMS), Participant: member, LedgerCount: uint32(len(c.ledgers)),
+				}
+			}
+			addRestrictions(changes[member], account, from.Currency == to.Currency && from.Decimals == to.Decimals)
+		}
+	}
+	restored := []string{}
+	for _, member := range slices.Sorted(maps.Keys(changes)) {
+		switch isChanged, err := c.applyRestrictions(ctx, changes[member]); {
+		case err != nil:
+			return nil, err
+		case isChanged:
+			restored = append(restored, member)
+		}
+	}
+	return restored, nil
+}
+
+// addRestrictions takes the controls that account has for all ledgers. account may be nil.
+func addRestrictions(change *pb.ConfigureAccountCommand, account *pb.Account, hasSameUnit bool) {
+	if account.GetSuspendedOnAllLedgers() {
+		change.Suspended = new(true)
+	}
+	if account.GetSelfLockingOnAllLedgers() {
+		change.SelfLocking = new(true)
+	}
+	if account.GetEscrowCapOnAllLedgers() && hasSameUnit {
+		change.EscrowCap = &account.EscrowCap
+	}
+}
+
+func (c *completer) applyRestrictions(ctx context.Context, change *pb.ConfigureAccountCommand) (isChanged bool, err error) {
+	account, err := readAccount(ctx, c.target, change.Participant)
+	isMissing := change.GetSuspended() && !account.GetSuspended() || change.GetSelfLocking() && !account.GetSelfLocking() ||
+		change.EscrowCap != nil && change.GetEscrowCap() != account.GetEscrowCap()
+	if err != nil || !isMissing {
+		return false, err
+	}
+	results, err := c.submitCommands(ctx, []*pb.LedgerCommand{{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: change}}})
+	if err != nil {
+		return false, err
+	}
+	if rejection := results[0].Error; rejection != nil && rejection.Code != pb.ErrorCode_ERROR_CODE_ID_CONFLICT {
+		return false, fmt.Errorf("restore the controls of participant=%q on %s: %w", change.Participant, c.target.Name, rejection)
+	}
+	return results[0].Error == nil && !results[0].Duplicate, nil
+}
+
+// listConfiguredMembers returns, once each, the members whose account on source an operator has configured during the loss.
+func (c *completer) listConfiguredMembers(ctx context.Context, source *groupclient.Ledger) (members []string, err error) {
+	fromMS := max(c.lossStartMS-c.clockDistanceMS, 0)
+	query := &pb.OperatorActionsQuery{Filter: &pb.ListOperatorActionsRequest{
+		Kind: pb.ActionKind_ACTION_KIND_CONFIGURE, FromMs: fromMS, UntilMs: c.lossEndMS + c.clockDistanceMS, Limit: pageSize,
+	}}
+	for hasMore := true; hasMore; {
+		result, err := queryLedger(ctx, source, &pb.LedgerQuery{Kind: &pb.LedgerQuery_OperatorActions{OperatorActions: query}})
+		if isExpired(err) && query.Filter.FromMs != 0 {
+			// The loss starts before the retained history, which a bound of 0 selects.
+			query.Filter.FromMs = 0
+			continue
+		} else if isExpired(err) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		for _, action := range result.OperatorActions {
+			members = append(members, action.Participant)
+		}
+		query.PageToken, hasMore = result.NextPageToken, len(result.NextPageToken) > 0
+	}
+	return slices.Compact(slices.Sorted(slices.Values(members))), nil
+}
+
+func isExpired(err error) bool {
+	rejection, _ := errors.AsType[*pb.Error](err)
+	return rejection.GetCode() == pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED
+}
+
+// readAccount returns nil if member has no account on ledger.
+func readAccount(ctx context.Context, ledger *groupclient.Ledger, member string) (*pb.Account, error) {
+	result, err := queryLedger(ctx, ledger, groupclient.NewAccountsQuery(&pb.AccountsQuery{Participant: member}))
+	if len(result.GetAccounts()) == 0 {
+		return nil, err
+	}
+	return result.Accounts[0], nil
+}
