@@ -35,6 +35,14 @@
 #ifndef SEES_DETACHMENT
 #define SEES_DETACHMENT 1
 #endif
+/* 1: a rebooted replica continues without a silent one if the leader's log has all of a proven copy. That is not built. */
+#ifndef RESUMES_FROM_PROOF
+#define RESUMES_FROM_PROOF 0
+#endif
+/* 0: a group confirms nothing without the archive. That is not built. */
+#ifndef MAY_DETACH
+#define MAY_DETACH 1
+#endif
 
 #define ALL_REPLICAS 7
 #define has_bit(set, index) (((set) >> (index)) & 1)
@@ -66,13 +74,16 @@ bool is_rebuild_complete = true, is_history_kept = true, is_loss_explained = tru
 
 /* Scratch variables, which are zero between steps. */
 byte replica, index, reachable_set, written_set, entry, new_term;
-bool may_lead;
+bool may_lead, is_partial;
 
 inline run_round() {
 	select (reachable_set : 1 .. ALL_REPLICAS);
 	select (written_set : 1 .. ALL_REPLICAS);
-	may_lead = is_majority(reachable_set) && has_bit(written_set, replica) &&
-		(written_set & reachable_set) == written_set && ((reachable_set & fenced_set) == 0 || reachable_set == ALL_REPLICAS);
+	is_partial = (reachable_set & fenced_set) != 0 && reachable_set != ALL_REPLICAS;
+	may_lead = is_majority(reachable_set) && has_bit(written_set, replica) && (written_set & reachable_set) == written_set &&
+		(!is_partial || RESUMES_FROM_PROOF && is_copy_proven && is_prefix(archived_entry, last_entry[replica]));
+	/* A resumption jumps above every term, as an accepted loss does. */
+	new_term = (is_partial -> ENTRY_COUNT + entry_count + 1 : 0);
 	for (index : 0 .. REPLICA_COUNT - 1) {
 		if
 		:: has_bit(reachable_set, index) ->
@@ -91,6 +102,9 @@ inline run_round() {
 			term[index] = (has_bit(reachable_set, index) -> new_term : term[index]);
 			last_entry[index] = (has_bit(written_set, index) -> entry_count : last_entry[index])
 		}
+		/* The archive then refuses the silent replica, which may still lead. */
+		archived_entry = (is_partial -> entry_count : archived_entry);
+		archive_term = (is_partial -> new_term : archive_term);
 		led_entry[replica] = entry_count;
 		acknowledged_entry[replica] = 0;
 		committed_set = committed_set & ~(1 << replica) | is_majority(written_set) << replica;
@@ -117,7 +131,7 @@ inline append_to_archive() {
 inline confirm_entry() {
 	if
 	:: entry = acknowledged_entry[replica]
-	:: entry = led_entry[replica]; was_detached = was_detached || WAITS_FOR_ARCHIVE;
+	:: MAY_DETACH -> entry = led_entry[replica]; was_detached = was_detached || WAITS_FOR_ARCHIVE;
 		is_copy_proven = is_copy_proven && !SEES_DETACHMENT
 	fi;
 	is_history_kept = is_prefix(confirmed_entry, entry) || is_prefix(entry, confirmed_entry);
@@ -164,10 +178,10 @@ active proctype run_group() {
 		is_rebuild_complete = NEEDS_PROOF && !is_copy_proven || has_reused_term || is_prefix(confirmed_entry, archived_entry);
 		assert(is_rebuild_complete);
 #else
-		is_copy_proven = false;
+		is_copy_proven = is_copy_proven && RESUMES_FROM_PROOF;
 #endif
 		is_loss_explained = was_detached || has_reused_term || !HAS_WITNESS || !has_loss || may_load(0) || may_load(1) || may_load(2);
-		replica = 0; index = 0; reachable_set = 0; written_set = 0; entry = 0; new_term = 0; may_lead = false;
+		replica = 0; index = 0; reachable_set = 0; written_set = 0; entry = 0; new_term = 0; may_lead = false; is_partial = false;
 		assert(is_history_kept);
 		assert(is_loss_explained);
 #ifdef FIND_REBUILD

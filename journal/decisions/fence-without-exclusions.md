@@ -41,6 +41,21 @@ before, if the first failure was over 3 s old. Five replicas avoid it.
 the old replica's back. So a new replica still sends nothing to a blocked one, and as leader readmits it at once, in the same two steps. It reports no
 absence and no exclusion. Spin loses a commit without either rule, after 5.8 and 6.4 million states.
 
+### A second attempt: the archive's proof
+
+An attached archive has every applied entry, and knows whether it has seen a detachment since. So `spec/archive.pml` got a rule by which a rebooted replica continues
+without a silent one if the new leader's log has all of a proven copy, and the archive refuses the silent replica from then on.
+
+| Search | Result |
+|---|---|
+| The group never confirms without the archive (`archive-resumes-if-mandatory`) | Passes, with 1.0 million states. It needs a term above all others: with the archive's term plus one, a forgotten vote gave two leaders one term. |
+| A and B detach behind a partition; B falls silent, and A reboots with its disk from before (`archive-resumes-in-partition`) | Loses a commit. This is measurement 3 with the archive in the site that was cut off. |
+| The archive hears every detachment (`archive-resumes-beside-leader`) | Still loses one. B holds an acknowledgement that A has forgotten, and confirms the entry when its lease ends, after the survey. |
+
+So the proof covers the time until the last lease ends, one second after A's last message, and a reboot takes longer. The rule is safe exactly if the archive can stop the group, which P forbids.
+Requiring that B had been silent long before A only adds one move of the partition to the counterexample. Neither was built, not even behind a switch, because the operator's command already makes that choice and records it.
+For the same reason `accept-loss --without` logs a possible loss even if the archive's copy has every known write.
+
 ## Four of five
 
 Any commit is on two of any four replicas, so four answers cover it with one bad disk. [The first design](restart-fence.md) stopped at the trap: the
@@ -124,6 +139,11 @@ the archive cannot tell a group that has stopped from one that has gone on witho
 At first, three successors also needed a decision after a complete rebuild. Letting any successor with the archive's copy answer for its predecessor cured that,
 and reopened measurement 3 for an archive in the site that was cut off (`fence-trusts-archive-copy`). The copy now stands in only if a majority has lost
 its disks. That case trusts the archive and the witnesses like any other rebuild, and `spec/archive.pml` covers it.
+
+Two cases still needed a decision although nothing was lost. `node replace` refused a second destroyed host while the others were loading the copy, and a
+successor beside a replica with an old disk was not trusted. If no replica's own log has a commit that the proven copy has, the majority that held it has lost it, so this is the
+same case. A first version required every replica to have loaded the copy. That depended on a race: once one has it, the others see no loss and load nothing.
+The command also printed its evidence from before the load, and so claimed that confirmed writes were lost.
 
 ## Measurements
 

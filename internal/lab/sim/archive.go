@@ -160,12 +160,14 @@ func (m *member) loadArchiveCopy(parts []*pb.ArchiveCopyPart) {
 	store, err := storage.OpenReplacement(options)
 	w.requireNoError(err)
 	header := parts[0].Header
+	// The simulated witnesses lose nothing, so they prove each copy.
+	header.IsProven = true
 	w.requireNoError(errors.Join(core.LoadArchiveCopy(store, header, func() (*pb.ArchiveCopyPart, error) {
 		if parts = parts[1:]; len(parts) == 0 {
 			return nil, io.EOF
 		}
 		return parts[0], nil
-	}), store.Close(), storage.InstallReplacement(options)))
+	}), store.RecordArchiveCopy(header), store.Close(), storage.InstallReplacement(options)))
 	w.logger.Info("rebuild", "process", m.name, "header", header)
 	w.statistics["archive: members rebuilt"]++
 	if header.SnapshotIndex != 0 {

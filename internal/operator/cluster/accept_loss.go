@@ -115,21 +115,23 @@ func (a *Access) resolveGroups(names []string, replicaIDs []config.NodeID) (grou
 }
 
 // checkNotAwaited refuses the replacement of a replica whose log a running majority of its group awaits. Without such a
-// majority no decision is possible yet, and the replicas demand it once the successors run.
+// majority no decision is possible yet, and the replicas demand it once the successors run. The same holds if they all
+// depend on the log archive's copy, which then needs no decision if it is proven.
 func (a *Access) checkNotAwaited(ctx context.Context, ids []config.NodeID) error {
 	statuses := a.GetNodeStatuses(ctx, a.Config.Settings.ListNodeIDs())
 	for _, id := range ids {
-		runningCount, reason := 0, ""
+		runningCount, reason, isRebuilt := 0, "", true
 		for peerID, status := range statuses {
 			if getGroupID(peerID) != getGroupID(id) {
 				continue
 			}
+			isRebuilt = isRebuilt && status.UsesArchiveCopy
 			// A replica without a term belongs to a new group, or reports a loss by itself.
 			if runningCount++; status.Term > 0 && slices.Contains(status.AwaitedMemberIds, uint64(id.Member)) {
 				reason = max(reason, fmt.Sprintf("%s is %s", peerID, status.NotReadyReason))
 			}
 		}
-		if node, err := a.Config.GetNode(id); err == nil && reason != "" && 2*runningCount > a.Config.Settings.ReplicaCount {
+		if node, err := a.Config.GetNode(id); err == nil && reason != "" && !isRebuilt && 2*runningCount > a.Config.Settings.ReplicaCount {
 			return fmt.Errorf("%s awaits %s, so replacing it can lose confirmed writes (%s). If its disk is lost for good, "+
 				`run "cervane cluster accept-loss --without %s", which covers its whole host, and then repeat this command`,
 				id.GetGroupName(), id, reason, node.GetHost())

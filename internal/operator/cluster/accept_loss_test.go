@@ -199,10 +199,40 @@ func TestDecisionLosesNothingThatTheLogArchiveHas(t *testing.T) {
 	f := createAwaitedHostFixture(t, true)
 	f.startHost("1")
 	f.startHost("2")
-	clustertest.WaitUntil(t, func() error { return dropResult(f.access.AcceptLoss(f.ctx, nil, []string{f.network + "3"})) })
+	var decisions []cluster.LossDecision
+	clustertest.WaitUntil(t, func() (err error) {
+		decisions, err = f.access.AcceptLoss(f.ctx, []string{"ledger-1"}, []string{f.network + "3"})
+		return err
+	})
+	if evidence := decisions[0].Evidence; !strings.Contains(evidence, "which has every known write") {
+		t.Errorf("evidence=%q, expected no write at risk", evidence)
+	}
+	require.NoError(t, dropResult(f.access.AcceptLoss(f.ctx, nil, []string{f.network + "3"})))
 	require.NoError(t, f.access.WaitUntilReady(f.ctx, firstLedgerIDs[:2]...))
+	f.expectSecondDeposit()
+}
+
+func (f *awaitedHostFixture) expectSecondDeposit() {
+	f.t.Helper()
 	if _, requestID, err := f.followDeposits(0, 2); err != nil || requestID != "second" {
-		t.Errorf("the second deposit has request_id=%q and error=%v, expected it to be kept", requestID, err)
+		f.t.Errorf("the second deposit has request_id=%q and error=%v, expected it to be kept", requestID, err)
+	}
+}
+
+func TestAwaitedHostIsReplacedWithoutADecisionIfTheOthersLoadTheArchivesCopy(t *testing.T) {
+	t.Parallel()
+	f := createAwaitedHostFixture(t, true)
+	f.startHost("1")
+	f.startHost("2")
+	f.waitForReason("with the log archive's complete copy")
+	require.NoError(t, f.access.ReplaceNodes(f.ctx, f.lostIDs, f.network+"4"))
+	f.startHost("4")
+	require.NoError(t, f.access.WaitUntilReady(f.ctx))
+	f.expectSecondDeposit()
+	for id, status := range f.access.GetNodeStatuses(f.ctx, f.access.Config.Settings.ListNodeIDs()) {
+		if len(status.AcceptedLosses) > 0 {
+			t.Errorf("%s has accepted_losses=%v, expected none", id, status.AcceptedLosses)
+		}
 	}
 }
 

@@ -89,6 +89,10 @@ func (c *Client) waitForLossReports(ctx context.Context, absentIDs []uint64) (ev
 		mayReport := evidence != "" || isStarting || slices.ContainsFunc(statuses, isAwaiting)
 		// A replica restarts when it learns of a lost commit from a peer.
 		isPending := err != nil && !isFirstPoll || mayReport && slices.ContainsFunc(statuses, isUndecided)
+		if slices.ContainsFunc(statuses, (*pb.MemberStatus).GetIsRebuilding) {
+			// The evidence is not final before the log archive's copy is loaded.
+			deadline = time.Now().Add(lossReportTimeout)
+		}
 		isOverdue := time.Now().After(deadline)
 		if isOverdue && mayReport && evidence == "" {
 			return "", fmt.Errorf("%s is fenced, but has reported no loss yet; see cluster status, and repeat the command", c.config.Group)
@@ -127,10 +131,14 @@ func findLossEvidence(statuses []*pb.MemberStatus, absentIDs []uint64) (evidence
 
 func describeLoss(member *pb.MemberStatus, absentIDs []uint64) string {
 	isAwaited := func(id uint64) bool { return slices.Contains(member.AwaitedMemberIds, id) }
-	if member.AwaitedWrites != nil && slices.ContainsFunc(absentIDs, isAwaited) {
+	switch {
+	case member.AwaitedWrites == nil || !slices.ContainsFunc(absentIDs, isAwaited):
+		return member.DataLoss
+	case member.DependsOnProvenCopy:
+		return fmt.Sprintf("replicas %v have not confirmed the log archive's copy, which has every known write", member.AwaitedMemberIds)
+	default:
 		return fmt.Sprintf("replicas %v %s", member.AwaitedMemberIds, DescribeAwaitedWrites(member.AwaitedWrites))
 	}
-	return member.DataLoss
 }
 
 // DescribeAwaitedWrites returns a predicate whose subject is the awaited replicas.

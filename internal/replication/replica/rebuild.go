@@ -73,7 +73,7 @@ func convertRebuildObstacle(obstacle error) error {
 func (n *Node) addRebuildStatus(replicaStatus *pb.MemberStatus) {
 	switch obstacle := n.getRebuildObstacle(); {
 	case errors.Is(obstacle, errRebuilding):
-		replicaStatus.DataLoss, replicaStatus.IsRebuilding = "", true
+		replicaStatus.DataLoss, replicaStatus.AwaitedWrites, replicaStatus.IsRebuilding = "", nil, true
 	case obstacle != nil && replicaStatus.DataLoss != "":
 		replicaStatus.DataLoss += "; " + obstacle.Error()
 	}
@@ -158,9 +158,9 @@ func (n *Node) stageArchiveCopy(last *pb.ArchivePosition) (*pb.ArchiveCopyPart_H
 	})
 	if err == nil {
 		watchdog.Stop()
-		if witnesses.Wait(); !header.GetIsProven() && !isWitnessed {
-			err = store.MarkUnproven(header.GetLast())
-		}
+		witnesses.Wait()
+		header.IsProven = header.IsProven || isWitnessed
+		err = store.RecordArchiveCopy(header)
 	}
 	if err = errors.Join(err, store.Close()); err != nil {
 		return nil, err

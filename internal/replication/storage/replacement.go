@@ -2,7 +2,6 @@ package storage
 
 import (
 	"cmp"
-	"errors"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 
@@ -26,19 +25,12 @@ func OpenReplacement(options Options) (*Store, error) {
 		return nil, err
 	}
 	options.Directory = getReplacementPath(options)
-	store, err := Open(options)
-	if err != nil {
-		return nil, err
-	}
-	if err := store.directory.WriteMessage(replacementName, replacementFormat, &pb.ArchivePosition{}); err != nil {
-		return nil, errors.Join(err, store.Close())
-	}
-	return store, nil
+	return Open(options)
 }
 
-// MarkUnproven records in a result of OpenReplacement that the group may have confirmed entries after last.
-func (s *Store) MarkUnproven(last *pb.ArchivePosition) error {
-	return s.directory.WriteMessage(replacementName, replacementFormat, last)
+// RecordArchiveCopy records in a result of OpenReplacement which copy it holds, and whether that is proven complete.
+func (s *Store) RecordArchiveCopy(header *pb.ArchiveCopyPart_Header) error {
+	return s.directory.WriteMessage(replacementName, replacementFormat, header)
 }
 
 func getReplacementPath(options Options) string {

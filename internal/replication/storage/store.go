@@ -82,10 +82,8 @@ type Options struct {
 type Store struct {
 	Log     *raftlog.Log
 	History *history.History
-	// IsReplacement is true if the data stems from InstallReplacement.
-	IsReplacement bool
-	// UnprovenLast is the argument of MarkUnproven, or has index 0.
-	UnprovenLast *pb.ArchivePosition
+	// ArchiveCopy is the argument of RecordArchiveCopy if the data stems from InstallReplacement. Otherwise it is empty.
+	ArchiveCopy *pb.ArchiveCopyPart_Header
 
 	group     string
 	lock      io.Closer
@@ -122,8 +120,8 @@ func (s *Store) recoverState(root disk.Directory, options Options) (err error) {
 	if err := s.checkIdentity(options); err != nil {
 		return err
 	}
-	s.UnprovenLast = &pb.ArchivePosition{}
-	if s.IsReplacement, err = s.directory.ReadMessage(replacementName, replacementFormat, s.UnprovenLast); err != nil {
+	s.ArchiveCopy = &pb.ArchiveCopyPart_Header{}
+	if _, err = s.directory.ReadMessage(replacementName, replacementFormat, s.ArchiveCopy); err != nil {
 		return err
 	}
 	logDirectory, logError := disk.CreateDirectory(root.FS, s.directory.GetPath(logName))

@@ -96,7 +96,7 @@ func (s *adminServer) GetNodeStatus(ctx context.Context, _ *pb.GetNodeStatusRequ
 		status.AppliedVersion = member.Version
 		status.Term, status.CommitIndex, status.AppliedIndex = member.Term, member.CommitIndex, member.AppliedIndex
 		status.AwaitedMemberIds, status.AcceptedLosses = member.AwaitedMemberIds, member.AcceptedLosses
-		status.AwaitsBootstrap = member.AwaitsBootstrap
+		status.AwaitsBootstrap, status.UsesArchiveCopy = member.AwaitsBootstrap, member.IsRebuilding || member.DependsOnProvenCopy
 	}
 	var usage syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {

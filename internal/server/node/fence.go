@@ -33,6 +33,10 @@ func checkFence(id config.NodeID, status *pb.MemberStatus) error {
 		for _, memberID := range status.AwaitedMemberIds {
 			names = append(names, config.NodeID{Role: id.Role, Group: id.Group, Member: uint32(memberID)}.String())
 		}
+		if status.DependsOnProvenCopy {
+			return fmt.Errorf(`fenced until members %v answer, with the log archive's complete copy; start or replace %s`,
+				status.AwaitedMemberIds, strings.Join(names, ","))
+		}
 		return fmt.Errorf(`fenced until members %v answer, which %s; start them, or run "cervane cluster accept-loss --without %s"`,
 			status.AwaitedMemberIds, replica.DescribeAwaitedWrites(status.AwaitedWrites), strings.Join(names, ","))
 	case len(status.AwaitedMemberIds) > 0:

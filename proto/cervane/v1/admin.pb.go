@@ -396,6 +396,8 @@ type NodeStatus struct {
 	AwaitedMemberIds []uint64        `protobuf:"varint,18,rep,packed,name=awaited_member_ids,json=awaitedMemberIds" json:"awaited_member_ids,omitempty"`
 	AcceptedLosses   []*AcceptedLoss `protobuf:"bytes,19,rep,name=accepted_losses,json=acceptedLosses" json:"accepted_losses,omitempty"`
 	AwaitsBootstrap  bool            `protobuf:"varint,16,opt,name=awaits_bootstrap,json=awaitsBootstrap" json:"awaits_bootstrap,omitempty"`
+	// The replica is loading the log archive's copy, or has MemberStatus.depends_on_proven_copy.
+	UsesArchiveCopy bool `protobuf:"varint,85,opt,name=uses_archive_copy,json=usesArchiveCopy" json:"uses_archive_copy,omitempty"`
 	// The KEY=VALUE pairs that the node's cluster file has for the stored settings.
 	FileSettings []string `protobuf:"bytes,20,rep,name=file_settings,json=fileSettings" json:"file_settings,omitempty"`
 	// The newest state-machine version of the node's build. Release 0.4.0, whose newest is 6, omits it and applied_version.
@@ -539,6 +541,13 @@ func (x *NodeStatus) GetAcceptedLosses() []*AcceptedLoss {
 func (x *NodeStatus) GetAwaitsBootstrap() bool {
 	if x != nil {
 		return x.AwaitsBootstrap
+	}
+	return false
+}
+
+func (x *NodeStatus) GetUsesArchiveCopy() bool {
+	if x != nil {
+		return x.UsesArchiveCopy
 	}
 	return false
 }
@@ -1009,7 +1018,7 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\x06values\x18\x02 \x03(\tR\x06values\"\x19\n" +
 	"\x17ProposeSettingsResponse\"\x15\n" +
 	"\x13RaiseVersionRequest\"\x16\n" +
-	"\x14RaiseVersionResponse\"\xee\x05\n" +
+	"\x14RaiseVersionResponse\"\x9a\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1029,7 +1038,8 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\x17credentials_fingerprint\x18\f \x01(\tR\x16credentialsFingerprint\x12,\n" +
 	"\x12awaited_member_ids\x18\x12 \x03(\x04R\x10awaitedMemberIds\x12A\n" +
 	"\x0faccepted_losses\x18\x13 \x03(\v2\x18.cervane.v1.AcceptedLossR\x0eacceptedLosses\x12)\n" +
-	"\x10awaits_bootstrap\x18\x10 \x01(\bR\x0fawaitsBootstrap\x12#\n" +
+	"\x10awaits_bootstrap\x18\x10 \x01(\bR\x0fawaitsBootstrap\x12*\n" +
+	"\x11uses_archive_copy\x18U \x01(\bR\x0fusesArchiveCopy\x12#\n" +
 	"\rfile_settings\x18\x14 \x03(\tR\ffileSettings\x12+\n" +
 	"\x11supported_version\x18F \x01(\rR\x10supportedVersion\x12'\n" +
 	"\x0fapplied_version\x18G \x01(\rR\x0eappliedVersion\x123\n" +

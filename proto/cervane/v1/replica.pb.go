@@ -1476,9 +1476,11 @@ type MemberStatus struct {
 	// Set by the leader of a group that has a log archive.
 	Archive *ArchiveStatus `protobuf:"bytes,80,opt,name=archive,proto3" json:"archive,omitempty"`
 	// The group has lost data, and the replica is loading the log archive's copy. data_loss is empty meanwhile.
-	IsRebuilding  bool `protobuf:"varint,81,opt,name=is_rebuilding,json=isRebuilding,proto3" json:"is_rebuilding,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRebuilding bool `protobuf:"varint,81,opt,name=is_rebuilding,json=isRebuilding,proto3" json:"is_rebuilding,omitempty"`
+	// Of the replicas that have answered this fenced one, only those with MemberReport.has_proven_copy have every known commit.
+	DependsOnProvenCopy bool `protobuf:"varint,85,opt,name=depends_on_proven_copy,json=dependsOnProvenCopy,proto3" json:"depends_on_proven_copy,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MemberStatus) Reset() {
@@ -1679,6 +1681,13 @@ func (x *MemberStatus) GetIsRebuilding() bool {
 	return false
 }
 
+func (x *MemberStatus) GetDependsOnProvenCopy() bool {
+	if x != nil {
+		return x.DependsOnProvenCopy
+	}
+	return false
+}
+
 // ArchiveStatus is a leader's view of its group's log archive.
 type ArchiveStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1851,8 +1860,10 @@ type MemberReport struct {
 	HasRecordedLog bool `protobuf:"varint,56,opt,name=has_recorded_log,json=hasRecordedLog,proto3" json:"has_recorded_log,omitempty"`
 	// Set in an answer: the sender's log is a copy from the log archive that may lack confirmed entries.
 	HasUnprovenCopy bool `protobuf:"varint,60,opt,name=has_unproven_copy,json=hasUnprovenCopy,proto3" json:"has_unproven_copy,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set in an answer: the sender's log is still the proven copy from the log archive, and has every known commit.
+	HasProvenCopy bool `protobuf:"varint,65,opt,name=has_proven_copy,json=hasProvenCopy,proto3" json:"has_proven_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberReport) Reset() {
@@ -2119,6 +2130,13 @@ func (x *MemberReport) GetHasRecordedLog() bool {
 func (x *MemberReport) GetHasUnprovenCopy() bool {
 	if x != nil {
 		return x.HasUnprovenCopy
+	}
+	return false
+}
+
+func (x *MemberReport) GetHasProvenCopy() bool {
+	if x != nil {
+		return x.HasProvenCopy
 	}
 	return false
 }
@@ -2871,7 +2889,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\aversion\x18\n" +
 	" \x01(\rH\x00R\aversion\x88\x01\x01B\n" +
 	"\n" +
-	"\b_version\"\xab\a\n" +
+	"\b_version\"\xe0\a\n" +
 	"\fMemberStatus\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.cervane.v1.MemberRoleR\x04role\x12\x12\n" +
@@ -2898,13 +2916,14 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\tlast_term\x18+ \x01(\x04R\blastTerm\x12)\n" +
 	"\x10awaits_bootstrap\x18, \x01(\bR\x0fawaitsBootstrap\x123\n" +
 	"\aarchive\x18P \x01(\v2\x19.cervane.v1.ArchiveStatusR\aarchive\x12#\n" +
-	"\ris_rebuilding\x18Q \x01(\bR\fisRebuildingJ\x04\b\x11\x10\x12J\x04\b\x12\x10\x13\"S\n" +
+	"\ris_rebuilding\x18Q \x01(\bR\fisRebuilding\x123\n" +
+	"\x16depends_on_proven_copy\x18U \x01(\bR\x13dependsOnProvenCopyJ\x04\b\x11\x10\x12J\x04\b\x12\x10\x13\"S\n" +
 	"\rArchiveStatus\x12+\n" +
 	"\x11detachment_reason\x18\x01 \x01(\tR\x10detachmentReason\x12\x15\n" +
 	"\x06lag_ms\x18\x02 \x01(\x03R\x05lagMs\"X\n" +
 	"\rAwaitedWrites\x12\x19\n" +
 	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12,\n" +
-	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\xbd\v\n" +
+	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\xe5\v\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -2943,7 +2962,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x0fskipped_members\x186 \x01(\rR\x0eskippedMembers\x12:\n" +
 	"\frecorded_log\x187 \x01(\v2\x17.cervane.v1.RecordedLogR\vrecordedLog\x12(\n" +
 	"\x10has_recorded_log\x188 \x01(\bR\x0ehasRecordedLog\x12*\n" +
-	"\x11has_unproven_copy\x18< \x01(\bR\x0fhasUnprovenCopyB\x11\n" +
+	"\x11has_unproven_copy\x18< \x01(\bR\x0fhasUnprovenCopy\x12&\n" +
+	"\x0fhas_proven_copy\x18A \x01(\bR\rhasProvenCopyB\x11\n" +
 	"\x0f_logged_time_msB\x10\n" +
 	"\x0e_retained_termJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b,\x10-\"z\n" +
 	"\vRecordedLog\x12\x12\n" +

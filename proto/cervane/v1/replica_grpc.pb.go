@@ -48,7 +48,8 @@ type GroupServiceClient interface {
 	// WatchLeadership sends the member's state at once and after each change.
 	WatchLeadership(ctx context.Context, in *GroupEmpty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[GroupLeadership], error)
 	GetStatus(ctx context.Context, in *GroupEmpty, opts ...grpc.CallOption) (*MemberStatus, error)
-	// ExportSnapshot takes a snapshot and streams it. It is for the admin role only.
+	// ExportSnapshot takes a snapshot and streams it. It is for the admin role only. "cluster backup" of release 0.4.0
+	// calls it, and is the only backup during an upgrade, before the cluster has a log archive.
 	ExportSnapshot(ctx context.Context, in *GroupEmpty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[GroupChunk], error)
 	// AcceptDataLoss lets a member that reports data_loss continue without the lost entries. It is for the admin role only.
 	AcceptDataLoss(ctx context.Context, in *GroupEmpty, opts ...grpc.CallOption) (*GroupEmpty, error)
@@ -216,7 +217,8 @@ type GroupServiceServer interface {
 	// WatchLeadership sends the member's state at once and after each change.
 	WatchLeadership(*GroupEmpty, grpc.ServerStreamingServer[GroupLeadership]) error
 	GetStatus(context.Context, *GroupEmpty) (*MemberStatus, error)
-	// ExportSnapshot takes a snapshot and streams it. It is for the admin role only.
+	// ExportSnapshot takes a snapshot and streams it. It is for the admin role only. "cluster backup" of release 0.4.0
+	// calls it, and is the only backup during an upgrade, before the cluster has a log archive.
 	ExportSnapshot(*GroupEmpty, grpc.ServerStreamingServer[GroupChunk]) error
 	// AcceptDataLoss lets a member that reports data_loss continue without the lost entries. It is for the admin role only.
 	AcceptDataLoss(context.Context, *GroupEmpty) (*GroupEmpty, error)

@@ -74,10 +74,30 @@ func (c *Core) MayBeRolledBack() bool {
 	return c.HasLog() && c.isMajorityFenced() && (c.config.VotingRecord == nil || c.config.VotingRecord.ID == 0)
 }
 
-// hasUnprovenCopy reports whether the log is still a copy that may lack confirmed entries.
-func (c *Core) hasUnprovenCopy() bool {
-	last := c.store.UnprovenLast
+// hasUnchangedCopy reports whether the replica has appended nothing since it loaded the log archive's copy.
+func (c *Core) hasUnchangedCopy() bool {
+	last := c.store.ArchiveCopy.GetLast()
 	return c.IsFenced() && c.HasLog() && c.last == logPosition{term: last.GetTerm(), index: last.GetIndex()}
+}
+
+// hasUnprovenCopy reports whether the log is still a copy that may lack confirmed entries.
+func (c *Core) hasUnprovenCopy() bool { return c.hasUnchangedCopy() && !c.store.ArchiveCopy.IsProven }
+
+// hasProvenCopy reports whether the log is still a proven copy, and has every known commit.
+func (c *Core) hasProvenCopy() bool { return c.hasUnchangedCopy() && c.hasCurrentArchiveCopy() }
+
+// dependsOnProvenCopy reports whether only proven copies, among the surveyed logs, have the last known commit. If every
+// replica has answered, the majority that held that commit has therefore lost it.
+func (c *Core) dependsOnProvenCopy() (hasCopy bool) {
+	required := c.getRequiredCommit()
+	for _, log := range c.listSurveyedLogs() {
+		if log != nil && required.isReachedBy(log.LastTerm, log.GetLoggedTimeMs()) {
+			if hasCopy = log.HasProvenCopy; !hasCopy {
+				return false
+			}
+		}
+	}
+	return hasCopy
 }
 
 // describeUnprovenCopies returns an empty string if the survey shows no loss without the unproven copies. Like an empty
@@ -105,7 +125,7 @@ func (c *Core) describeUnprovenCopies() string {
 // hasCurrentArchiveCopy reports whether the replica's log stems from the log archive and has every known commit.
 func (c *Core) hasCurrentArchiveCopy() bool {
 	own := &pb.SavedCommit{Term: c.last.term, TimeMs: c.getLoggedTimeMS()}
-	return c.store.IsReplacement && !c.hasUnprovenCopy() &&
+	return c.store.ArchiveCopy.GetLast() != nil && !c.hasUnprovenCopy() &&
 		c.loss.committed.isReachedBy(own.Term, own.TimeMs) && SelectLaterCommit(own, c.loss.saved) == own
 }
 

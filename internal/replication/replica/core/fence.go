@@ -192,6 +192,7 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 			ConfirmsRecord:  asker.recordID != 0 && asker.recordID == question.GetRecordId(),
 			HasRecordedLog:  asker.isRecordCovered,
 			HasUnprovenCopy: c.hasUnprovenCopy(),
+			HasProvenCopy:   c.hasProvenCopy(),
 			RetainedTerm:    new(c.getRetainedLog().term),
 			RetainedIndex:   c.getRetainedLog().index,
 			ComparedIndex:   comparedIndex,

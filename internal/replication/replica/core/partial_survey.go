@@ -119,7 +119,7 @@ func (c *Core) selectSilent() memberSet {
 // The log archive misses the commits of a detached group. So its copy stands in for a predecessor only if a majority
 // has lost its disks, and not beside a rebooted replica, whose disk may have been rolled back.
 func (c *Core) selectReplaced() memberSet {
-	if c.loss.isAccepted {
+	if c.loss.isAccepted || c.selectSilent() == 0 && c.dependsOnProvenCopy() {
 		return 0
 	}
 	var byState [pb.LogState_LOG_STATE_REBUILT + 1]memberSet

@@ -95,9 +95,40 @@ func TestSuccessorDoesNotAnswerForAnAwaitedPredecessor(t *testing.T) {
 func (g *testGroup) rebuildSuccessor(m *testMember, archivedDisk vfs.FS) *testMember {
 	g.config.IsUnservedSuccessor = true
 	defer func() { g.config.IsUnservedSuccessor = false }()
-	successor := g.rebootOnDisk(m, archivedDisk)
-	successor.store.IsReplacement = true
-	return successor
+	return g.rebuildMember(m, archivedDisk)
+}
+
+// rebuildMember reboots m on a proven copy from the log archive.
+func (g *testGroup) rebuildMember(m *testMember, archivedDisk vfs.FS) *testMember {
+	rebuilt := g.rebootOnDisk(m, archivedDisk)
+	last := &pb.ArchivePosition{Term: rebuilt.core.last.term, Index: rebuilt.core.last.index}
+	rebuilt.store.ArchiveCopy = &pb.ArchiveCopyPart_Header{Last: last, IsProven: true}
+	return rebuilt
+}
+
+func TestOneSuccessorNeedsNoDecisionIfOnlyTheCopyHasTheLastCommit(t *testing.T) {
+	t.Parallel()
+	for name, isThirdDiskOld := range map[string]bool{"third disk is old": true, "third disk is current": false} {
+		t.Run(name, func(t *testing.T) {
+			g := startRecordingGroup(t)
+			thirdDisk := g.copyDisk(g.members[2])
+			g.commitCommand()
+			g.runFor(time.Second)
+			disks := g.copyDisks()
+			if !isThirdDiskOld {
+				thirdDisk = disks[2]
+			}
+			g.replaceMember(g.members[0])
+			g.rebuildMember(g.members[1], disks[1])
+			g.rebootOnDisk(g.members[2], thirdDisk)
+			g.runFor(longAbsence)
+			if isThirdDiskOld {
+				g.expectServing(2, g.members...)
+			} else {
+				g.expectDataLoss("may have held the only copy", g.members...)
+			}
+		})
+	}
 }
 
 // The group has committed while it was detached, and no witness knows that.

@@ -110,6 +110,7 @@ const (
 	LedgerQueryResultLossAcceptedBeforeMS  = 131
 	LedgerQueryResultRefunds               = 180
 	LedgerQueryResultVersion               = 181
+	LedgerQueryResultClaimedSwaps          = 190
 )
 
 // The fields of LedgerSnapshot.
