@@ -64,3 +64,9 @@ are compared, after the legs, and once for each loss. A lifted restriction has n
 ## The audit
 
 It exempted every leg with the cause `COMPLETION` from the timeouts, so a ledger could have hidden any late claim that way. Such a leg now needs an earlier accepted loss of its ledger, and a first timeout within an hour of the last one.
+
+## The finder during a completion
+
+On an overloaded machine, `accept-loss --without` had not returned after 5 minutes. Meanwhile the finder had submitted 235,000 cycles at an offered 200 a second, because a ledger that awaits its
+legs refuses with `LEDGER_PAUSED` but has no pause event. The completion reads every one of those cycles. That refusal now starts the probe of one cycle a second, as an unavailable ledger does.
+A pause event would have told members that an operator had paused the ledger, and its end would have had to leave such a pause in force.

@@ -82,7 +82,7 @@ func (f *Finder) observeProbeRefusal(refusal Refusal) {
 	for ledger := range f.probes.probedLedgers.ListLedgers() {
 		switch refusal.Reason {
 		case pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED, pb.RefusalReason_REFUSAL_REASON_COORDINATOR_UNAVAILABLE:
-		case pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE:
+		case pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE, pb.RefusalReason_REFUSAL_REASON_LEDGER_PAUSED:
 			// The next probe precedes that of the blocking ledger, and so does not fail on that ledger again.
 			if f.isLedgerProbe(ledger, refusal.Number) && refusal.BlockingPayer != "" {
 				f.avoidLedger(ledger, 0)

@@ -10,6 +10,10 @@ import (
 
 // runWithoutLedgers plays a coordinator that reaches every ledger but ledgerIDs, and returns its number of refusals.
 func (f *fixture) runWithoutLedgers(durationMS int64, ledgerIDs ...uint32) (refusalCount int) {
+	return f.runWithRefusals(durationMS, pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE, ledgerIDs...)
+}
+
+func (f *fixture) runWithRefusals(durationMS int64, reason pb.RefusalReason, ledgerIDs ...uint32) (refusalCount int) {
 	for endMS := f.nowMS + durationMS; f.nowMS < endMS; f.runStep() {
 		f.queued = slices.DeleteFunc(f.queued, func(submission *pb.CycleSubmission) bool {
 			legIndex := slices.IndexFunc(submission.Legs, func(leg *pb.Leg) bool {
@@ -17,7 +21,7 @@ func (f *fixture) runWithoutLedgers(durationMS int64, ledgerIDs ...uint32) (refu
 			})
 			if legIndex >= 0 {
 				refusalCount++
-				f.refuseAttempt(f.startAttempt(submission, 0), legIndex, pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE)
+				f.refuseAttempt(f.startAttempt(submission, 0), legIndex, reason)
 			}
 			return legIndex >= 0
 		})
@@ -59,6 +63,20 @@ func TestRefusedLedgerGetsOneCycleEachSecond(t *testing.T) {
 				t.Errorf("status=%v, expected %d submitted cycles", status, len(f.settled)+f.refusedCount)
 			}
 		})
+	}
+}
+
+func TestLedgerThatIsPausedWithoutAnEventGetsOneCycleEachSecond(t *testing.T) {
+	t.Parallel()
+	const cycleCount, pauseS, reason = 50, 10, pb.RefusalReason_REFUSAL_REASON_LEDGER_PAUSED
+	f := newFixture(t, newConfig())
+	f.postTwoHopCycles(cycleCount, 1, 2)
+	f.runWithRefusals(500, reason, 2)
+	if actual := f.runWithRefusals(pauseS*1000, reason, 2); actual < pauseS/2 || actual > pauseS {
+		t.Errorf("refusal_count=%d in %d s, expected about one each second", actual, pauseS)
+	}
+	if f.runWithoutLedgers(1500); len(f.settled) != cycleCount {
+		t.Errorf("%d cycles settled 1.5 s after the pause, expected %d", len(f.settled), cycleCount)
 	}
 }
 

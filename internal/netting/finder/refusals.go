@@ -103,7 +103,9 @@ func (f *Finder) applyRefusal(refusal Refusal) {
 		// The lock record from a slow ledger can arrive after the refusal's hold has ended.
 		f.queueLockReport(blocking.Participant, lockReport{isUnresponsive: true})
 		f.countMissedDebt(refused, blockingDebt)
-	case refusal.Reason == pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE:
+	case refusal.Reason == pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE,
+		// A ledger that awaits its lost legs has no pause event. One that has it needs no probe at its resumption.
+		refusal.Reason == pb.RefusalReason_REFUSAL_REASON_LEDGER_PAUSED && !f.ledgers[blocking.Ledger].isPaused:
 		f.refuseLedger(blocking.Ledger)
 	}
 	f.cycles.refusals.Push(hold)

@@ -303,3 +303,17 @@ func TestKnownIssueLoggedRefusalIsReadFromALedgerThatMissedItsCancellation(t *te
 	status := newIsolatedGateway(t, cluster, 2).lookUpCycle("cycle").GetStatus()
 	knownissue.ExpectFailure(t, "has answer=CYCLE_STATUS_IN_DOUBT", compareAnswers(refused.String(), status.String()))
 }
+
+func TestKnownIssueUnloggedRefusalIsReadWithoutItsLedgers(t *testing.T) {
+	cluster := sim.NewCluster(t)
+	cluster.Intercept = func(message *sim.Message) { message.IsLost = message.Ledger == 2 }
+	submission := postCycleOnLedger2(cluster)
+	cluster.Submit(submission)
+	cluster.RunFor(100 * time.Millisecond)
+	cluster.Shard.Kill()
+	cluster.Intercept = nil
+	newIsolatedGateway(t, cluster).requireAnswer(submission, answerDerivedRefusal)
+	cluster.RunFor(65 * time.Second)
+	status := restartShardWithoutLedger2(t, cluster).lookUpCycle("cycle").GetStatus()
+	knownissue.ExpectFailure(t, "has answer=CYCLE_STATUS_IN_DOUBT", compareAnswers(refused.String(), status.String()))
+}

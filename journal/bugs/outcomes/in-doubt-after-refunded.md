@@ -25,3 +25,8 @@ refunded cycle. In a test, one false report left one leg claimed and the other r
 **No complete fix exists** (`TestKnownIssueRefundOfAnIsolatedGatewayIsReadWithoutItsLedgers`). Let a gateway reach only the cycle's ledger. It must
 answer `REFUNDED` within the bound, and no other group hears of that. When the ledger stops, the other groups hold the same as if it had claimed
 the legs and its reply was lost. Only `IN_DOUBT` is right for both.
+
+## Refusals
+
+A refusal has no such record (`TestKnownIssueUnloggedRefusalIsReadWithoutItsLedgers`). Its marker is on the other ledgers, but a look-up by ID cannot tell that from the marker of other
+content, which does not stop the shard's cycle. Not tried: the shard could send the digest of its cycle with the answer, and a marker with that digest would then prove the refusal.
