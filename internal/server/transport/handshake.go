@@ -33,18 +33,30 @@ type handshaker struct {
 func (h *handshaker) ClientHandshake(
 	ctx context.Context, _ string, raw net.Conn,
 ) (net.Conn, credentials.AuthInfo, error) {
-	tlsConfig := h.network.credentials.NewClientConfig(h.server)
+	newTLSConfig := func() *tls.Config { return h.network.credentials.NewClientConfig(h.server) }
+	tlsConfig := newTLSConfig()
 	tlsConfig.NextProtos = []string{nodeProtocol}
+	if h.network.getSendState(raw).minRoundTrip >= minStripedRoundTrip {
+		tlsConfig.NextProtos = append(tlsConfig.NextProtos, stripedProtocol)
+	}
 	peer := h.newPeerConnection(raw, keepaliveInterval)
 	h.latest.Store(peer)
-	return peer.admitPeer(credentials.NewTLS(tlsConfig).ClientHandshake(ctx, tlsConfig.ServerName, peer.socket))
+	secured, info, err := credentials.NewTLS(tlsConfig).ClientHandshake(ctx, tlsConfig.ServerName, peer.socket)
+	if err != nil {
+		return nil, nil, err
+	}
+	return peer.admitPeer(secured, info, newTLSConfig)
 }
 
 func (h *handshaker) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	tlsConfig := h.network.credentials.NewServerConfig()
-	tlsConfig.NextProtos = []string{nodeProtocol}
+	tlsConfig.NextProtos = []string{stripedProtocol, nodeProtocol, stripeProtocol}
 	peer := h.newPeerConnection(raw, serverKeepaliveInterval)
-	return peer.admitPeer(credentials.NewTLS(tlsConfig).ServerHandshake(peer.socket))
+	secured, info, err := credentials.NewTLS(tlsConfig).ServerHandshake(peer.socket)
+	if err != nil {
+		return nil, nil, err
+	}
+	return peer.admitPeer(secured, info, nil)
 }
 
 // peerConnection is a TLS connection with another node.
@@ -53,6 +65,8 @@ type peerConnection struct {
 	socket  *socket
 	network *Network
 	state   tls.ConnectionState
+	// stripes is nil unless the handshake has negotiated stripedProtocol. Conn is then its first stripe.
+	stripes atomic.Pointer[stripedConnection]
 
 	silence silenceWatch
 	// ctx ends at Close.
@@ -64,23 +78,39 @@ type peerConnection struct {
 func (h *handshaker) newPeerConnection(raw net.Conn, pingInterval time.Duration) *peerConnection {
 	c := &peerConnection{socket: &socket{Conn: raw}, network: h.network, silence: silenceWatch{
 		pingInterval: pingInterval, startedAt: time.Now(),
-		getAcknowledgedBytes: func() uint64 {
-			acknowledgedBytes, _ := getSendProgress(raw)
-			return acknowledgedBytes
-		},
 	}}
+	c.silence.getAcknowledgedBytes = func() (byteCount uint64) {
+		for current := range c.listSockets {
+			byteCount += getSendState(current.Conn).acknowledgedBytes
+		}
+		return byteCount
+	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
 }
 
-// admitPeer completes a handshake by refusing a certificate that the cluster file has retired.
-func (c *peerConnection) admitPeer(
-	secured net.Conn, info credentials.AuthInfo, err error,
-) (net.Conn, credentials.AuthInfo, error) {
-	if err != nil {
-		return nil, nil, err
+func (c *peerConnection) listSockets(yield func(*socket) bool) {
+	if stripes := c.stripes.Load(); stripes != nil {
+		stripes.listStripes(func(attached *stripe) bool { return yield(attached.socket) })
+	} else {
+		yield(c.socket)
 	}
+}
+
+// admitPeer completes a handshake by refusing a certificate that the cluster file has retired. newTLSConfig is nil in
+// the server.
+func (c *peerConnection) admitPeer(
+	secured net.Conn, info credentials.AuthInfo, newTLSConfig func() *tls.Config,
+) (net.Conn, credentials.AuthInfo, error) {
 	c.Conn, c.state = secured, info.(credentials.TLSInfo).State
+	switch c.state.NegotiatedProtocol {
+	case stripeProtocol:
+		return nil, nil, c.acceptStripe()
+	case stripedProtocol:
+		if err := c.enableStripes(newTLSConfig); err != nil {
+			return nil, nil, errors.Join(err, c.Close())
+		}
+	}
 	// Registering first leaves no moment at which a retirement could miss it.
 	c.network.peerConnections.Store(c, nil)
 	if err := c.checkPeer(); err != nil {
@@ -94,7 +124,7 @@ func (c *peerConnection) checkPeer() error {
 	if err != nil {
 		return err
 	}
-	if c.state.NegotiatedProtocol != nodeProtocol {
+	if c.state.NegotiatedProtocol != nodeProtocol && c.state.NegotiatedProtocol != stripedProtocol {
 		return fmt.Errorf(
 			"%s runs release 0.1.0, which cannot run beside this one: stop every node and upgrade them together",
 			identity)
@@ -112,12 +142,19 @@ func (c *peerConnection) Read(buffer []byte) (int, error) {
 			}
 		}()
 	})
-	count, err := c.Conn.Read(buffer)
-	c.silence.observeRead()
-	return count, err
+	defer c.silence.observeRead()
+	if stripes := c.stripes.Load(); stripes != nil {
+		return stripes.Read(buffer)
+	}
+	return c.Conn.Read(buffer)
 }
 
-func (c *peerConnection) Write(data []byte) (int, error) { return c.socket.writeBatched(c.Conn, data) }
+func (c *peerConnection) Write(data []byte) (int, error) {
+	if stripes := c.stripes.Load(); stripes != nil {
+		return stripes.Write(data)
+	}
+	return c.socket.writeBatched(c.Conn, data)
+}
 
 // Close sends no TLS alert, which would wait behind a stalled write. HTTP/2 detects a truncated stream by itself.
 func (c *peerConnection) Close() error {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,13 +24,20 @@ func limitUnacknowledgedWrites(raw net.Conn) {
 	})
 }
 
-// getSendProgress returns the bytes that the peer has acknowledged, or 0 if that is unknown, and whether others wait to
-// be sent.
-func getSendProgress(raw net.Conn) (acknowledgedBytes uint64, hasBacklog bool) {
+func getSendState(raw net.Conn) (state sendState) {
 	controlSocket(raw, func(descriptor int) {
 		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			acknowledgedBytes, hasBacklog = info.Bytes_acked, info.Notsent_bytes > 0
+			state = sendState{
+				acknowledgedBytes: info.Bytes_acked,
+				queuedBytes:       int(info.Notsent_bytes) + int(info.Unacked)*int(info.Snd_mss),
+				unsentBytes:       int(info.Notsent_bytes),
+				windowBytes:       int(info.Snd_cwnd) * int(info.Snd_mss),
+				roundTrip:         time.Duration(info.Rtt) * time.Microsecond,
+				minRoundTrip:      time.Duration(info.Min_rtt) * time.Microsecond,
+				hasRetransmitted:  info.Total_retrans > 0,
+				isClosed:          info.State == unix.BPF_TCP_CLOSE,
+			}
 		}
 	})
-	return acknowledgedBytes, hasBacklog
+	return state
 }

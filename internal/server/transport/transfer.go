@@ -29,10 +29,14 @@ func (c sharedConnection) CountTransferredBytes() uint64 {
 	if current == nil {
 		return 0
 	}
-	raw := current.socket
-	acknowledgedBytes, hasBacklog := getSendProgress(raw.Conn)
-	if previous := raw.acknowledgedBytes.Swap(acknowledgedBytes); hasBacklog && acknowledgedBytes > previous {
-		raw.transferredBytes.Add(acknowledgedBytes - previous)
+	var byteCount uint64
+	for raw := range current.listSockets {
+		state := getSendState(raw.Conn)
+		previous := raw.acknowledgedBytes.Swap(state.acknowledgedBytes)
+		if state.unsentBytes > 0 && state.acknowledgedBytes > previous {
+			raw.transferredBytes.Add(state.acknowledgedBytes - previous)
+		}
+		byteCount += raw.transferredBytes.Load()
 	}
-	return raw.transferredBytes.Load()
+	return byteCount
 }

@@ -61,6 +61,9 @@ type Network struct {
 
 	// peerConnections is the set of open *peerConnection, in both directions.
 	peerConnections sync.Map
+	// stripedConnections holds the incoming striped *peerConnection by their stripeKey.
+	stripedConnections sync.Map
+	getSendState       func(raw net.Conn) sendState
 }
 
 // NewNetwork opens no connection. peerOptions, which may be nil, adds options
@@ -70,7 +73,7 @@ func NewNetwork(
 ) *Network {
 	network := &Network{
 		credentials: credentials, peerOptions: peerOptions, connections: map[config.NodeID]sharedConnection{},
-		names: dnscache.New(net.DefaultResolver.LookupHost),
+		names: dnscache.New(net.DefaultResolver.LookupHost), getSendState: getSendState,
 	}
 	network.cluster.Store(cluster)
 	return network
