@@ -36,7 +36,9 @@ type connection struct {
 	mutex sync.Mutex
 	// callCount is the number of open calls, of which waitingCount await an answer to what they have sent.
 	callCount, waitingCount int
-	waitStartedAt           time.Duration
+	// progressCount is the number of open calls in which the gateway reports progress.
+	progressCount int
+	waitStartedAt time.Duration
 	// latency is the duration of the last probe or round trip of the handshake, which ended at measuredAt.
 	latency, measuredAt time.Duration
 }
@@ -124,10 +126,20 @@ type exchange struct {
 	connection *connection
 	// ownsConnection closes the connection at the end of the call.
 	ownsConnection bool
+	// expectsProgress is set for a call that counts in progressCount.
+	expectsProgress bool
 	// wasSent is set before any byte of the request's body is returned to net/http.
 	wasSent atomic.Bool
 	// The mutex of the connection guards these.
 	isWaiting, isFinished bool
+}
+
+// expectProgress precedes the request of a stream that is never silent for maxProgressDelay.
+func (e *exchange) expectProgress() {
+	e.connection.mutex.Lock()
+	defer e.connection.mutex.Unlock()
+	e.expectsProgress = true
+	e.connection.progressCount++
 }
 
 func (e *exchange) setWaiting(isWaiting bool) {
@@ -156,6 +168,9 @@ func (e *exchange) finishCall() {
 	c.mutex.Lock()
 	if !e.isFinished {
 		c.callCount--
+		if e.expectsProgress {
+			c.progressCount--
+		}
 	}
 	e.isFinished = true
 	c.mutex.Unlock()

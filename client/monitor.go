@@ -16,6 +16,8 @@ import (
 const (
 	// callProbeDelay is the longest silence before a probe while a call awaits an answer.
 	callProbeDelay = time.Second
+	// maxProgressDelay is that for a stream of events or outcomes, whose gateway reports progress every 5 s.
+	maxProgressDelay = 6 * time.Second
 	// A search for a replacement starts if no byte arrives within probeTimeout of a probe. This timeout and the following
 	// ones are shortened at random, by up to half, so that the clients of a gateway do not act together.
 	probeTimeout = 1200 * time.Millisecond
@@ -125,6 +127,8 @@ func (c *connection) getProbeDelay() time.Duration {
 	switch {
 	case c.waitingCount > 0 || c.waitStartedAt > readAt:
 		return max(readAt, c.waitStartedAt) + min(interval, callProbeDelay) + allowance - c.getAge()
+	case c.progressCount > 0:
+		return readAt + min(interval, maxProgressDelay) + allowance - c.getAge()
 	case c.callCount > 0:
 		return readAt + interval + allowance - c.getAge()
 	}

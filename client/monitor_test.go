@@ -27,6 +27,23 @@ func TestIdleStreamLeavesAFailedGateway(t *testing.T) {
 	}
 }
 
+func TestStreamWithoutItsProgressLeavesDespiteALongProbeInterval(t *testing.T) {
+	t.Parallel()
+	longtest.SkipIfShort(t)
+	first, second, config := startGatewayPair(t)
+	first.probeInterval.Store(new("60000"))
+	// The stream is not followed, so it has no timeout of its own.
+	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+	defer cancel()
+	stream, err := newClient(t, config).StreamCycles(ctx, &pb.StreamCyclesRequest{})
+	require.NoError(t, err)
+	stream.Receive()
+	first.freezeProxy(t)
+	if stream.Receive() || ctx.Err() != nil || second.connectionCount.Load() == 0 {
+		t.Errorf("the stream has error=%v, expected a move to the second gateway", stream.Err())
+	}
+}
+
 func TestCallLeavesAFrozenGatewayDespiteALongProbeInterval(t *testing.T) {
 	t.Parallel()
 	longtest.SkipIfShort(t)

@@ -253,7 +253,7 @@ func (p *Pipeline[Item, Result]) receiveResults(stream *itemStream[Result], sent
 		}
 		if slices.ContainsFunc(results, func(result Result) bool { return !isUncertain(result.GetError()) }) {
 			lastProgressAt = time.Now()
-		} else if len(p.httpClient.transport.addresses) > 1 && time.Since(lastProgressAt) > maxUnavailableTime {
+		} else if p.httpClient.transport.mayHaveAlternative && time.Since(lastProgressAt) > maxUnavailableTime {
 			return errors.New("the gateway reaches no ledger or shard")
 		}
 	}

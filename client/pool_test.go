@@ -88,7 +88,7 @@ func TestOneNameStandsForSeveralGateways(t *testing.T) {
 		t.Skip("only Linux has the address 127.0.0.2 by default")
 	}
 	second := startProxiedGateway(t, "127.0.0.2:0")
-	first := startProxiedGateway(t, replaceHost(second.address, "127.0.0.1"))
+	first := startProxiedGateway(t, replaceHost(second.address, "127.0.0.3"))
 	config := first.config
 	config.Addresses = []string{replaceHost(first.address, gatewayName)}
 	api := newClient(t, config)
@@ -98,7 +98,7 @@ func TestOneNameStandsForSeveralGateways(t *testing.T) {
 		if lookupCount.Add(1) > 1 {
 			return nil, wait.SleepFor(ctx, time.Hour)
 		}
-		return []string{"127.0.0.1", "127.0.0.2"}, nil
+		return []string{"127.0.0.2", "127.0.0.3"}, nil
 	})
 	startFollower(t, api)
 	select {

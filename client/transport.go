@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -23,7 +26,9 @@ type failoverTransport struct {
 	// after silenceTimeout without a byte. A healthy one reports its progress at least every 5 s.
 	silenceTimeout time.Duration
 	addresses      []string
-	bodyLimit      bodyLimit
+	// mayHaveAlternative is false for a single IP address.
+	mayHaveAlternative bool
+	bodyLimit          bodyLimit
 }
 
 func newFailoverTransport(config Config) (*failoverTransport, error) {
@@ -39,7 +44,8 @@ func newFailoverTransport(config Config) (*failoverTransport, error) {
 	}
 	dialer := gatewayDialer{trust: trust}
 	t.silenceTimeout, dialer.maxFrameBytes = 12*time.Second, 16<<10
-	if len(t.addresses) == 1 {
+	host, _, _ := net.SplitHostPort(t.addresses[0]) // newGatewayPool reports an error.
+	if t.mayHaveAlternative = len(t.addresses) > 1 || net.ParseIP(host) == nil; !t.mayHaveAlternative {
 		t.silenceTimeout, dialer.maxFrameBytes = time.Hour, 1<<20
 	}
 	t.gatewayPool, err = newGatewayPool(t.addresses, dialer)
@@ -92,6 +98,9 @@ func (t *failoverTransport) runExchange(call *exchange, request *http.Request, b
 	ctx, target, routed := request.Context(), *request.URL, *request
 	target.Host = call.connection.address
 	routed.URL, routed.Host, routed.Body = &target, target.Host, &requestBody{ReadCloser: body, exchange: call}
+	if strings.HasPrefix(path.Base(target.Path), "Stream") {
+		call.expectProgress()
+	}
 	call.setWaiting(true)
 	response, err := call.connection.http.RoundTrip(&routed)
 	if err != nil {

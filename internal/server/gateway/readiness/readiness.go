@@ -23,8 +23,8 @@ const (
 	isolationTimeout = 2 * time.Second
 	checkInterval    = 100 * time.Millisecond
 
-	// Each open stream adds probeIntervalPerStream to the interval, which bounds the probes of idle clients at 1,000/s.
-	probeIntervalPerStream = time.Millisecond
+	// Each open stream adds probeIntervalPerStream to the interval, which bounds the probes of idle clients at 250/s.
+	probeIntervalPerStream = 4 * time.Millisecond
 	minProbeInterval       = 500 * time.Millisecond
 )
 

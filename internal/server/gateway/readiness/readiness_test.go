@@ -21,7 +21,7 @@ func TestProbeIntervalGrowsWithTheOpenStreams(t *testing.T) {
 		for _, step := range []struct {
 			addedStreamCount int
 			expectedInterval string
-		}{{addedStreamCount: 10, expectedInterval: "500"}, {addedStreamCount: 990, expectedInterval: "1000"}} {
+		}{{addedStreamCount: 10, expectedInterval: "500"}, {addedStreamCount: 990, expectedInterval: "4000"}} {
 			for range step.addedStreamCount {
 				go service.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost,
 					cervanev1connect.ClearingServiceStreamParticipantEventsProcedure, nil))
