@@ -11,7 +11,7 @@
 - [Close of day](close-of-day.md)
 - [The close pays inside the ledger](close-payments.md) (known issue)
 - [Columnar history](columnar-history.md)
-- [Completion of the legs that a ledger has lost](completion-of-lost-legs.md)
+- [Completion of the legs that a ledger has lost](completion-of-lost-legs.md) (known issue)
 - [Serving every member at once](connected-members.md)
 - [What the console says when it does not know](console-uncertain-results.md)
 - [A console with no build step and no backend of its own](console-without-build-step.md)
@@ -37,6 +37,7 @@
 - [Which messages have generated encoders](generated-encoders.md)
 - [The group's clock](group-clock.md)
 - [Growing a running cluster](growth.md)
+- [History by account](history-by-account.md)
 - [History layout](history-layout.md)
 - [Plan and bound with the hop limit](hop-limit.md)
 - [Sweeping the hubs, and emptying an account in two cycles](hub-sweep.md)

@@ -90,6 +90,11 @@ func (c *Client) Query(ctx context.Context, payload []byte, consistency Consiste
 	if err := checkPayloadSize(payload); err != nil {
 		return nil, err
 	}
+	if consistency == LinearizableOnFollower {
+		if answer, isAnswered := c.queryFollower(ctx, payload); isAnswered {
+			return answer, nil
+		}
+	}
 	var response bytes.Buffer
 	query := &pb.GroupQuery{Payload: payload, AllowStale: consistency == Stale}
 	err := c.retryCall(ctx, query.GetAllowStale(), func(ctx context.Context, member pb.GroupServiceClient) error {

@@ -42,6 +42,8 @@ type leaderTracker struct {
 	relayed routedClaim
 	choice  leaderChoice
 	lastErr error
+	// avoidedUntil is, by replica index, the time from which selectFollower may return that replica again.
+	avoidedUntil map[int]time.Time
 }
 
 func newLeaderTracker(
@@ -49,7 +51,7 @@ func newLeaderTracker(
 ) *leaderTracker {
 	t := &leaderTracker{
 		ctx: ctx, routes: listRoutes(connections), hasOpenCalls: hasOpenCalls, versions: newVersionTracker(),
-		claims: make([]*pb.GroupLeadership, len(connections)),
+		claims: make([]*pb.GroupLeadership, len(connections)), avoidedUntil: map[int]time.Time{},
 	}
 	t.choice.ctx, t.choice.cancel = context.WithCancel(ctx)
 	return t

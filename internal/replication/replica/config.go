@@ -245,6 +245,8 @@ const (
 	Linearizable Consistency = iota
 	// Stale queries are answered by any member that has caught up since it started.
 	Stale
+	// LinearizableOnFollower is Linearizable for a costly query. A follower answers it, or else the leader.
+	LinearizableOnFollower
 )
 
 // Callback receives the response to a command, or one of this package's errors.

@@ -8,6 +8,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/replication/storage"
+	"github.com/cervane/cervane/internal/replication/storage/extracts"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -75,7 +76,7 @@ type metrics struct {
 	snapshots                                  *prometheus.CounterVec
 	writeSeconds                               prometheus.Histogram
 	applySeconds, undecodableReads             prometheus.Counter
-	relayedCalls                               prometheus.Counter
+	relayedCalls, followerReads                prometheus.Counter
 }
 
 func newMetrics(node *Node) *metrics {
@@ -105,6 +106,9 @@ func newMetrics(node *Node) *metrics {
 			Name: metricPrefix + "undecodable_reads_total",
 			Help: "Calls that failed on stored data with a valid checksum.",
 		}),
+		followerReads: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: metricPrefix + "follower_reads_total", Help: "Queries of history that the replica has run as a follower.",
+		}),
 		relayedCalls: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: metricPrefix + "relayed_calls_total",
 			Help: "Calls passed on to the leader for a node that does not reach it, without the probes of routes.",
@@ -114,8 +118,9 @@ func newMetrics(node *Node) *metrics {
 		return m
 	}
 	m.collectors = []prometheus.Collector{
-		commands, m.snapshots, m.writeSeconds, m.applySeconds, m.undecodableReads, m.relayedCalls,
+		commands, m.snapshots, m.writeSeconds, m.applySeconds, m.undecodableReads, m.relayedCalls, m.followerReads,
 	}
+	m.collectors = append(m.collectors, listExtractCollectors(node.store.Extracts)...)
 	m.collectors = append(m.collectors, prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{
 			Name: metricPrefix + "has_quarantine", Help: "1 while damaged or diverged files are kept.",
@@ -133,6 +138,19 @@ func newMetrics(node *Node) *metrics {
 	}
 	m.registerer.MustRegister(m.collectors...)
 	return m
+}
+
+func listExtractCollectors(cache *extracts.Cache) []prometheus.Collector {
+	return []prometheus.Collector{
+		prometheus.NewGaugeFunc(
+			prometheus.GaugeOpts{Name: metricPrefix + "extract_bytes", Help: "Size of the cache of history by account."},
+			func() float64 { return float64(cache.GetStatistics().StoredBytes) }),
+		prometheus.NewCounterFunc(
+			prometheus.CounterOpts{
+				Name: metricPrefix + "extract_misses_total", Help: "Blocks of history read because that cache lacked them.",
+			},
+			func() float64 { return float64(cache.GetStatistics().MissCount) }),
+	}
 }
 
 func (m *metrics) unregisterCollectors() {

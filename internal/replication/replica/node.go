@@ -146,6 +146,7 @@ func Start(config Config) (*Node, error) {
 	n.workers.Go(n.runWrites)
 	n.workers.Go(n.runTasks)
 	n.workers.Go(n.runSnapshots)
+	n.workers.Go(n.maintainExtracts)
 	if n.records != nil {
 		n.workers.Go(n.removeAbandonedRecords)
 	}

@@ -32,13 +32,13 @@ func (s *service) Query(query *pb.GroupQuery, stream pb.GroupService_QueryServer
 		if err := checkPayloadSize(query.GetPayload()); err != nil {
 			return status.Error(codes.InvalidArgument, err.Error())
 		}
-		n := s.node
-		if !query.GetAllowStale() {
-			if err := n.passReadBarrier(ctx); err != nil {
-				return err
-			}
-		} else if !n.isCaughtUp.Load() {
-			return errStatusFenced
+		n, stopHeartbeats := s.node, func() {}
+		if query.GetOnFollower() {
+			stopHeartbeats = startQueryHeartbeats(ctx, stream)
+			defer stopHeartbeats()
+		}
+		if err := n.admitQuery(ctx, query); err != nil {
+			return err
 		}
 		continuation, err := s.startQuery(ctx, machine.Request{Caller: caller.Role, Payload: query.GetPayload()})
 		if err != nil {
@@ -46,10 +46,11 @@ func (s *service) Query(query *pb.GroupQuery, stream pb.GroupService_QueryServer
 		}
 		// A gateway's query is charged to its client, and any other to the role that sent it.
 		owner := fmt.Sprintf("%d/%s", caller.Role, fairshare.GetCaller(ctx))
-		response, err := runContinuation(ctx, owner, continuation, n.store.History.GetReader())
+		response, err := runContinuation(ctx, owner, continuation, n.store.GetQueryReader())
 		if err != nil {
 			return err
 		}
+		stopHeartbeats()
 		timeMS := n.appliedTimeMS.Load()
 		term := n.appliedTerm.Load()
 		_, err = chunks.Writer(func(data []byte) error {
@@ -57,6 +58,19 @@ func (s *service) Query(query *pb.GroupQuery, stream pb.GroupService_QueryServer
 		}).Write(response)
 		return err
 	})
+}
+
+// admitQuery returns nil once the state is as recent as query requires.
+func (n *Node) admitQuery(ctx context.Context, query *pb.GroupQuery) error {
+	switch {
+	case query.GetOnFollower():
+		return n.passFollowerBarrier(ctx)
+	case !query.GetAllowStale():
+		return n.passReadBarrier(ctx)
+	case !n.isCaughtUp.Load():
+		return errStatusFenced
+	}
+	return nil
 }
 
 // startQuery runs the part of a query that needs the state lock.
@@ -86,7 +100,7 @@ func runContinuation(
 ) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxQueryDuration)
 	defer cancel()
-	reader := &boundedReader{ctx: ctx, owner: owner, history: history}
+	reader := &boundedReader{ctx: ctx, owner: owner, history: history, ExtractReader: machine.GetExtractReader(history)}
 	defer reader.releaseSlot()
 	return continuation(reader)
 }
@@ -95,6 +109,7 @@ func runContinuation(
 // ended, and takes one of scanSlots before the query's first scan. A query that
 // reads only memory and single keys therefore never waits for a scan.
 type boundedReader struct {
+	machine.ExtractReader
 	ctx     context.Context
 	history machine.HistoryReader
 	// owner is charged for the slot.

@@ -16,7 +16,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage/disk"
+	"github.com/cervane/cervane/internal/replication/storage/extracts"
 	"github.com/cervane/cervane/internal/replication/storage/history"
 	"github.com/cervane/cervane/internal/replication/storage/raftlog"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -82,6 +84,8 @@ type Options struct {
 type Store struct {
 	Log     *raftlog.Log
 	History *history.History
+	// Extracts caches a ledger's History by account, while its Run is running.
+	Extracts *extracts.Cache
 	// ArchiveCopy is the argument of RecordArchiveCopy if the data stems from InstallReplacement. Otherwise it is empty.
 	ArchiveCopy *pb.ArchiveCopyPart_Header
 
@@ -150,6 +154,7 @@ func (s *Store) recoverState(root disk.Directory, options Options) (err error) {
 		Synchronous:    options.Synchronous,
 		Schedule:       options.Schedule,
 	})
+	s.Extracts = extracts.New(s.History.GetReader(), s.files)
 	if hasSnapshot {
 		if err := s.recoverSnapshot(manifest); err != nil {
 			return err
@@ -159,6 +164,15 @@ func (s *Store) recoverState(root disk.Directory, options Options) (err error) {
 	s.Log, err = raftlog.Open(logDirectory, segmentBytes, metadata.GetIndex(), metadata.GetTerm())
 	return err
 }
+
+// QueryReader implements machine.HistoryReader and machine.ExtractReader.
+type QueryReader struct {
+	history.Reader
+	machine.ExtractReader
+}
+
+// GetQueryReader returns the history with its extracts.
+func (s *Store) GetQueryReader() QueryReader { return QueryReader{s.History.GetReader(), s.Extracts} }
 
 // checkIdentity verifies the owner of the directory, or records it in a new one.
 func (s *Store) checkIdentity(options Options) error {
@@ -188,6 +202,7 @@ func (s *Store) checkIdentity(options Options) error {
 // ImportSnapshot must have returned.
 func (s *Store) Close() (err error) {
 	if s.History != nil {
+		s.Extracts.Close()
 		s.History.Close()
 		s.files.DisableRemoval()
 		s.replaceSnapshot(nil)

@@ -106,7 +106,7 @@ func (g *Group) RunLimitedQuery(admissionCtx, ctx context.Context, query pb.Mars
 		return g.ConvertError(err)
 	}
 	defer release()
-	reply, err := g.Client.Query(ctx, pb.Encode(query), replica.Linearizable)
+	reply, err := g.Client.Query(ctx, pb.Encode(query), selectConsistency(query))
 	if err := g.DecodeReply(reply, err, result); err != nil {
 		return err
 	}

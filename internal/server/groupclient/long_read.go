@@ -16,7 +16,20 @@ const MaxLongReadDuration = time.Minute
 // isLongRead reports whether query reads whole records of events, whose size nothing bounds, or megabytes of
 // an archive.
 func isLongRead(query *pb.LedgerQuery) bool {
-	return query.GetStatement() != nil || query.GetParticipantEvents() != nil || query.GetDay().GetArchive() != nil
+	return query.GetStatement() != nil || query.GetObligationKeys() != nil || query.GetParticipantEvents() != nil ||
+		query.GetDay().GetArchive() != nil
+}
+
+// selectConsistency keeps members' replays, statements and lists off a ledger's leader.
+func selectConsistency(query pb.Marshaler) replica.Consistency {
+	if query, isLedgerQuery := query.(*pb.LedgerQuery); isLedgerQuery && !isLookup(query) {
+		switch query.Kind.(type) {
+		case *pb.LedgerQuery_ParticipantEvents, *pb.LedgerQuery_Statement, *pb.LedgerQuery_ObligationKeys,
+			*pb.LedgerQuery_Obligations, *pb.LedgerQuery_Payments, *pb.LedgerQuery_OperatorActions:
+			return replica.LinearizableOnFollower
+		}
+	}
+	return replica.Linearizable
 }
 
 // limitLongRead returns a context that ends with the first QueryTimeout at whose end isAnswering is false, or after

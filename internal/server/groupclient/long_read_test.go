@@ -6,8 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 func TestLongReadLastsWhileItsLedgerAnswers(t *testing.T) {
@@ -44,17 +42,4 @@ func TestLongReadLastsWhileItsAnswerIsTransferred(t *testing.T) {
 			t.Errorf("the read ended after %s, expected %s", actual, expected)
 		}
 	})
-}
-
-// The ledger's read is simulated at the measured rate of journal/bugs/api/size-limits.md, a million events in 5 s.
-func TestKnownIssueStatementReadOutlastsAnEntryOf13MillionEvents(t *testing.T) {
-	const eventCount, eventDuration = 13_000_000, 5 * time.Microsecond
-	var err error
-	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := limitLongRead(t.Context(), new(atomic.Bool), func(context.Context) bool { return true })
-		defer cancel()
-		time.Sleep(eventCount * eventDuration)
-		err = ctx.Err()
-	})
-	knownissue.ExpectFailure(t, context.Canceled.Error(), err)
 }

@@ -96,7 +96,7 @@ func (v *ClosedView) VisitClosedSince(
 
 // readMatches returns, by sequence from start to before end, the matches that closed at cursor.
 func (v *ClosedView) readMatches(cursor, start, end uint64) (map[uint64]*pb.Obligation, error) {
-	batch, err := v.readBatch(cursor)
+	batch, _, err := v.readAccountBatch(v.filter.Party, cursor)
 	if err != nil {
 		return nil, err
 	}

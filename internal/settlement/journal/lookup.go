@@ -19,6 +19,8 @@ const (
 	minBatchCost   = 64 << 10
 	eventCost      = 2 << 10
 	decodingFactor = 4
+	// minExtractCost is the cost of finding an extract.
+	minExtractCost = 2 << 10
 	// maxCachedBytes bounds the batches that one Lookup holds.
 	maxCachedBytes = 64 << 20
 )
@@ -50,6 +52,8 @@ type Lookup struct {
 	Source   Source
 	renderer Renderer
 	claims   claimIndex
+	// extracts is nil in Apply, which reads only replicated data.
+	extracts machine.ExtractReader
 	// writer is nil outside Apply.
 	writer *Writer
 	// batches holds, by cursor, a reader after the last item that was found. Items
@@ -107,6 +111,30 @@ func (l *Lookup) readBatch(cursor uint64) ([]byte, error) {
 	// Each page of a large batch reads all of it, so the batch must leave the page a budget for its items.
 	l.cost, l.lastReadCursor = l.cost+min(max(decodingFactor*decodedBytes, minBatchCost), maxReadCost/2), cursor
 	return batch, err
+}
+
+// readAccountBatch returns the extract of account at cursor, or else the result of readBatch. account may be NoAccount.
+func (l *Lookup) readAccountBatch(account uint32, cursor uint64) (batch []byte, isExtract bool, err error) {
+	if extract := l.getExtract(account, cursor); extract != nil {
+		return extract, true, nil
+	}
+	batch, err = l.readBatch(cursor)
+	return batch, false, err
+}
+
+func (l *Lookup) getExtract(account uint32, cursor uint64) []byte {
+	if l.extracts == nil || account == NoAccount || cursor == 0 {
+		return nil
+	}
+	extract := l.extracts.GetExtract(account, cursor)
+	if extract != nil {
+		l.chargeExtract(extract)
+	}
+	return extract
+}
+
+func (l *Lookup) chargeExtract(extract []byte) {
+	l.cost += min(minExtractCost+len(extract), maxReadCost/2)
 }
 
 // searchBatch visits each record of the batch at cursor once, in a rotated order, until visit returns false.
@@ -168,17 +196,20 @@ type ObligationKey struct {
 // FindClosedObligation returns the obligation of debtor that the batch at cursor closed, or nil.
 func (l *Lookup) FindClosedObligation(cursor uint64, debtor uint32, id string) (found *pb.Obligation, err error) {
 	key := ObligationKey{debtor, id}
-	closed, err := l.FindClosedObligations(cursor, []ObligationKey{key})
+	closed, err := l.FindClosedObligations(cursor, debtor, []ObligationKey{key})
 	return closed[key], err
 }
 
 // FindClosedObligations returns those obligations of keys that the batch at cursor closed, in one pass over it.
-func (l *Lookup) FindClosedObligations(cursor uint64, keys []ObligationKey) (map[ObligationKey]*pb.Obligation, error) {
+// party is the debtor or the creditor of each, or NoAccount.
+func (l *Lookup) FindClosedObligations(
+	cursor uint64, party uint32, keys []ObligationKey,
+) (map[ObligationKey]*pb.Obligation, error) {
 	found, missing, debtors := map[ObligationKey]*pb.Obligation{}, map[ObligationKey]bool{}, map[uint32]bool{}
 	for _, key := range keys {
 		missing[key], debtors[key.Debtor] = true, true
 	}
-	return found, l.searchBatch(cursor, func(reader *Reader) bool {
+	visit := func(reader *Reader) bool {
 		if debtors[reader.Payer] {
 			l.renderer.visitObligations(reader, func(o *Obligation, _ int64) {
 				if key := (ObligationKey{reader.Payer, o.ID}); o.IsClosed && missing[key] {
@@ -189,7 +220,15 @@ func (l *Lookup) FindClosedObligations(cursor uint64, keys []ObligationKey) (map
 			})
 		}
 		return len(missing) > 0
-	})
+	}
+	extract := l.getExtract(party, cursor)
+	if extract == nil {
+		return found, l.searchBatch(cursor, visit)
+	}
+	var reader Reader
+	for reader.Reset(extract); reader.ReadRecord() && visit(&reader); {
+	}
+	return found, reader.GetError()
 }
 
 // FindClaimCursor returns the cursor of the last batch that claimed a leg of a finder's submission, or 0.

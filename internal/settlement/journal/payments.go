@@ -19,7 +19,7 @@ func (v *View) ListPayments(
 	// transfer precedes the record of a direct payment.
 	var transfer Transfer
 	for ; cursor != 0 && len(payments) < maxCount && !v.IsBudgetSpent(); cursor = nextCursor {
-		batch, err := v.readBatch(cursor)
+		batch, _, err := v.readAccountBatch(debtor, cursor)
 		if err != nil {
 			return nil, 0, err
 		}

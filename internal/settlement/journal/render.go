@@ -81,6 +81,14 @@ func (r *Renderer) AppendEvent(buffer []byte, reader *Reader) []byte {
 	}
 }
 
+// hasEvent reports whether AppendEvent appends something for the current record, without decoding it.
+func (r *Reader) hasEvent() bool {
+	if body := r.body; r.Kind == KindObligation {
+		return pb.ObligationAction(body.ReadUint8()&actionMask) != pb.ObligationAction_OBLIGATION_ACTION_UNSPECIFIED
+	}
+	return r.Kind == KindLeg || r.Kind == KindTransfer || r.Kind == KindAccount || r.Kind == KindPaused
+}
+
 func appendActor(buffer []byte, actor Actor) []byte {
 	role, tokenID := actor.GetToken()
 	buffer, start := startField(buffer, field.LedgerEventActor)

@@ -85,7 +85,7 @@ func (v *View) visitCommonBatches(
 			return readErr == nil && nextCursor != math.MaxUint64
 		}
 		var batch []byte
-		batch, readErr = v.readBatch(cursor)
+		batch, _, readErr = v.readAccountBatch(uint32(v.activity.term), cursor)
 		return readErr == nil && visit(batch)
 	})
 	return cmp.Or(err, readErr)

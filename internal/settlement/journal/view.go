@@ -1,11 +1,9 @@
 package journal
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -25,6 +23,10 @@ type View struct {
 	isFromGenesis bool
 	// fromMS is the argument of the last call of FindCursor.
 	fromMS int64
+	// These are scratch space for one batch.
+	reader     Reader
+	events     []encodedEvent
+	eventBytes []byte
 }
 
 // CaptureView takes constant time. account is the one whose activity will be read, or NoAccount.
@@ -40,7 +42,9 @@ func (w *Writer) CaptureView(account uint32) *View {
 }
 
 // SetHistory precedes the other methods.
-func (v *View) SetHistory(history machine.HistoryReader) { v.history, v.Source = history, history }
+func (v *View) SetHistory(history machine.HistoryReader) {
+	v.history, v.Source, v.extracts = history, history, machine.GetExtractReader(history)
+}
 
 // IsBudgetSpent reports whether the view has done the work of one page.
 func (v *View) IsBudgetSpent() bool { return v.cost >= maxReadCost }
@@ -91,97 +95,4 @@ func (v *View) ReadFromCursor(fromMS, untilMS int64, read func(afterCursor uint6
 			return readErr
 		}
 	}
-}
-
-// checkRetained fails if a batch after afterCursor has expired, unless the read is from genesis and the account is newer.
-func (v *View) checkRetained(afterCursor uint64) error {
-	err := v.history.ReadRecords(machine.StreamEvents, afterCursor, func(uint64, []byte) bool { return false })
-	if err == nil {
-		return nil
-	}
-	if v.isFromGenesis && errors.Is(err, machine.ErrCursorExpired) {
-		if genesisCursor, err := v.FindGenesisCursor(); err != nil || genesisCursor > afterCursor {
-			return err
-		}
-	}
-	return fmt.Errorf("after_cursor=%d: %w", afterCursor, err)
-}
-
-// VisitActivity calls visit with the events of the view's account in each batch after afterCursor that
-// has some, until visit returns false. It calls hasRoom before it reads a batch, and stops if that returns false.
-func (v *View) VisitActivity(
-	afterCursor uint64,
-	hasRoom func(cursor uint64) bool,
-	visit func(*pb.LedgerEventBatch) bool,
-) error {
-	return v.visitEvents(afterCursor, nil, hasRoom, visit)
-}
-
-// VisitActivityParts is VisitActivity for a stream. Of each batch, it visits the one message that follows position.
-func (v *View) VisitActivityParts(
-	position pb.StreamPosition, hasRoom func(cursor uint64) bool, visit func(*pb.LedgerEventBatch) bool,
-) error {
-	return v.visitEvents(position.AfterCursor, &position, hasRoom, visit)
-}
-
-func (v *View) visitEvents(
-	afterCursor uint64, position *pb.StreamPosition, hasRoom func(uint64) bool, visit func(*pb.LedgerEventBatch) bool,
-) error {
-	// An expired index chunk leaves no trace, so expiry is checked on the stream, once the index scan has fixed its horizon.
-	checkRetained := sync.OnceValue(func() error { return v.checkRetained(afterCursor) })
-	var readErr error
-	err := v.activity.visitCursors(v.history, afterCursor, func(cursor uint64) bool {
-		if checkRetained() != nil || !hasRoom(cursor) {
-			return false
-		}
-		var events *pb.LedgerEventBatch
-		events, readErr = v.readEvents(cursor, position)
-		return readErr == nil && (len(events.Events) == 0 || visit(events))
-	})
-	return cmp.Or(err, readErr, checkRetained())
-}
-
-// maxGatewayBytes exceeds what a gateway adds to an event: cycle_id, hidden_party and their lengths.
-const maxGatewayBytes = 80
-
-// encodedEvent is a pb.LedgerEvent.
-type encodedEvent []byte
-
-// SizeVT implements pb.Sizer, with the size at which a gateway sends the event.
-func (e encodedEvent) SizeVT() int { return len(e) + maxGatewayBytes }
-
-// readEvents decodes only the message that follows position, unless that is nil. Decoding millions of events for
-// each message of their batch would exceed the timeout of a query.
-func (v *View) readEvents(cursor uint64, position *pb.StreamPosition) (*pb.LedgerEventBatch, error) {
-	batch, err := v.readBatch(cursor)
-	if batch == nil {
-		return nil, cmp.Or(err, fmt.Errorf("cursor=%d: %w", cursor, machine.ErrCursorExpired))
-	}
-	events := &pb.LedgerEventBatch{Ledger: v.renderer.Ledger, Cursor: cursor}
-	var reader Reader
-	var buffer []byte
-	var encoded []encodedEvent
-	for reader.Reset(batch); reader.ReadRecord(); {
-		if !reader.HasParty(uint32(v.activity.term)) {
-			continue
-		}
-		buffer, v.cost = v.renderer.AppendEvent(buffer[:0], &reader), v.cost+eventCost
-		if len(buffer) > 0 {
-			encoded, events.TimeMs = append(encoded, bytes.Clone(buffer)), reader.TimeMS
-		}
-	}
-	if err := reader.GetError(); err != nil {
-		return nil, err
-	}
-	if position != nil {
-		encoded, events.Cursor = pb.CutBatch(*position, cursor, encoded)
-	}
-	for _, source := range encoded {
-		event := &pb.LedgerEvent{}
-		if err := event.UnmarshalVT(source); err != nil {
-			return nil, err
-		}
-		events.Events = append(events.Events, event)
-	}
-	return events, nil
 }

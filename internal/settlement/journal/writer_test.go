@@ -155,9 +155,9 @@ func (j *testJournal) checkActivity(t *testing.T) {
 			var actual []uint64
 			err := j.captureView(ClosedFilter{Party: account}).
 				VisitActivity(afterCursor, func(uint64) bool { return true },
-					func(batch *pb.LedgerEventBatch) bool {
-						actual = append(actual, batch.Cursor)
-						return true
+					func(cursor uint64, _ []byte) (bool, error) {
+						actual = append(actual, cursor)
+						return true, nil
 					})
 			first, _ := slices.BinarySearch(j.activeCursors[account], afterCursor+1)
 			if expected := j.activeCursors[account][first:]; err != nil || !slices.Equal(actual, expected) {

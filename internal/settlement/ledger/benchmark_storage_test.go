@@ -41,7 +41,7 @@ func (l *storedLedger) applyStoredTraffic(b *testing.B) {
 }
 
 func (l *storedLedger) executeQuery(b *testing.B, query *pb.LedgerQuery) *pb.LedgerQueryResult {
-	encoded, err := l.Query(machine.Request{Payload: pb.Encode(query)})(l.store.History.GetReader())
+	encoded, err := l.Query(machine.Request{Payload: pb.Encode(query)})(l.store.GetQueryReader())
 	require.NoError(b, err)
 	result := &pb.LedgerQueryResult{}
 	if err := result.UnmarshalVT(encoded); err != nil || result.Error != nil {

@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/proto/cervane/v1/field"
 )
 
 // maxEventPageBytes ends a page of events, which a gateway holds until its client has read it.
@@ -26,22 +29,29 @@ func (l *Ledger) readParticipantEvents(query *pb.ParticipantEventsQuery, result 
 				return err
 			}
 		}
-		pageBytes := 0
+		// page is the encoded field result.EventBatches. Building its messages would double the cost of an event.
+		var page, part []byte
+		batchCount := 0
 		hasRoom := func(cursor uint64) bool {
 			// The next page starts after the last batch, so a page that continues must have one.
-			count := len(result.EventBatches)
-			if count == pb.GetPageSize(query.Limit) || pageBytes >= maxEventPageBytes ||
-				count > 0 && view.IsBudgetSpent() {
-				result.NextPageToken = encodePageToken(&cursor)
+			if batchCount == pb.GetPageSize(query.Limit) || len(page) >= maxEventPageBytes ||
+				batchCount > 0 && view.IsBudgetSpent() {
+				result.NextPageToken = encodePageToken(new(cursor))
 			}
 			return result.NextPageToken == nil
 		}
-		return view.VisitActivityParts(position, hasRoom, func(batch *pb.LedgerEventBatch) bool {
-			if pb.IsPartialCursor(batch.Cursor) {
-				result.NextPageToken = encodePageToken(&batch.Cursor)
+		err = view.VisitActivity(position.AfterCursor, hasRoom, func(cursor uint64, batch []byte) (_ bool, err error) {
+			part, cursor, err = view.AppendEventPart(part[:0], position, cursor, batch)
+			if len(part) > 0 {
+				page = protowire.AppendTag(page, field.LedgerQueryResultEventBatches, protowire.BytesType)
+				page, batchCount = protowire.AppendBytes(page, part), batchCount+1
 			}
-			result.EventBatches, pageBytes = append(result.EventBatches, batch), pageBytes+batch.SizeVT()
-			return result.NextPageToken == nil
+			if pb.IsPartialCursor(cursor) {
+				result.NextPageToken = encodePageToken(new(cursor))
+			}
+			return result.NextPageToken == nil, err
 		})
+		result.ProtoReflect().SetUnknown(page)
+		return err
 	}
 }

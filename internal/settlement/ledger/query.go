@@ -70,7 +70,7 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 	case *pb.LedgerQuery_Obligations:
 		return l.listObligations(kind.Obligations, result)
 	case *pb.LedgerQuery_ObligationKeys:
-		step = l.lookUpObligations(kind.ObligationKeys.Keys, result)
+		step = l.lookUpObligations(kind.ObligationKeys, result)
 	case *pb.LedgerQuery_OperatorActions:
 		return l.listOperatorActions(kind.OperatorActions, result)
 	case *pb.LedgerQuery_Submissions:

@@ -52,7 +52,8 @@ func (l *Ledger) lookUpObligation(query *pb.ObligationsQuery, result *pb.LedgerQ
 	}
 }
 
-func (l *Ledger) lookUpObligations(keys []*pb.ObligationKey, result *pb.LedgerQueryResult) historyStep {
+func (l *Ledger) lookUpObligations(query *pb.ObligationKeysQuery, result *pb.LedgerQueryResult) historyStep {
+	keys, party := query.Keys, uint32(l.accounts.FindNumber(query.Participant))
 	view, lookups := l.captureView(""), make([]*obligationLookup, len(keys))
 	for index, key := range keys {
 		lookups[index] = l.startObligationLookup(view, key.Debtor, key.Id)
@@ -76,7 +77,7 @@ func (l *Ledger) lookUpObligations(keys []*pb.ObligationKey, result *pb.LedgerQu
 		}
 		// Each batch is read once, in whatever order the keys are.
 		for _, cursor := range slices.Sorted(maps.Keys(closedKeys)) {
-			closed, err := view.FindClosedObligations(cursor, closedKeys[cursor])
+			closed, err := view.FindClosedObligations(cursor, party, closedKeys[cursor])
 			if err != nil {
 				return err
 			}

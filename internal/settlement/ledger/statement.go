@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
@@ -25,7 +27,7 @@ type statementPage struct {
 	afterCursor, skippedCount uint64
 	byteCount                 int
 	history                   machine.HistoryReader
-	// isExpiring is true if the last batch that was read is within expiryMarginMS of the horizon.
+	// isExpiring is true if the last event that was read is within expiryMarginMS of the horizon.
 	isExpiring bool
 }
 
@@ -77,8 +79,8 @@ func (l *Ledger) resolvePeriod(query *pb.StatementQuery) *pb.Error {
 	return nil
 }
 
-func (p *statementPage) endBefore(cursor uint64, eventIndex int) {
-	p.result.NextPageToken = encodePageToken(new(cursor-1), new(uint64(eventIndex)))
+func (p *statementPage) endBefore(cursor, eventIndex uint64) {
+	p.result.NextPageToken = encodePageToken(new(cursor-1), &eventIndex)
 }
 
 func (p *statementPage) hasRoom(cursor uint64) bool {
@@ -91,37 +93,53 @@ func (p *statementPage) hasRoom(cursor uint64) bool {
 
 // addEntries adds the entries of batch that lie in the period, and reports
 // whether the page needs later batches.
-func (p *statementPage) addEntries(batch *pb.LedgerEventBatch) bool {
-	statement := p.result.Statement
-	p.isExpiring = batch.TimeMs < p.history.GetHorizonMS()+expiryMarginMS
-	for index, event := range batch.Events {
-		isAfterPeriod := event.TimeMs >= p.query.UntilMs
+func (p *statementPage) addEntries(cursor uint64, batch []byte) (bool, error) {
+	var skippedCount uint64
+	if cursor == p.afterCursor+1 {
+		skippedCount = p.skippedCount
+	}
+	var buildErr error
+	horizonMS := p.history.GetHorizonMS()
+	isComplete, err := p.view.VisitEventRecords(batch, skippedCount, func(eventIndex uint64, record *journal.Reader) bool {
+		p.isExpiring = record.TimeMS < horizonMS+expiryMarginMS
 		switch {
-		case event.TimeMs < p.query.FromMs || batch.Cursor == p.afterCursor+1 && uint64(index) < p.skippedCount:
-			continue
-		case isAfterPeriod && len(statement.Entries) > 0:
+		case record.TimeMS < p.query.FromMs:
+			return true
+		case record.TimeMS >= p.query.UntilMs && len(p.result.Statement.Entries) > 0:
 			return false
 		case p.byteCount >= pb.MaxPageBytes:
-			p.endBefore(batch.Cursor, index)
+			p.endBefore(cursor, eventIndex)
+			return false
+		case record.Kind != journal.KindTransfer && record.Kind != journal.KindLeg:
+			return true
+		}
+		var event *pb.LedgerEvent
+		event, buildErr = p.view.BuildEvent(record)
+		return buildErr == nil && p.addEvent(event)
+	})
+	return isComplete, cmp.Or(err, buildErr)
+}
+
+// addEvent adds the entries of event, and reports whether the page needs later events. The first entry after the period
+// only sets the balances of an empty page.
+func (p *statementPage) addEvent(event *pb.LedgerEvent) bool {
+	statement := p.result.Statement
+	for _, entry := range buildEntries(p.query.Participant, event) {
+		if len(statement.Entries) == 0 {
+			statement.OpeningBalance = entry.Balance - entry.BalanceChange
+			statement.ClosingBalance = statement.OpeningBalance
+		}
+		if event.TimeMs >= p.query.UntilMs {
 			return false
 		}
-		for _, entry := range buildEntries(p.query.Participant, event) {
-			if len(statement.Entries) == 0 {
-				statement.OpeningBalance = entry.Balance - entry.BalanceChange
-				statement.ClosingBalance = statement.OpeningBalance
-			}
-			if isAfterPeriod {
-				return false
-			}
-			entry.TimeMs = event.TimeMs
-			if event.Actor.GetRole() == pb.ActorRole_ACTOR_ROLE_OPERATOR {
-				entry.Operator = event.Actor.Subject
-			}
-			statement.Entries, statement.ClosingBalance = append(statement.Entries, entry), entry.Balance
-			p.byteCount += pb.GetItemBytes(entry)
-			if entry.ObligationId != "" {
-				p.byteCount += maxReferenceBytes
-			}
+		entry.TimeMs = event.TimeMs
+		if event.Actor.GetRole() == pb.ActorRole_ACTOR_ROLE_OPERATOR {
+			entry.Operator = event.Actor.Subject
+		}
+		statement.Entries, statement.ClosingBalance = append(statement.Entries, entry), entry.Balance
+		p.byteCount += pb.GetItemBytes(entry)
+		if entry.ObligationId != "" {
+			p.byteCount += maxReferenceBytes
 		}
 	}
 	return true

@@ -35,7 +35,7 @@
 - [The SDK and the command line took errors after a hidden resend as final](sdk-hidden-resend.md) (known issue)
 - [The SDK stayed on a gateway that could not serve, and left one that could](sdk-stays-on-failed-gateway.md)
 - [Concurrent streams of the SDK failed on a healthy cluster](sdk-unsent-request.md)
-- [Size limits and narrow counts](size-limits.md) (known issue)
+- [Size limits and narrow counts](size-limits.md)
 - [Agents missed their locks at a round trip of 1.4 s](slow-link-delays-events.md)
 - [Lists failed at a round trip above 2.5 s](slow-link-fails-lists.md)
 - [A gateway on a slow link never became ready](slow-link-gateway-never-ready.md)

@@ -58,4 +58,5 @@ the result of reading the code for every such limit. The sizes are computed unle
 
 These fixes are tested at a small scale only. At the rate above, a minute covers about twelve million events of one account in
 one entry. A debtor has at most a million open debts on a ledger, but a creditor can have up to 25 million. That many in one entry were not tried.
-`TestKnownIssueStatementReadOutlastsAnEntryOf13MillionEvents` shows the gateway's timeout on a simulated read of that length.
+A statement's page has since stopped building the events that it does not return, which removes that bound
+([history-by-account.md](../../decisions/history-by-account.md#one-very-large-entry)).

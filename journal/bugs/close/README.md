@@ -4,7 +4,7 @@
 - [A camt.053 reference named several entries](camt-reference-reused.md)
 - [A confirmed close or schedule was missing from the operators' actions](close-action-lost.md)
 - [A close between two captures of a backup gave wrong statements](close-between-captures.md)
-- [A close never ended on a slow link](close-on-slow-link.md) (known issue)
+- [A close never ended on a slow link](close-on-slow-link.md)
 - [A close read every open debt in one answer](close-open-state.md)
 - [A close that had begun was reported as rejected](close-reported-as-rejected.md)
 - [A paying close stalled its ledger](close-stalls-ledger.md)
@@ -30,7 +30,7 @@
 - [A debtor could make the close skip its debt](pay-due-request-id.md)
 - [`--pay-due` spent its limit of payments on split funds](pay-due-split-funds.md)
 - [A schedule in a zone of one host never closed](schedule-host-zone.md)
-- [A large statement never crossed a slow link](slow-statement-read.md) (known issue)
+- [A large statement never crossed a slow link](slow-statement-read.md)
 - [A statement without a start failed while history expired](statement-at-horizon.md)
 - [A statement at the horizon had entries without their reference](statement-missing-reference.md)
 - [A final statement showed a held debt as not held](unpaid-hold-lost.md)

@@ -41,7 +41,7 @@
 - [A late witness that had not restarted was ignored on a slow clock](running-witness-slow-clock.md)
 - [One fast clock made a group report a loss after two acceptances](second-acceptance-lower-term.md) (known issue)
 - [A very slow follower stays behind](slow-follower.md) (known issue)
-- [A snapshot never crossed a slow link](slow-transfer.md) (known issue)
+- [A snapshot never crossed a slow link](slow-transfer.md)
 - [A witness that was still starting missed a rollback](slow-witness.md)
 - [Failed snapshot transfers were repeated at once](snapshot-retries.md)
 - [A restarted group chose a time that the others did not have](start-time-regressions.md)

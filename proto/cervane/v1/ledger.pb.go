@@ -4164,8 +4164,10 @@ func (x *ObligationKey) GetId() string {
 }
 
 type ObligationKeysQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []*ObligationKey       `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  []*ObligationKey       `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// If set, it is a party of every obligation, and only its records are read.
+	Participant   string `protobuf:"bytes,2,opt,name=participant,proto3" json:"participant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4205,6 +4207,13 @@ func (x *ObligationKeysQuery) GetKeys() []*ObligationKey {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *ObligationKeysQuery) GetParticipant() string {
+	if x != nil {
+		return x.Participant
+	}
+	return ""
 }
 
 type SubmissionsQuery struct {
@@ -6019,9 +6028,10 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"dueUntilMs\"7\n" +
 	"\rObligationKey\x12\x16\n" +
 	"\x06debtor\x18\x01 \x01(\tR\x06debtor\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"D\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"f\n" +
 	"\x13ObligationKeysQuery\x12-\n" +
-	"\x04keys\x18\x01 \x03(\v2\x19.cervane.v1.ObligationKeyR\x04keys\"\xe8\x01\n" +
+	"\x04keys\x18\x01 \x03(\v2\x19.cervane.v1.ObligationKeyR\x04keys\x12 \n" +
+	"\vparticipant\x18\x02 \x01(\tR\vparticipant\"\xe8\x01\n" +
 	"\x10SubmissionsQuery\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x1a\n" +
 	"\bhashlock\x18\x02 \x01(\fR\bhashlock\x12!\n" +

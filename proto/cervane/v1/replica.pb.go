@@ -1133,9 +1133,11 @@ func (x *GroupReplyBatch) GetTermId() uint64 {
 }
 
 type GroupQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Payload       []byte                 `protobuf:"bytes,1,opt,name=payload,proto3" json:"payload,omitempty"`
-	AllowStale    bool                   `protobuf:"varint,2,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Payload    []byte                 `protobuf:"bytes,1,opt,name=payload,proto3" json:"payload,omitempty"`
+	AllowStale bool                   `protobuf:"varint,2,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	// Lets a follower answer, once it has reached its leader's GroupReadPosition. Empty chunks may precede the answer.
+	OnFollower    bool `protobuf:"varint,3,opt,name=on_follower,json=onFollower,proto3" json:"on_follower,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1184,6 +1186,66 @@ func (x *GroupQuery) GetAllowStale() bool {
 	return false
 }
 
+func (x *GroupQuery) GetOnFollower() bool {
+	if x != nil {
+		return x.OnFollower
+	}
+	return false
+}
+
+// GroupReadPosition describes an applied entry that follows every command acknowledged before the call.
+type GroupReadPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cursor        uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupReadPosition) Reset() {
+	*x = GroupReadPosition{}
+	mi := &file_cervane_v1_replica_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupReadPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupReadPosition) ProtoMessage() {}
+
+func (x *GroupReadPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_replica_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupReadPosition.ProtoReflect.Descriptor instead.
+func (*GroupReadPosition) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GroupReadPosition) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+func (x *GroupReadPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type GroupSubscription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A machine.Stream value.
@@ -1200,7 +1262,7 @@ type GroupSubscription struct {
 
 func (x *GroupSubscription) Reset() {
 	*x = GroupSubscription{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[15]
+	mi := &file_cervane_v1_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1274,7 @@ func (x *GroupSubscription) String() string {
 func (*GroupSubscription) ProtoMessage() {}
 
 func (x *GroupSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[15]
+	mi := &file_cervane_v1_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1287,7 @@ func (x *GroupSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSubscription.ProtoReflect.Descriptor instead.
 func (*GroupSubscription) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupSubscription) GetStream() uint32 {
@@ -1270,7 +1332,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[16]
+	mi := &file_cervane_v1_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1344,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[16]
+	mi := &file_cervane_v1_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1357,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupRecord) GetCursor() uint64 {
@@ -1335,7 +1397,7 @@ type GroupRecordBatch struct {
 
 func (x *GroupRecordBatch) Reset() {
 	*x = GroupRecordBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[17]
+	mi := &file_cervane_v1_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1409,7 @@ func (x *GroupRecordBatch) String() string {
 func (*GroupRecordBatch) ProtoMessage() {}
 
 func (x *GroupRecordBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[17]
+	mi := &file_cervane_v1_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1422,7 @@ func (x *GroupRecordBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecordBatch.ProtoReflect.Descriptor instead.
 func (*GroupRecordBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GroupRecordBatch) GetRecords() []*GroupRecord {
@@ -1383,7 +1445,7 @@ type GroupLeadership struct {
 
 func (x *GroupLeadership) Reset() {
 	*x = GroupLeadership{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[18]
+	mi := &file_cervane_v1_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1457,7 @@ func (x *GroupLeadership) String() string {
 func (*GroupLeadership) ProtoMessage() {}
 
 func (x *GroupLeadership) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[18]
+	mi := &file_cervane_v1_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1470,7 @@ func (x *GroupLeadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLeadership.ProtoReflect.Descriptor instead.
 func (*GroupLeadership) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GroupLeadership) GetTerm() uint64 {
@@ -1485,7 +1547,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[19]
+	mi := &file_cervane_v1_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1559,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[19]
+	mi := &file_cervane_v1_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1572,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MemberStatus) GetMemberId() uint64 {
@@ -1701,7 +1763,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[20]
+	mi := &file_cervane_v1_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1775,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[20]
+	mi := &file_cervane_v1_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1788,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ArchiveStatus) GetDetachmentReason() string {
@@ -1756,7 +1818,7 @@ type AwaitedWrites struct {
 
 func (x *AwaitedWrites) Reset() {
 	*x = AwaitedWrites{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[21]
+	mi := &file_cervane_v1_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1830,7 @@ func (x *AwaitedWrites) String() string {
 func (*AwaitedWrites) ProtoMessage() {}
 
 func (x *AwaitedWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[21]
+	mi := &file_cervane_v1_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1843,7 @@ func (x *AwaitedWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedWrites.ProtoReflect.Descriptor instead.
 func (*AwaitedWrites) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AwaitedWrites) GetAfterMs() int64 {
@@ -1868,7 +1930,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[22]
+	mi := &file_cervane_v1_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1942,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[22]
+	mi := &file_cervane_v1_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1955,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MemberReport) GetIsAnswer() bool {
@@ -2156,7 +2218,7 @@ type RecordedLog struct {
 
 func (x *RecordedLog) Reset() {
 	*x = RecordedLog{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[23]
+	mi := &file_cervane_v1_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2230,7 @@ func (x *RecordedLog) String() string {
 func (*RecordedLog) ProtoMessage() {}
 
 func (x *RecordedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[23]
+	mi := &file_cervane_v1_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2243,7 @@ func (x *RecordedLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedLog.ProtoReflect.Descriptor instead.
 func (*RecordedLog) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecordedLog) GetTerm() uint64 {
@@ -2225,7 +2287,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[24]
+	mi := &file_cervane_v1_replica_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2299,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[24]
+	mi := &file_cervane_v1_replica_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2312,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PeerMessage) GetBody() isPeerMessage_Body {
@@ -2308,7 +2370,7 @@ type PeerMessageBatch struct {
 
 func (x *PeerMessageBatch) Reset() {
 	*x = PeerMessageBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[25]
+	mi := &file_cervane_v1_replica_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2382,7 @@ func (x *PeerMessageBatch) String() string {
 func (*PeerMessageBatch) ProtoMessage() {}
 
 func (x *PeerMessageBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[25]
+	mi := &file_cervane_v1_replica_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2395,7 @@ func (x *PeerMessageBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessageBatch.ProtoReflect.Descriptor instead.
 func (*PeerMessageBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PeerMessageBatch) GetFromMemberId() uint64 {
@@ -2378,7 +2440,7 @@ type MemberSuccessor struct {
 
 func (x *MemberSuccessor) Reset() {
 	*x = MemberSuccessor{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[26]
+	mi := &file_cervane_v1_replica_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2452,7 @@ func (x *MemberSuccessor) String() string {
 func (*MemberSuccessor) ProtoMessage() {}
 
 func (x *MemberSuccessor) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[26]
+	mi := &file_cervane_v1_replica_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2465,7 @@ func (x *MemberSuccessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberSuccessor.ProtoReflect.Descriptor instead.
 func (*MemberSuccessor) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MemberSuccessor) GetMemberId() uint64 {
@@ -2446,7 +2508,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[27]
+	mi := &file_cervane_v1_replica_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2520,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[27]
+	mi := &file_cervane_v1_replica_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2533,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SnapshotChunk) GetFromMemberId() uint64 {
@@ -2506,7 +2568,7 @@ type LoggedRequest struct {
 
 func (x *LoggedRequest) Reset() {
 	*x = LoggedRequest{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[28]
+	mi := &file_cervane_v1_replica_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2580,7 @@ func (x *LoggedRequest) String() string {
 func (*LoggedRequest) ProtoMessage() {}
 
 func (x *LoggedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[28]
+	mi := &file_cervane_v1_replica_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2593,7 @@ func (x *LoggedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoggedRequest.ProtoReflect.Descriptor instead.
 func (*LoggedRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LoggedRequest) GetCaller() uint32 {
@@ -2566,7 +2628,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[29]
+	mi := &file_cervane_v1_replica_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2640,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[29]
+	mi := &file_cervane_v1_replica_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2653,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LogEntry) GetTimeMs() int64 {
@@ -2666,7 +2728,7 @@ type GroupSettings struct {
 
 func (x *GroupSettings) Reset() {
 	*x = GroupSettings{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[30]
+	mi := &file_cervane_v1_replica_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2740,7 @@ func (x *GroupSettings) String() string {
 func (*GroupSettings) ProtoMessage() {}
 
 func (x *GroupSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[30]
+	mi := &file_cervane_v1_replica_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2753,7 @@ func (x *GroupSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSettings.ProtoReflect.Descriptor instead.
 func (*GroupSettings) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GroupSettings) GetRevision() uint64 {
@@ -2865,12 +2927,17 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x0fapplied_time_ms\x18\x02 \x01(\x03R\rappliedTimeMs\x12!\n" +
 	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12'\n" +
 	"\x0fidentified_term\x18\x04 \x01(\x04R\x0eidentifiedTerm\x12\x17\n" +
-	"\aterm_id\x18\x05 \x01(\x06R\x06termId\"G\n" +
+	"\aterm_id\x18\x05 \x01(\x06R\x06termId\"h\n" +
 	"\n" +
 	"GroupQuery\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1f\n" +
 	"\vallow_stale\x18\x02 \x01(\bR\n" +
-	"allowStale\"\x8d\x01\n" +
+	"allowStale\x12\x1f\n" +
+	"\von_follower\x18\x03 \x01(\bR\n" +
+	"onFollower\"?\n" +
+	"\x11GroupReadPosition\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x8d\x01\n" +
 	"\x11GroupSubscription\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12!\n" +
 	"\fafter_cursor\x18\x02 \x01(\x04R\vafterCursor\x12\x18\n" +
@@ -3036,7 +3103,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x12LOG_STATE_VERIFIED\x10\x01\x12\x18\n" +
 	"\x14LOG_STATE_INCOMPLETE\x10\x02\x12\x16\n" +
 	"\x12LOG_STATE_REPLACED\x10\x03\x12\x15\n" +
-	"\x11LOG_STATE_REBUILT\x10\x042\xfa\x04\n" +
+	"\x11LOG_STATE_REBUILT\x10\x042\xc4\x05\n" +
 	"\fGroupService\x12H\n" +
 	"\x06Submit\x12\x1d.cervane.v1.GroupCommandBatch\x1a\x1b.cervane.v1.GroupReplyBatch(\x010\x01\x129\n" +
 	"\x05Query\x12\x16.cervane.v1.GroupQuery\x1a\x16.cervane.v1.GroupChunk0\x01\x12J\n" +
@@ -3045,7 +3112,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\tGetStatus\x12\x16.cervane.v1.GroupEmpty\x1a\x18.cervane.v1.MemberStatus\x12B\n" +
 	"\x0eExportSnapshot\x12\x16.cervane.v1.GroupEmpty\x1a\x16.cervane.v1.GroupChunk0\x01\x12@\n" +
 	"\x0eAcceptDataLoss\x12\x16.cervane.v1.GroupEmpty\x1a\x16.cervane.v1.GroupEmpty\x12B\n" +
-	"\bExchange\x12\x1c.cervane.v1.PeerMessageBatch\x1a\x16.cervane.v1.GroupEmpty(\x01\x12F\n" +
+	"\bExchange\x12\x1c.cervane.v1.PeerMessageBatch\x1a\x16.cervane.v1.GroupEmpty(\x01\x12H\n" +
+	"\x0fGetReadPosition\x12\x16.cervane.v1.GroupEmpty\x1a\x1d.cervane.v1.GroupReadPosition\x12F\n" +
 	"\x0fInstallSnapshot\x12\x19.cervane.v1.SnapshotChunk\x1a\x16.cervane.v1.GroupEmpty(\x012Y\n" +
 	"\x0eWitnessService\x12G\n" +
 	"\x10GetWitnessReport\x12\x18.cervane.v1.WitnessQuery\x1a\x19.cervane.v1.WitnessReportB\x9e\x01\n" +
@@ -3066,7 +3134,7 @@ func file_cervane_v1_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_cervane_v1_replica_proto_goTypes = []any{
 	(GroupReplyCode)(0),          // 0: cervane.v1.GroupReplyCode
 	(MemberRole)(0),              // 1: cervane.v1.MemberRole
@@ -3086,75 +3154,78 @@ var file_cervane_v1_replica_proto_goTypes = []any{
 	(*GroupReply)(nil),           // 15: cervane.v1.GroupReply
 	(*GroupReplyBatch)(nil),      // 16: cervane.v1.GroupReplyBatch
 	(*GroupQuery)(nil),           // 17: cervane.v1.GroupQuery
-	(*GroupSubscription)(nil),    // 18: cervane.v1.GroupSubscription
-	(*GroupRecord)(nil),          // 19: cervane.v1.GroupRecord
-	(*GroupRecordBatch)(nil),     // 20: cervane.v1.GroupRecordBatch
-	(*GroupLeadership)(nil),      // 21: cervane.v1.GroupLeadership
-	(*MemberStatus)(nil),         // 22: cervane.v1.MemberStatus
-	(*ArchiveStatus)(nil),        // 23: cervane.v1.ArchiveStatus
-	(*AwaitedWrites)(nil),        // 24: cervane.v1.AwaitedWrites
-	(*MemberReport)(nil),         // 25: cervane.v1.MemberReport
-	(*RecordedLog)(nil),          // 26: cervane.v1.RecordedLog
-	(*PeerMessage)(nil),          // 27: cervane.v1.PeerMessage
-	(*PeerMessageBatch)(nil),     // 28: cervane.v1.PeerMessageBatch
-	(*MemberSuccessor)(nil),      // 29: cervane.v1.MemberSuccessor
-	(*SnapshotChunk)(nil),        // 30: cervane.v1.SnapshotChunk
-	(*LoggedRequest)(nil),        // 31: cervane.v1.LoggedRequest
-	(*LogEntry)(nil),             // 32: cervane.v1.LogEntry
-	(*GroupSettings)(nil),        // 33: cervane.v1.GroupSettings
-	nil,                          // 34: cervane.v1.StoredWitnessCommits.CommitsEntry
-	nil,                          // 35: cervane.v1.StoredWitnessCommits.TermsEntry
-	(*AcceptedLoss)(nil),         // 36: cervane.v1.AcceptedLoss
+	(*GroupReadPosition)(nil),    // 18: cervane.v1.GroupReadPosition
+	(*GroupSubscription)(nil),    // 19: cervane.v1.GroupSubscription
+	(*GroupRecord)(nil),          // 20: cervane.v1.GroupRecord
+	(*GroupRecordBatch)(nil),     // 21: cervane.v1.GroupRecordBatch
+	(*GroupLeadership)(nil),      // 22: cervane.v1.GroupLeadership
+	(*MemberStatus)(nil),         // 23: cervane.v1.MemberStatus
+	(*ArchiveStatus)(nil),        // 24: cervane.v1.ArchiveStatus
+	(*AwaitedWrites)(nil),        // 25: cervane.v1.AwaitedWrites
+	(*MemberReport)(nil),         // 26: cervane.v1.MemberReport
+	(*RecordedLog)(nil),          // 27: cervane.v1.RecordedLog
+	(*PeerMessage)(nil),          // 28: cervane.v1.PeerMessage
+	(*PeerMessageBatch)(nil),     // 29: cervane.v1.PeerMessageBatch
+	(*MemberSuccessor)(nil),      // 30: cervane.v1.MemberSuccessor
+	(*SnapshotChunk)(nil),        // 31: cervane.v1.SnapshotChunk
+	(*LoggedRequest)(nil),        // 32: cervane.v1.LoggedRequest
+	(*LogEntry)(nil),             // 33: cervane.v1.LogEntry
+	(*GroupSettings)(nil),        // 34: cervane.v1.GroupSettings
+	nil,                          // 35: cervane.v1.StoredWitnessCommits.CommitsEntry
+	nil,                          // 36: cervane.v1.StoredWitnessCommits.TermsEntry
+	(*AcceptedLoss)(nil),         // 37: cervane.v1.AcceptedLoss
 }
 var file_cervane_v1_replica_proto_depIdxs = []int32{
 	10, // 0: cervane.v1.WitnessReport.unchecked_gaps:type_name -> cervane.v1.RestartGap
 	7,  // 1: cervane.v1.WitnessReport.saved_commit:type_name -> cervane.v1.SavedCommit
 	5,  // 2: cervane.v1.WitnessReport.terms:type_name -> cervane.v1.WitnessedTerm
 	5,  // 3: cervane.v1.WitnessedTerms.terms:type_name -> cervane.v1.WitnessedTerm
-	34, // 4: cervane.v1.StoredWitnessCommits.commits:type_name -> cervane.v1.StoredWitnessCommits.CommitsEntry
-	35, // 5: cervane.v1.StoredWitnessCommits.terms:type_name -> cervane.v1.StoredWitnessCommits.TermsEntry
+	35, // 4: cervane.v1.StoredWitnessCommits.commits:type_name -> cervane.v1.StoredWitnessCommits.CommitsEntry
+	36, // 5: cervane.v1.StoredWitnessCommits.terms:type_name -> cervane.v1.StoredWitnessCommits.TermsEntry
 	13, // 6: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
 	0,  // 7: cervane.v1.GroupReply.code:type_name -> cervane.v1.GroupReplyCode
 	15, // 8: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
-	19, // 9: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
+	20, // 9: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
 	1,  // 10: cervane.v1.MemberStatus.role:type_name -> cervane.v1.MemberRole
-	33, // 11: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
-	24, // 12: cervane.v1.MemberStatus.awaited_writes:type_name -> cervane.v1.AwaitedWrites
-	36, // 13: cervane.v1.MemberStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
-	23, // 14: cervane.v1.MemberStatus.archive:type_name -> cervane.v1.ArchiveStatus
-	33, // 15: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
+	34, // 11: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
+	25, // 12: cervane.v1.MemberStatus.awaited_writes:type_name -> cervane.v1.AwaitedWrites
+	37, // 13: cervane.v1.MemberStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
+	24, // 14: cervane.v1.MemberStatus.archive:type_name -> cervane.v1.ArchiveStatus
+	34, // 15: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
 	7,  // 16: cervane.v1.MemberReport.saved_commit:type_name -> cervane.v1.SavedCommit
 	2,  // 17: cervane.v1.MemberReport.log_state:type_name -> cervane.v1.LogState
-	26, // 18: cervane.v1.MemberReport.recorded_log:type_name -> cervane.v1.RecordedLog
-	25, // 19: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
-	27, // 20: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
-	29, // 21: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
-	31, // 22: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
-	33, // 23: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
+	27, // 18: cervane.v1.MemberReport.recorded_log:type_name -> cervane.v1.RecordedLog
+	26, // 19: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
+	28, // 20: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
+	30, // 21: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
+	32, // 22: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
+	34, // 23: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
 	7,  // 24: cervane.v1.StoredWitnessCommits.CommitsEntry.value:type_name -> cervane.v1.SavedCommit
 	6,  // 25: cervane.v1.StoredWitnessCommits.TermsEntry.value:type_name -> cervane.v1.WitnessedTerms
 	14, // 26: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
 	17, // 27: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
-	18, // 28: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
+	19, // 28: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
 	11, // 29: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
 	11, // 30: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
 	11, // 31: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
 	11, // 32: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
-	28, // 33: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
-	30, // 34: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
-	3,  // 35: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
-	16, // 36: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
-	12, // 37: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
-	20, // 38: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
-	21, // 39: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
-	22, // 40: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
-	12, // 41: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
-	11, // 42: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
-	11, // 43: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
-	11, // 44: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
-	4,  // 45: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
-	36, // [36:46] is the sub-list for method output_type
-	26, // [26:36] is the sub-list for method input_type
+	29, // 33: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
+	11, // 34: cervane.v1.GroupService.GetReadPosition:input_type -> cervane.v1.GroupEmpty
+	31, // 35: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
+	3,  // 36: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
+	16, // 37: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
+	12, // 38: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
+	21, // 39: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
+	22, // 40: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
+	23, // 41: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
+	12, // 42: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
+	11, // 43: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
+	11, // 44: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
+	18, // 45: cervane.v1.GroupService.GetReadPosition:output_type -> cervane.v1.GroupReadPosition
+	11, // 46: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
+	4,  // 47: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
+	37, // [37:48] is the sub-list for method output_type
+	26, // [26:37] is the sub-list for method input_type
 	26, // [26:26] is the sub-list for extension type_name
 	26, // [26:26] is the sub-list for extension extendee
 	0,  // [0:26] is the sub-list for field type_name
@@ -3166,9 +3237,9 @@ func file_cervane_v1_replica_proto_init() {
 		return
 	}
 	file_cervane_v1_types_proto_init()
-	file_cervane_v1_replica_proto_msgTypes[18].OneofWrappers = []any{}
-	file_cervane_v1_replica_proto_msgTypes[22].OneofWrappers = []any{}
-	file_cervane_v1_replica_proto_msgTypes[24].OneofWrappers = []any{
+	file_cervane_v1_replica_proto_msgTypes[19].OneofWrappers = []any{}
+	file_cervane_v1_replica_proto_msgTypes[23].OneofWrappers = []any{}
+	file_cervane_v1_replica_proto_msgTypes[25].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_Report)(nil),
 	}
@@ -3178,7 +3249,7 @@ func file_cervane_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_replica_proto_rawDesc), len(file_cervane_v1_replica_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -30,6 +30,7 @@ const (
 	GroupService_ExportSnapshot_FullMethodName  = "/cervane.v1.GroupService/ExportSnapshot"
 	GroupService_AcceptDataLoss_FullMethodName  = "/cervane.v1.GroupService/AcceptDataLoss"
 	GroupService_Exchange_FullMethodName        = "/cervane.v1.GroupService/Exchange"
+	GroupService_GetReadPosition_FullMethodName = "/cervane.v1.GroupService/GetReadPosition"
 	GroupService_InstallSnapshot_FullMethodName = "/cervane.v1.GroupService/InstallSnapshot"
 )
 
@@ -55,6 +56,8 @@ type GroupServiceClient interface {
 	AcceptDataLoss(ctx context.Context, in *GroupEmpty, opts ...grpc.CallOption) (*GroupEmpty, error)
 	// Exchange carries Raft traffic in one direction. It is for members of the group only.
 	Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[PeerMessageBatch, GroupEmpty], error)
+	// GetReadPosition passes a read barrier on the leader, for a query on a follower. It is for members of the group only.
+	GetReadPosition(ctx context.Context, in *GroupEmpty, opts ...grpc.CallOption) (*GroupReadPosition, error)
 	// InstallSnapshot delivers the leader's snapshot. It is for members of the group only.
 	InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[SnapshotChunk, GroupEmpty], error)
 }
@@ -189,6 +192,16 @@ func (c *groupServiceClient) Exchange(ctx context.Context, opts ...grpc.CallOpti
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type GroupService_ExchangeClient = grpc.ClientStreamingClient[PeerMessageBatch, GroupEmpty]
 
+func (c *groupServiceClient) GetReadPosition(ctx context.Context, in *GroupEmpty, opts ...grpc.CallOption) (*GroupReadPosition, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GroupReadPosition)
+	err := c.cc.Invoke(ctx, GroupService_GetReadPosition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *groupServiceClient) InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[SnapshotChunk, GroupEmpty], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &GroupService_ServiceDesc.Streams[6], GroupService_InstallSnapshot_FullMethodName, cOpts...)
@@ -224,6 +237,8 @@ type GroupServiceServer interface {
 	AcceptDataLoss(context.Context, *GroupEmpty) (*GroupEmpty, error)
 	// Exchange carries Raft traffic in one direction. It is for members of the group only.
 	Exchange(grpc.ClientStreamingServer[PeerMessageBatch, GroupEmpty]) error
+	// GetReadPosition passes a read barrier on the leader, for a query on a follower. It is for members of the group only.
+	GetReadPosition(context.Context, *GroupEmpty) (*GroupReadPosition, error)
 	// InstallSnapshot delivers the leader's snapshot. It is for members of the group only.
 	InstallSnapshot(grpc.ClientStreamingServer[SnapshotChunk, GroupEmpty]) error
 	mustEmbedUnimplementedGroupServiceServer()
@@ -259,6 +274,9 @@ func (UnimplementedGroupServiceServer) AcceptDataLoss(context.Context, *GroupEmp
 }
 func (UnimplementedGroupServiceServer) Exchange(grpc.ClientStreamingServer[PeerMessageBatch, GroupEmpty]) error {
 	return status.Error(codes.Unimplemented, "method Exchange not implemented")
+}
+func (UnimplementedGroupServiceServer) GetReadPosition(context.Context, *GroupEmpty) (*GroupReadPosition, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetReadPosition not implemented")
 }
 func (UnimplementedGroupServiceServer) InstallSnapshot(grpc.ClientStreamingServer[SnapshotChunk, GroupEmpty]) error {
 	return status.Error(codes.Unimplemented, "method InstallSnapshot not implemented")
@@ -378,6 +396,24 @@ func _GroupService_Exchange_Handler(srv interface{}, stream grpc.ServerStream) e
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type GroupService_ExchangeServer = grpc.ClientStreamingServer[PeerMessageBatch, GroupEmpty]
 
+func _GroupService_GetReadPosition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GroupEmpty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GroupServiceServer).GetReadPosition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: GroupService_GetReadPosition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GroupServiceServer).GetReadPosition(ctx, req.(*GroupEmpty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _GroupService_InstallSnapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(GroupServiceServer).InstallSnapshot(&grpc.GenericServerStream[SnapshotChunk, GroupEmpty]{ServerStream: stream})
 }
@@ -399,6 +435,10 @@ var GroupService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcceptDataLoss",
 			Handler:    _GroupService_AcceptDataLoss_Handler,
+		},
+		{
+			MethodName: "GetReadPosition",
+			Handler:    _GroupService_GetReadPosition_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

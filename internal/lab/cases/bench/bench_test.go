@@ -35,7 +35,7 @@ func TestEveryBenchmarkHasValidParameters(t *testing.T) {
 func TestBenchmarksReportTheirFiguresOnASmallCluster(t *testing.T) {
 	longtest.SkipIfShort(t)
 	expectedFigures := map[string]string{
-		"reads": "obligation: p99", "dense-import": "unrelated pair: longest",
+		"reads": "obligation: p99", "dense-import": "unrelated pair: longest", "history": "many readers: events",
 		"members": "failover: every stream has caught up after",
 	}
 	for _, benchmark := range List(1) {

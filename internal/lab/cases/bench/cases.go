@@ -40,6 +40,8 @@ func listUnequalCases(tiered, sparse Load) []Benchmark {
 	withReads.ReadsPerSecond = 10
 	// The finder makes about 0.7 cycles of each posting.
 	peak.ParticipantCount, peak.Rate, peak.Duration = 40_000, 2850, time.Hour
+	history := tiered
+	history.Rate, history.Duration = 20_000, 2*time.Minute
 	idle := peak
 	idle.Rate, idle.Duration = 0, 10*time.Minute
 	return []Benchmark{
@@ -54,6 +56,11 @@ func listUnequalCases(tiered, sparse Load) []Benchmark {
 		{
 			Name: "reads", Summary: "Look-ups, statements and lists during the tiered case",
 			Target: "each under 200 ms, without delaying settlement", Load: withReads,
+		},
+		{
+			Name: "history", Summary: "Members replay their events from genesis, after tiered traffic on one ledger",
+			Target: "20 us of the ledger's CPU for each event", Load: history, Overrides: []string{"ledger_count=1"},
+			execute: executeMemberHistory, NeedsOwnClusters: true,
 		},
 		{
 			Name: "tiered-peak", Summary: "The required peak on tiered traffic: 40,000 participants, 2,000 cycles/s",

@@ -40,6 +40,9 @@ func (f *File) GetPath() string {
 	return f.set.directory.GetPath(formatFileName(f.number))
 }
 
+// GetNumber returns a number that no other file of the set has had since it was opened.
+func (f *File) GetNumber() uint64 { return f.number }
+
 // GetSize returns the offset of the next Append.
 func (f *File) GetSize() int64 {
 	return f.size.Load()

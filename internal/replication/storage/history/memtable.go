@@ -2,7 +2,9 @@ package history
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/maphash"
+	"math"
 	"slices"
 )
 
@@ -19,7 +21,16 @@ type slot struct {
 	chunkIndex, offset, keySize, valueSize uint32
 	// previous is 1 + the index of the preceding slot with the same hash, or 0.
 	previous uint32
-	timeMS   int64
+	// keyPrefix lets a scan skip most keys without reading their chunks.
+	keyPrefix uint32
+	timeMS    int64
+}
+
+// getKeyPrefix returns the first 4 bytes of key, padded with zeros. A greater key has no smaller prefix.
+func getKeyPrefix(key []byte) uint32 {
+	var prefix [4]byte
+	copy(prefix[:], key)
+	return binary.BigEndian.Uint32(prefix[:])
 }
 
 // versions is an append-only list of items, so a copy stays valid without a lock.
@@ -75,7 +86,7 @@ func (m *memtable) putItem(stored item) {
 	m.slots = append(m.slots, slot{
 		chunkIndex: uint32(len(m.chunks) - 1), offset: uint32(offset),
 		keySize: uint32(len(stored.key)), valueSize: uint32(len(stored.value)),
-		previous: m.lastSlots[hash], timeMS: stored.timeMS,
+		previous: m.lastSlots[hash], keyPrefix: getKeyPrefix(stored.key), timeMS: stored.timeMS,
 	})
 	m.lastSlots[hash] = uint32(len(m.slots))
 }
@@ -109,7 +120,14 @@ func newMemtableIterator(source versions, start, end []byte) *memtableIterator {
 	if start == nil && end == nil {
 		keys = make([]sortKey, 0, len(source.slots))
 	}
+	minPrefix, maxPrefix := getKeyPrefix(start), getKeyPrefix(end)
+	if end == nil {
+		maxPrefix = math.MaxUint32
+	}
 	for slotIndex := range uint32(len(source.slots)) {
+		if prefix := source.slots[slotIndex].keyPrefix; prefix < minPrefix || prefix > maxPrefix {
+			continue
+		}
 		if key := source.getItem(slotIndex).key; bytes.Compare(key, start) >= 0 && isBeforeEnd(key, end) {
 			keys = append(keys, sortKey{key: key, slotIndex: slotIndex})
 		}

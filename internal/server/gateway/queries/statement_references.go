@@ -33,7 +33,7 @@ func addReferences(
 		entriesByKey[key] = append(entriesByKey[key], entry)
 	}
 	for part := range slices.Chunk(keys, maxKeysPerQuery) {
-		query := &pb.ObligationKeysQuery{Keys: part}
+		query := &pb.ObligationKeysQuery{Keys: part, Participant: participant}
 		result, err := l.ExecuteQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_ObligationKeys{ObligationKeys: query}})
 		if err != nil {
 			return 0, err

@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+)
+
+// observedMachine counts its queries, and delays their continuations and its entries.
+type observedMachine struct {
+	machine.StateMachine
+	queryCount             atomic.Int64
+	queryDelay, applyDelay atomic.Int64
+}
+
+func (m *observedMachine) Apply(entry *machine.Entry, history machine.History) [][]byte {
+	time.Sleep(time.Duration(m.applyDelay.Load()))
+	return m.StateMachine.Apply(entry, history)
+}
+
+func (m *observedMachine) Query(request machine.Request) machine.Continuation {
+	m.queryCount.Add(1)
+	continuation := m.StateMachine.Query(request)
+	return func(history machine.HistoryReader) ([]byte, error) {
+		time.Sleep(time.Duration(m.queryDelay.Load()))
+		return continuation(history)
+	}
+}
+
+type observedGroup struct {
+	*testGroup
+	reader *Client
+	links  map[*testMember]*testLink
+	// follower is the one that reader selects first.
+	leader, follower *testMember
+}
+
+func getObserved(member *testMember) *observedMachine {
+	return member.node.config.StateMachine.(*observedMachine)
+}
+
+func startObservedGroup(t *testing.T) *observedGroup {
+	g := &observedGroup{testGroup: startStableGroup(t, func(config *Config) {
+		config.StateMachine = &observedMachine{StateMachine: config.StateMachine}
+	})}
+	g.leader, _ = g.waitForLeader()
+	g.follower = g.members[g.leader.node.config.MemberID%3]
+	g.reader, g.links = g.newLinkedClient(Caller{Role: machine.RoleGateway}, ClientConfig{})
+	waitUntil(t, "the follower's claim", func() bool {
+		index, isFound := g.reader.leaders.selectFollower()
+		return isFound && g.members[index] == g.follower
+	})
+	return g
+}
+
+// requireFreshRead writes key, and requires that the next read has it.
+func (g *observedGroup) requireFreshRead(key string) {
+	expected := g.addKey(key)
+	answer, err := g.reader.Query(g.t.Context(), []byte(key), LinearizableOnFollower)
+	if err != nil || binary.BigEndian.Uint64(answer) != expected {
+		g.t.Errorf("key=%q has answer=%x and error=%v, expected ordinal=%d", key, answer, err, expected)
+	}
+}
+
+func TestLaggingFollowerAnswersWithEveryAcknowledgedWrite(t *testing.T) {
+	g := startObservedGroup(t)
+	getObserved(g.follower).applyDelay.Store(int64(20 * time.Millisecond))
+	var writers sync.WaitGroup
+	for writer := range 4 {
+		writers.Go(func() {
+			for sequence := range 10 {
+				g.requireFreshRead(fmt.Sprint(writer, "/", sequence))
+			}
+		})
+	}
+	writers.Wait()
+	if getObserved(g.follower).queryCount.Load() == 0 {
+		t.Error("the follower has query_count=0, expected more")
+	}
+}
+
+func TestSlowQueryStaysOnItsFollower(t *testing.T) {
+	g := startObservedGroup(t)
+	getObserved(g.follower).queryDelay.Store(int64(2 * memberTimeout))
+	g.requireFreshRead("key")
+	if actual := getObserved(g.leader).queryCount.Load(); actual != 0 {
+		t.Errorf("the leader has query_count=%d, expected 0", actual)
+	}
+}
+
+func TestFailedFollowerCostsOnlyTime(t *testing.T) {
+	for name, fail := range map[string]func(g *observedGroup){
+		"killed":              func(g *observedGroup) { g.killMember(g.follower) },
+		"cut off from reader": func(g *observedGroup) { g.links[g.follower].isCut.Store(true) },
+		"far behind":          func(g *observedGroup) { getObserved(g.follower).applyDelay.Store(int64(2 * memberTimeout)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := startObservedGroup(t)
+			fail(g)
+			g.requireFreshRead("first")
+			if index, isFound := g.reader.leaders.selectFollower(); !isFound || g.members[index] == g.follower {
+				t.Errorf("follower_index=%d and is_found=%t, expected the other follower", index, isFound)
+			}
+			g.requireFreshRead("second")
+		})
+	}
+}

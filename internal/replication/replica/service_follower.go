@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"context"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// followerBarrierTimeout bounds a follower's wait for its leader's position, and for the entries up to it.
+	followerBarrierTimeout = memberTimeout * 3 / 4
+	// queryHeartbeatInterval separates the empty chunks by which a client tells a slow query from a paused follower.
+	queryHeartbeatInterval = memberTimeout / 4
+)
+
+// GetReadPosition implements the group service.
+func (s *service) GetReadPosition(ctx context.Context, _ *pb.GroupEmpty) (*pb.GroupReadPosition, error) {
+	n := s.node
+	err := s.serveCall(ctx, s.allowMembers, func(ctx context.Context, _ Caller) error { return n.passReadBarrier(ctx) })
+	if err != nil {
+		return nil, err
+	}
+	cursor, _, _ := n.store.History.GetPosition()
+	return &pb.GroupReadPosition{Cursor: cursor, Term: n.appliedTerm.Load()}, nil
+}
+
+// passFollowerBarrier is passReadBarrier on any replica. A follower waits until it has applied what its leader had
+// after such a barrier. No later read on the leader sees less, because that includes whatever a follower may have
+// applied.
+func (n *Node) passFollowerBarrier(ctx context.Context) error {
+	leaderID := n.GetStatus().GetLeaderId()
+	switch {
+	case leaderID == n.config.MemberID:
+		return n.passReadBarrier(ctx)
+	case leaderID == 0 || !n.isCaughtUp.Load():
+		return errStatusFenced
+	}
+	ctx, cancel := context.WithTimeout(ctx, followerBarrierTimeout)
+	defer cancel()
+	required, err := pb.NewGroupServiceClient(n.config.Members[leaderID-1]).GetReadPosition(ctx, &pb.GroupEmpty{})
+	if err != nil {
+		return status.Errorf(codes.Unavailable, "get the read position of leader_id=%d: %v", leaderID, err)
+	}
+	for {
+		cursor, _, advanced := n.store.History.GetPosition()
+		// The term tells the leader's log from one that an accepted loss has superseded.
+		if cursor >= required.Cursor && n.appliedTerm.Load() >= required.Term {
+			n.metrics.followerReads.Inc()
+			return nil
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return status.Errorf(codes.Unavailable, "follower has cursor=%d, expected at least %d", cursor, required.Cursor)
+		}
+	}
+}
+
+// startQueryHeartbeats sends empty chunks on stream until the caller calls stop, which it may repeat.
+func startQueryHeartbeats(ctx context.Context, stream pb.GroupService_QueryServer) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		for wait.SleepUnlessDone(ctx, queryHeartbeatInterval) && stream.Send(&pb.GroupChunk{}) == nil {
+		}
+	})
+	return func() {
+		cancel()
+		sender.Wait()
+	}
+}
+
+// maintainExtracts builds and evicts the cache of history by account, which only queries fill.
+func (n *Node) maintainExtracts() {
+	n.store.Extracts.Run(n.ctx, func(err error) {
+		n.config.Logger.Warn("members' history is read without its cache, and more slowly", "error", err)
+	})
+}
