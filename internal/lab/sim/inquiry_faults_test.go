@@ -16,8 +16,16 @@ const inquiryOutageEnd = 50 * time.Second
 
 func TestInquiriesUnderFaults(t *testing.T) {
 	longtest.SkipIfShort(t)
-	runScriptSeeds(t, runInquiriesUnderFaults,
-		"secrets found by an inquiry", "refunds proven by an inquiry", "forwarded polls", "escrows of unknown fate")
+	// After a parallel reveal, a third ledger relays its claim before any inquiry.
+	t.Run("serial reveal", func(t *testing.T) {
+		runScriptSeeds(t, func(w *world) {
+			w.isRevealSerial = true
+			runInquiriesUnderFaults(w)
+		}, "secrets found by an inquiry", "refunds proven by an inquiry", "forwarded polls", "escrows of unknown fate")
+	})
+	t.Run("parallel reveal", func(t *testing.T) {
+		runScriptSeeds(t, runInquiriesUnderFaults, "refunds proven by an inquiry", "forwarded polls")
+	})
 }
 
 // runInquiriesUnderFaults adds an outage of every shard, with that of a ledger or of a link, at one leg's transition.

@@ -38,6 +38,8 @@ type world struct {
 	// shardAdditionTimes holds, by shard, when it learns of each later shard that was added.
 	shardAdditionTimes map[int][]time.Duration
 	maxHopCount        int
+	// isRevealSerial sets parallel_reveal=false.
+	isRevealSerial bool
 	// shardLossMS stands for an accept-loss of every shard at that time, if it is not 0.
 	shardLossMS int64
 	// maxVersion is the version that every group logs.
@@ -126,6 +128,7 @@ func (w *world) drawConfiguration() {
 		fmt.Sprint("reservation=", drawElement(w, []string{"ordered", "optimistic"})),
 		fmt.Sprint("set_off=", w.drawPercent(70)),
 		fmt.Sprint("max_in_flight_cycles=", drawElement(w, []int{6, 1000, 1000})),
+		fmt.Sprint("parallel_reveal=", !w.isRevealSerial),
 		"lock_timeout=1s", "reservation_timeout=2s",
 	}
 	// Without the guard, atomicity holds only if the stagger outlasts the fault period.
