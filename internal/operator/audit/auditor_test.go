@@ -274,7 +274,8 @@ func TestRecentMapIsBounded(t *testing.T) {
 func TestAuditImportsNoImplementationPackage(t *testing.T) {
 	const module = "github.com/cervane/cervane/"
 	allowed := map[string]bool{
-		module + "proto/cervane/v1": true, module + "client": true, module + "internal/operator/audit": true,
+		module + "proto/cervane/v1": true, module + "proto/cervane/v1/field": true, module + "client": true,
+		module + "internal/operator/audit": true,
 	}
 	for _, directory := range []string{".", "live"} {
 		description, err := build.ImportDir(directory, 0)
