@@ -70,3 +70,15 @@ It exempted every leg with the cause `COMPLETION` from the timeouts, so a ledger
 On an overloaded machine, `accept-loss --without` had not returned after 5 minutes. Meanwhile the finder had submitted 235,000 cycles at an offered 200 a second, because a ledger that awaits its
 legs refuses with `LEDGER_PAUSED` but has no pause event. The completion reads every one of those cycles. That refusal now starts the probe of one cycle a second, as an unavailable ledger does.
 A pause event would have told members that an operator had paused the ledger, and its end would have had to leave such a pause in force.
+
+## Under chaos
+
+The simulation has no operator's client, and the usual chaos run must fail its audit after any accepted loss. So `cervane chaos --lose-data` is a run of its own. It stops the log archive under load, wipes a ledger, and with an odd seed
+the shard, and then accepts the loss and repeats every post. It requires conserved money, debts that equal the posts for each pair, and that the audit's split cycles are exactly the listed ones.
+
+| 3 ledgers, 100 chains/s, one run each | Completed legs | Split cycles, all listed |
+|---|---|---|
+| Seed 2: the ledger | 822 | 0 |
+| Seed 1: the ledger and the shard | 607, all inferred | 232 |
+
+With so few ledgers, a leg has a one in three chance of being followed by another on the same ledger.

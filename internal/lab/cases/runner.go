@@ -119,6 +119,13 @@ func (r *Runner) Replay(
 	return report, err
 }
 
+// WithFaultyCluster calls use with a fresh cluster that accepts faults, for a case that is no replay.
+func (r *Runner) WithFaultyCluster(ctx context.Context, use func(*cluster.Local) error) error {
+	options := r.options.Cluster
+	options.EnableFaults = true
+	return replay.WithLocalCluster(ctx, options, use)
+}
+
 // AddFigure adds a measurement to the result.
 func (r *Runner) AddFigure(name string, value float64, unit string) {
 	r.result.Figures = append(r.result.Figures, Figure{Name: name, Value: value, Unit: unit})

@@ -3,6 +3,7 @@ package commands
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"time"
@@ -14,14 +15,16 @@ import (
 	"github.com/cervane/cervane/internal/lab/cases/chaos"
 	"github.com/cervane/cervane/internal/lab/replay"
 	"github.com/cervane/cervane/internal/lab/workload"
+	"github.com/cervane/cervane/internal/operator/cli"
 	"github.com/cervane/cervane/internal/operator/cluster"
 )
 
 func newChaosCommand() *cobra.Command {
 	var (
-		local   cluster.Options
-		options replay.Options
-		meanGap time.Duration
+		local     cluster.Options
+		options   replay.Options
+		meanGap   time.Duration
+		losesData bool
 	)
 	parameters := workload.NewDefaultParameters()
 	parameters.Seed, parameters.Duration, parameters.Rate = drawSeed(), 30*time.Second, getAffordableRate()
@@ -36,9 +39,15 @@ A seed repeats the traffic and the schedule; the timing of the processes differs
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			progress := command.ErrOrStderr()
-			result, err := chaos.BuildCase(parameters, meanGap, options, progress).Run(command.Context(),
-				cases.Options{Cluster: local, Observer: replay.NewProgressPrinter(progress)})
+			selected := chaos.BuildCase(parameters, meanGap, options, progress)
+			if losesData {
+				selected = chaos.BuildLossCase(parameters)
+			}
+			result, err := selected.Run(command.Context(), cases.Options{Cluster: local, Observer: replay.NewProgressPrinter(progress)})
 			err = errors.Join(err, printRunReport(command, result.GetLastReport()))
+			if len(result.Checks) > 0 {
+				err = errors.Join(err, cli.PrintResult(command, result.Checks, func(writer io.Writer) { writeChecks(writer, result.Checks) }))
+			}
 			fmt.Fprintf(progress, "\nRepeat with: %s\n", formatRepeatCommand(command, parameters))
 			return err
 		},
@@ -48,6 +57,10 @@ A seed repeats the traffic and the schedule; the timing of the processes differs
 	command.Flags().DurationVar(&meanGap, "fault-gap", 2*time.Second, "mean time between the starts of two faults")
 	command.Flags().StringVar(&options.OutputDirectory, "output", "",
 		"also write the results of a replay to this `directory`")
+	command.Flags().BoolVar(&losesData, "lose-data", false,
+		"instead lose writes of a ledger, and with an odd seed of a shard, and check the completion of the lost legs")
+	command.MarkFlagsMutuallyExclusive("lose-data", "fault-gap")
+	command.MarkFlagsMutuallyExclusive("lose-data", "output")
 	addLocalClusterFlags(command, &local)
 	return command
 }

@@ -64,11 +64,16 @@ func newScenarioRunCommand(selected scenario.Scenario) *cobra.Command {
 	return command
 }
 
+var verdicts = map[bool]string{true: "passed", false: "FAILED"}
+
 func (o scenarioOutput) writeText(writer io.Writer) {
-	verdicts := map[bool]string{true: "passed", false: "FAILED"}
 	replay.WriteSummary(writer, o.Report)
 	fmt.Fprintf(writer, "\nScenario %s, seed %d: %s\n", o.Scenario, o.Seed, verdicts[o.Passed])
-	for _, check := range o.Checks {
+	writeChecks(writer, o.Checks)
+}
+
+func writeChecks(writer io.Writer, checks []cases.Check) {
+	for _, check := range checks {
 		fmt.Fprintf(writer, "%s\t%s\t%s\n", verdicts[check.Passed], check.Expected, check.Observed)
 	}
 }
