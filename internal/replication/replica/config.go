@@ -19,6 +19,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/replication/storage"
+	"github.com/cervane/cervane/internal/replication/succession"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -144,6 +145,8 @@ type Config struct {
 	ListWitnesses func() []Witness
 	// Archive is the connection to the group's log archive, or nil. See also Node.SetArchive.
 	Archive grpc.ClientConnInterface
+	// GetPreference, which may be nil, says where the member runs. It must not block.
+	GetPreference func() succession.Preference
 	// OnSenderTime, which may be nil, precedes the commands of another group. It receives a time that that group has
 	// committed.
 	OnSenderTime func(group string, timeMS int64)

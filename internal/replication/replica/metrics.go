@@ -55,6 +55,8 @@ var statusGauges = []struct {
 	}},
 	{"archive_lag_seconds", "On a leader, the time from the last archived entry to the last applied one.",
 		func(s *pb.MemberStatus) float64 { return float64(s.GetArchive().GetLagMs()) / 1000 }},
+	{"delay_seconds", "What the member's CPU, links and disk would have added to a commit in the last second.",
+		func(s *pb.MemberStatus) float64 { return float64(s.GetDelayNs()) / 1e9 }},
 	{"clock_error_seconds", "The member's wall clock less the median of the members' wall clocks.",
 		func(s *pb.MemberStatus) float64 {
 			return float64(s.GetClockErrorMs()) / 1000

@@ -212,6 +212,7 @@ func (c *Config) buildCoreConfig() core.Config {
 		MaxVersion:      machine.NewestVersion,
 		HasWitnesses:    c.QueryWitnesses != nil,
 		HasArchive:      c.Archive != nil,
+		GetPreference:   c.GetPreference,
 		Entropy:         rand.Reader,
 		Logger:          c.Logger,
 	}

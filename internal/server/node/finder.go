@@ -16,8 +16,9 @@ func startFinder(e *Environment) error {
 		NewLeaseClient: func() *replica.Client {
 			return e.newClient(config.NodeID{Role: config.RoleCoordinator, Group: 1})
 		},
-		ListFinders: e.GetFinderConnections,
-		StartTask:   e.Go,
+		ListFinders:   e.GetFinderConnections,
+		GetPreference: e.getPreference,
+		StartTask:     e.Go,
 		// A standby has few threads, and takes over with a backlog.
 		OnActivation: e.threadScaler.AddAllThreads,
 		Logger:       e.Logger,

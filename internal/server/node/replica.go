@@ -172,6 +172,7 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 		Registerer:    e.Metrics,
 
 		Successors:     e.successors,
+		GetPreference:  e.getPreference,
 		RecordPath:     selectRecordPath(GetRecordPath(e.Cluster.ID, e.ID, e.node.Generation), e.Logger),
 		Archive:        e.connectToArchive(e.Cluster.Settings),
 		QueryWitnesses: witnesses.QueryWitnesses,

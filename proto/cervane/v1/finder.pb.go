@@ -989,7 +989,7 @@ var File_cervane_v1_finder_proto protoreflect.FileDescriptor
 const file_cervane_v1_finder_proto_rawDesc = "" +
 	"\n" +
 	"\x17cervane/v1/finder.proto\x12\n" +
-	"cervane.v1\"\x18\n" +
+	"cervane.v1\x1a\x18cervane/v1/replica.proto\"\x18\n" +
 	"\x16GetFinderStatusRequest\"\x98\x05\n" +
 	"\fFinderStatus\x12\x16\n" +
 	"\x06active\x18\x01 \x01(\bR\x06active\x12\x12\n" +
@@ -1077,9 +1077,10 @@ const file_cervane_v1_finder_proto_rawDesc = "" +
 	"\x12OPEN_CAUSE_ON_HOLD\x10\v\x12\x16\n" +
 	"\x12OPEN_CAUSE_NOT_DUE\x10\f\x12\x1c\n" +
 	"\x18OPEN_CAUSE_CHAIN_ON_HOLD\x10\r\x12\x1c\n" +
-	"\x18OPEN_CAUSE_CHAIN_NOT_DUE\x10\x0e2\x88\x02\n" +
+	"\x18OPEN_CAUSE_CHAIN_NOT_DUE\x10\x0e2\xd3\x02\n" +
 	"\rFinderService\x12I\n" +
-	"\tGetStatus\x12\".cervane.v1.GetFinderStatusRequest\x1a\x18.cervane.v1.FinderStatus\x12X\n" +
+	"\tGetStatus\x12\".cervane.v1.GetFinderStatusRequest\x1a\x18.cervane.v1.FinderStatus\x12I\n" +
+	"\fGetCandidacy\x12\".cervane.v1.GetFinderStatusRequest\x1a\x15.cervane.v1.Candidacy\x12X\n" +
 	"\x11ExplainObligation\x12 .cervane.v1.FinderExplainRequest\x1a!.cervane.v1.ObligationExplanation\x12R\n" +
 	"\x10GetFundingAdvice\x12#.cervane.v1.GetFundingAdviceRequest\x1a\x19.cervane.v1.FundingAdviceB\x9d\x01\n" +
 	"\x0ecom.cervane.v1B\vFinderProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
@@ -1112,6 +1113,7 @@ var file_cervane_v1_finder_proto_goTypes = []any{
 	(*GetFundingAdviceRequest)(nil), // 8: cervane.v1.GetFundingAdviceRequest
 	(*FundingAdvice)(nil),           // 9: cervane.v1.FundingAdvice
 	(*FundingOption)(nil),           // 10: cervane.v1.FundingOption
+	(*Candidacy)(nil),               // 11: cervane.v1.Candidacy
 }
 var file_cervane_v1_finder_proto_depIdxs = []int32{
 	3,  // 0: cervane.v1.FinderStatus.ledgers:type_name -> cervane.v1.FinderLedgerStatus
@@ -1121,13 +1123,15 @@ var file_cervane_v1_finder_proto_depIdxs = []int32{
 	0,  // 4: cervane.v1.CycleBlocker.cause:type_name -> cervane.v1.OpenCause
 	10, // 5: cervane.v1.FundingAdvice.options:type_name -> cervane.v1.FundingOption
 	1,  // 6: cervane.v1.FinderService.GetStatus:input_type -> cervane.v1.GetFinderStatusRequest
-	4,  // 7: cervane.v1.FinderService.ExplainObligation:input_type -> cervane.v1.FinderExplainRequest
-	8,  // 8: cervane.v1.FinderService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
-	2,  // 9: cervane.v1.FinderService.GetStatus:output_type -> cervane.v1.FinderStatus
-	5,  // 10: cervane.v1.FinderService.ExplainObligation:output_type -> cervane.v1.ObligationExplanation
-	9,  // 11: cervane.v1.FinderService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
-	9,  // [9:12] is the sub-list for method output_type
-	6,  // [6:9] is the sub-list for method input_type
+	1,  // 7: cervane.v1.FinderService.GetCandidacy:input_type -> cervane.v1.GetFinderStatusRequest
+	4,  // 8: cervane.v1.FinderService.ExplainObligation:input_type -> cervane.v1.FinderExplainRequest
+	8,  // 9: cervane.v1.FinderService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
+	2,  // 10: cervane.v1.FinderService.GetStatus:output_type -> cervane.v1.FinderStatus
+	11, // 11: cervane.v1.FinderService.GetCandidacy:output_type -> cervane.v1.Candidacy
+	5,  // 12: cervane.v1.FinderService.ExplainObligation:output_type -> cervane.v1.ObligationExplanation
+	9,  // 13: cervane.v1.FinderService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -1138,6 +1142,7 @@ func file_cervane_v1_finder_proto_init() {
 	if File_cervane_v1_finder_proto != nil {
 		return
 	}
+	file_cervane_v1_replica_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

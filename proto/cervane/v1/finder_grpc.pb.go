@@ -22,6 +22,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	FinderService_GetStatus_FullMethodName         = "/cervane.v1.FinderService/GetStatus"
+	FinderService_GetCandidacy_FullMethodName      = "/cervane.v1.FinderService/GetCandidacy"
 	FinderService_ExplainObligation_FullMethodName = "/cervane.v1.FinderService/ExplainObligation"
 	FinderService_GetFundingAdvice_FullMethodName  = "/cervane.v1.FinderService/GetFundingAdvice"
 )
@@ -32,6 +33,8 @@ const (
 type FinderServiceClient interface {
 	// Answered by the active finder and by a standby.
 	GetStatus(ctx context.Context, in *GetFinderStatusRequest, opts ...grpc.CallOption) (*FinderStatus, error)
+	// Tells the active finder how well this one would serve.
+	GetCandidacy(ctx context.Context, in *GetFinderStatusRequest, opts ...grpc.CallOption) (*Candidacy, error)
 	// Answered by the active finder and by a standby. Fails with NOT_FOUND if the view holds no such open obligation.
 	ExplainObligation(ctx context.Context, in *FinderExplainRequest, opts ...grpc.CallOption) (*ObligationExplanation, error)
 	// Answered by the active finder and by a standby. A participant that the view does not hold has no options.
@@ -50,6 +53,16 @@ func (c *finderServiceClient) GetStatus(ctx context.Context, in *GetFinderStatus
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FinderStatus)
 	err := c.cc.Invoke(ctx, FinderService_GetStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *finderServiceClient) GetCandidacy(ctx context.Context, in *GetFinderStatusRequest, opts ...grpc.CallOption) (*Candidacy, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Candidacy)
+	err := c.cc.Invoke(ctx, FinderService_GetCandidacy_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -82,6 +95,8 @@ func (c *finderServiceClient) GetFundingAdvice(ctx context.Context, in *GetFundi
 type FinderServiceServer interface {
 	// Answered by the active finder and by a standby.
 	GetStatus(context.Context, *GetFinderStatusRequest) (*FinderStatus, error)
+	// Tells the active finder how well this one would serve.
+	GetCandidacy(context.Context, *GetFinderStatusRequest) (*Candidacy, error)
 	// Answered by the active finder and by a standby. Fails with NOT_FOUND if the view holds no such open obligation.
 	ExplainObligation(context.Context, *FinderExplainRequest) (*ObligationExplanation, error)
 	// Answered by the active finder and by a standby. A participant that the view does not hold has no options.
@@ -98,6 +113,9 @@ type UnimplementedFinderServiceServer struct{}
 
 func (UnimplementedFinderServiceServer) GetStatus(context.Context, *GetFinderStatusRequest) (*FinderStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
+}
+func (UnimplementedFinderServiceServer) GetCandidacy(context.Context, *GetFinderStatusRequest) (*Candidacy, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetCandidacy not implemented")
 }
 func (UnimplementedFinderServiceServer) ExplainObligation(context.Context, *FinderExplainRequest) (*ObligationExplanation, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExplainObligation not implemented")
@@ -140,6 +158,24 @@ func _FinderService_GetStatus_Handler(srv interface{}, ctx context.Context, dec 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(FinderServiceServer).GetStatus(ctx, req.(*GetFinderStatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _FinderService_GetCandidacy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetFinderStatusRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FinderServiceServer).GetCandidacy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: FinderService_GetCandidacy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FinderServiceServer).GetCandidacy(ctx, req.(*GetFinderStatusRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -190,6 +226,10 @@ var FinderService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetStatus",
 			Handler:    _FinderService_GetStatus_Handler,
+		},
+		{
+			MethodName: "GetCandidacy",
+			Handler:    _FinderService_GetCandidacy_Handler,
 		},
 		{
 			MethodName: "ExplainObligation",

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cervane/cervane/internal/replication/storage"
+	"github.com/cervane/cervane/internal/replication/succession"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -64,6 +65,8 @@ type Core struct {
 	exclusions exclusionLog
 	election   election
 	leadership leadership
+	preference preference
+	delayMeter delayMeter
 	batcher    batcher
 	pipeline   pipeline
 	reads      reads
@@ -116,6 +119,8 @@ type peer struct {
 	// answeredAt is the time of the peer's last answer, or of the replica's start.
 	answeredAt time.Duration
 	skipState
+	delay     peerDelay
+	candidate succession.Candidate
 
 	lastHeardAt  time.Duration
 	lastAppendAt time.Duration
@@ -310,6 +315,7 @@ func (c *Core) GetStatus(now Instant) *pb.MemberStatus {
 		SnapshotIndex:       c.store.GetSnapshotMetadata().GetIndex(),
 		TimeMs:              c.applied.TimeMS,
 		ClockErrorMs:        (now.Wall - c.getMedianWallTime()).Milliseconds(),
+		DelayNs:             int64(c.delayMeter.delay),
 		PendingBytes:        uint64(c.batcher.pendingBytes),
 		Settings:            c.applied.Settings,
 		Version:             uint32(c.applied.Version),

@@ -64,21 +64,15 @@ func (c *Core) countLeaders() {
 }
 
 func (c *Core) postponeElection() {
-	c.election.campaignAt = c.now.Monotonic + c.getSilenceTimeout() + c.getCampaignRank()*campaignStagger
+	c.election.campaignAt = c.now.Monotonic + c.getSilenceTimeout() + c.getCampaignStagger()
 	c.election.hasExtendedTimeout = false
-}
-
-// getCampaignRank orders the members, from 0. They lose their leader at the same moment, so random delays would
-// have to be ten times longer to make a tie as rare.
-func (c *Core) getCampaignRank() time.Duration {
-	return time.Duration((c.config.MemberID + c.config.CampaignOffset) % uint64(c.config.MemberCount))
 }
 
 // scheduleEarlyElection is for a member that has reason to believe that no leader
 // exists. If one does, the pre-vote fails and disturbs nobody.
 func (c *Core) scheduleEarlyElection() {
 	c.election.leaseExpiresAt = 0
-	c.election.campaignAt = min(c.election.campaignAt, c.now.Monotonic+(1+c.getCampaignRank())*campaignStagger)
+	c.election.campaignAt = min(c.election.campaignAt, c.now.Monotonic+campaignStagger+c.getCampaignStagger())
 }
 
 // ReportDisconnect reports that the stream from the peer has ended. After a

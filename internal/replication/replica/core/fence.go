@@ -106,6 +106,7 @@ func (c *Core) askPeers() {
 	if !c.fence.isLifted {
 		c.fence.nextQuestionAt = c.now.Monotonic + fencedQuestionInterval
 	}
+	c.updatePreference()
 	for _, receiver := range c.peers {
 		c.output.Messages = append(c.output.Messages,
 			Message{From: c.config.MemberID, To: receiver.id, Report: c.buildQuestion(receiver)})
@@ -147,6 +148,7 @@ func (c *Core) receiveReport(sender *peer, report *pb.MemberReport) {
 		c.observeLostCommit(report)
 		c.compareLateCommits(sender, report)
 		sender.observeAppliedTime(report)
+		c.observeCandidacy(sender, report)
 		// A peer has set its clock once its survey has ended. It is then sure of its term.
 		if report.GetHasInitializedClock() && report.GetTerm() == c.hardState.GetTerm() {
 			sender.confirmedAt = time.Duration(report.GetAskedAtNs())
@@ -195,6 +197,7 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 			HasProvenCopy:   c.hasProvenCopy(),
 			RetainedTerm:    new(c.getRetainedLog().term),
 			RetainedIndex:   c.getRetainedLog().index,
+			Candidacy:       c.describeCandidacy(),
 			ComparedIndex:   comparedIndex,
 			ComparedTermId:  c.findTermID(comparedIndex),
 		}})

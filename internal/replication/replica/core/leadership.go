@@ -1,10 +1,13 @@
 package core
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/cervane/cervane/internal/replication/succession"
 )
 
 // slowDiskTicks is the number of consecutive ticks at which the followers must
@@ -62,6 +65,7 @@ func (c *Core) updateLeadership() {
 		return
 	}
 	l.isLeading = isLeading
+	c.preference.observeLeadership(c.now.Monotonic, isLeading)
 	c.config.Logger.Info("leadership changed", "is_leader", isLeading, "term", c.hardState.GetTerm())
 	if isLeading {
 		c.election.backoffShift = 0
@@ -119,12 +123,17 @@ func (c *Core) Resign(now Instant) bool {
 	return c.state.RaftState == raft.StateLeader && c.transferLeadership()
 }
 
-// transferLeadership picks the responsive follower with the longest log, and
+// transferLeadership picks the best responsive follower, and among equals the one with the longest log. It
 // reports whether there is one.
 func (c *Core) transferLeadership() bool {
 	var successorID, successorMatch uint64
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if c.isResponsive(id) && progress.Match > successorMatch {
+		if !c.isResponsive(id) || progress.Match == 0 {
+			return
+		}
+		if successorID == raft.None || cmp.Or(
+			succession.Compare(c.getPeer(id).candidate.Candidacy, c.getPeer(successorID).candidate.Candidacy),
+			cmp.Compare(successorMatch, progress.Match)) < 0 {
 			successorID, successorMatch = id, progress.Match
 		}
 	})

@@ -48,6 +48,14 @@ func (p *progress) countWrites(now time.Duration, count int) {
 	p.pendingWriteCount += count
 }
 
+// getWriteWait returns the time for which writes have been pending without progress.
+func (p *progress) getWriteWait(now time.Duration) time.Duration {
+	if p.pendingWriteCount == 0 {
+		return 0
+	}
+	return now - p.writeProgressAt
+}
+
 func newProgress(now time.Duration) progress {
 	return progress{currentAt: now - 1, resumedAt: now, advancedAt: now}
 }
@@ -114,9 +122,9 @@ func (c *Core) CheckProgress(now Instant) error {
 	switch {
 	case c.wasPaused() || p.currentAt < p.resumedAt:
 		return errors.New("stalled or behind: it has not caught up with its group since its start or a pause")
-	case p.pendingWriteCount > 0 && now.Monotonic-p.writeProgressAt > maxWriteStall:
+	case p.getWriteWait(now.Monotonic) > maxWriteStall:
 		return fmt.Errorf("stalled or behind: a log write has taken %s, expected at most %s",
-			(now.Monotonic - p.writeProgressAt).Round(100*time.Millisecond), maxWriteStall)
+			p.getWriteWait(now.Monotonic).Round(100*time.Millisecond), maxWriteStall)
 	case age > limit:
 		return fmt.Errorf("stalled or behind: it last caught up with its group %s ago, expected at most %s",
 			age.Round(100*time.Millisecond), limit)

@@ -117,6 +117,7 @@ func (c *Core) queueWrite(ready raft.Ready, responses []*raftpb.Message) {
 // FinishWrites reports that writes, in the order of their Outputs, are durable.
 func (c *Core) FinishWrites(now Instant, writes []Write) {
 	c.now = now
+	c.delayMeter.writeDuration = c.progress.getWriteWait(now.Monotonic)
 	c.progress.countWrites(now.Monotonic, -len(writes))
 	for _, write := range writes {
 		if count := len(write.entries); count > 0 {

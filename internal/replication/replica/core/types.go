@@ -19,6 +19,7 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage"
+	"github.com/cervane/cervane/internal/replication/succession"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -69,6 +70,8 @@ type Config struct {
 	HasWitnesses bool
 	// HasArchive is true if the driver carries out Output.ArchiveRequests and Output.NeedsArchiveSnapshot.
 	HasArchive bool
+	// GetPreference, which may be nil, is called about once a second.
+	GetPreference func() succession.Preference
 	// Entropy supplies the entries' entropy, the incarnation and election jitter.
 	// It must not fail.
 	Entropy io.Reader

@@ -32,14 +32,19 @@ func (r *Role) watchStandbys(ctx context.Context) error {
 		}
 		pollCount = 0
 		r.config.Logger.Warn("finder leaves the lease to a standby that hears more ledgers")
-		r.isHandingOver.Store(true)
-		wait.SleepUnlessDone(ctx, handoverDuration)
-		r.isHandingOver.Store(false)
-		if wait.SleepUnlessDone(ctx, handoverPollInterval) && r.holdsLease.Load() {
-			wait.SleepUnlessDone(ctx, handoverRetryDelay)
-		}
+		r.handOver(ctx)
 	}
 	return nil
+}
+
+// handOver releases the lease, and competes for it again after handoverDuration.
+func (r *Role) handOver(ctx context.Context) {
+	r.isHandingOver.Store(true)
+	wait.SleepUnlessDone(ctx, handoverDuration)
+	r.isHandingOver.Store(false)
+	if wait.SleepUnlessDone(ctx, handoverPollInterval) && r.holdsLease.Load() {
+		wait.SleepUnlessDone(ctx, handoverRetryDelay)
+	}
 }
 
 // hasBetterStandby reports whether another finder hears more ledgers than this one.

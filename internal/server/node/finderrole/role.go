@@ -18,6 +18,7 @@ import (
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/replication/succession"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -36,6 +37,8 @@ type Config struct {
 	NewLeaseClient func() *replica.Client
 	// ListFinders returns a connection to each finder, indexed by number - 1.
 	ListFinders func() []grpc.ClientConnInterface
+	// GetPreference says where the finder runs.
+	GetPreference func() succession.Preference
 	// StartTask runs a task until the process shuts down.
 	StartTask func(name string, task func(ctx context.Context) error)
 	// OnActivation is called when a standby becomes the active finder.
@@ -59,6 +62,9 @@ type Role struct {
 	// isHandingOver keeps the finder from competing for the lease.
 	isHandingOver atomic.Bool
 	view          atomic.Pointer[graphView]
+	leaseDelays   leaseDelays
+	// candidacy is that of the last round of followPreference.
+	candidacy atomic.Pointer[pb.Candidacy]
 	// explainSlots admits explanations.
 	explainSlots *fairshare.Queue
 }
@@ -67,10 +73,12 @@ type Role struct {
 func Start(config Config) *Role {
 	role := &Role{config: config, explainSlots: fairshare.NewQueue(explainSlotCount)}
 	role.view.Store(newView(role))
+	role.candidacy.Store(&pb.Candidacy{})
 	role.registerMetrics()
 	config.StartTask("finder", role.runViews)
 	config.StartTask("finder lease", role.renewLease)
 	config.StartTask("finder handover", role.watchStandbys)
+	config.StartTask("finder preference", role.followPreference)
 	config.StartTask("finder election", role.electWithoutLease)
 	return role
 }
@@ -109,11 +117,12 @@ func (r *Role) renewLease(ctx context.Context) error {
 	defer ticker.Stop()
 	lease := finder.Lease{Holder: r.config.ID.String()}
 	for {
+		var dueAt time.Time
 		select {
 		case <-ctx.Done():
 			r.releaseLease(ctx, shard)
 			return nil
-		case <-ticker.C:
+		case dueAt = <-ticker.C:
 		}
 		holdsLease := false
 		if r.isHandingOver.Load() {
@@ -129,6 +138,7 @@ func (r *Role) renewLease(ctx context.Context) error {
 				continue
 			}
 			r.leaseAnswerCount.Add(1)
+			r.leaseDelays.addDelay(time.Since(dueAt))
 		}
 		r.setActive(holdsLease)
 	}

@@ -1,0 +1,105 @@
+package core
+
+import (
+	"cmp"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/cervane/cervane/internal/replication/succession"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// preference is the member's part in package succession.
+type preference struct {
+	succession.Preference
+	holdDown succession.HoldDown
+	// reason is that of a transfer that has started in this round.
+	reason succession.Reason
+}
+
+func (p *preference) observeLeadership(now time.Duration, isLeading bool) {
+	if isLeading {
+		p.holdDown.ObserveGain(now)
+	} else {
+		p.holdDown.ObserveLoss(now, p.reason)
+	}
+}
+
+func (c *Core) describeCandidacy() *pb.Candidacy {
+	if !c.preference.IsEnabled {
+		return nil
+	}
+	return &pb.Candidacy{
+		IsEligible: !c.IsFenced() && !c.leadership.isResigning && !c.preference.holdDown.IsRunning(c.now.Monotonic) &&
+			c.getCampaignDelay() < succession.SlowMargin && c.CheckProgress(c.now) == nil,
+		SiteRank: uint32(c.preference.SiteRank), DelayNs: int64(c.delayMeter.delay), ReachedCount: uint32(c.delayMeter.reachedCount),
+	}
+}
+
+func (c *Core) observeCandidacy(sender *peer, answer *pb.MemberReport) {
+	sender.delay.observeAnswer(c.now.Monotonic, time.Duration(answer.GetAskedAtNs()), c.delayMeter.startedAt)
+	sender.candidate.Candidacy = answer.GetCandidacy()
+}
+
+// updatePreference follows each question.
+func (c *Core) updatePreference() {
+	roundStartedAt := c.delayMeter.startedAt
+	if !c.startDelayRound() || c.config.GetPreference == nil {
+		return
+	}
+	p := &c.preference
+	p.Preference = c.config.GetPreference()
+	own := c.describeCandidacy()
+	if leader := c.getPeer(c.state.Lead); leader != nil {
+		p.holdDown.ObserveRound(c.now.Monotonic, own, leader.candidate.Candidacy)
+	}
+	if c.state.RaftState != raft.StateLeader {
+		own = nil
+	}
+	candidates := make([]*succession.Candidate, len(c.peers))
+	for index, other := range c.peers {
+		candidates[index], other.candidate.IsCurrent = &other.candidate, other.answeredAt >= roundStartedAt
+		if c.isAbsent(other) {
+			other.candidate.Candidacy = nil
+		}
+	}
+	index, reason := succession.CountRound(own, candidates)
+	if p.reason = reason; reason != succession.ReasonNone && c.isResponsive(c.peers[index].id) {
+		successor := c.peers[index]
+		c.config.Logger.Info("transferring the leadership", "member_id", successor.id, "reason", reason,
+			"delay_ms", c.delayMeter.delay.Milliseconds())
+		// A leader proposes nothing during a transfer, so one that fails is not repeated at once.
+		successor.candidate = succession.Candidate{Candidacy: successor.candidate.Candidacy}
+		c.callRaft(func() { c.raft.TransferLeader(successor.id) })
+	}
+}
+
+// getCampaignStagger returns the time by which the member lets others campaign first. They lose their leader at the
+// same moment, so random delays would have to be ten times longer to make a tie as rare.
+//
+// On separate machines, members of preferred sites go first. Each one that may be running is given a round trip,
+// because a pre-vote that starts sooner can pass too, and the two candidates then split the votes.
+func (c *Core) getCampaignStagger() (stagger time.Duration) {
+	ownRank := c.getCampaignRank(c.config.MemberID)
+	if !c.preference.IsEnabled {
+		return time.Duration(ownRank) * campaignStagger
+	}
+	for _, other := range c.peers {
+		siteOrder := 0
+		if candidacy := other.candidate.Candidacy; candidacy != nil {
+			siteOrder = cmp.Compare(int(candidacy.GetSiteRank()), c.preference.SiteRank)
+		}
+		mayCampaign := other.id != c.election.leaderID && !c.isAbsent(other)
+		if mayCampaign && cmp.Or(siteOrder, cmp.Compare(c.getCampaignRank(other.id), ownRank)) < 0 {
+			stagger += campaignStagger + min(other.delay.minRoundTrip, c.config.ElectionTimeout/4)
+		}
+	}
+	return stagger
+}
+
+func (c *Core) isAbsent(other *peer) bool { return c.now.Monotonic-other.answeredAt >= maxProgressAge }
+
+func (c *Core) getCampaignRank(id uint64) uint64 {
+	return (id + c.config.CampaignOffset) % uint64(c.config.MemberCount)
+}
