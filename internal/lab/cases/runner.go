@@ -19,6 +19,8 @@ import (
 type Case struct {
 	// Overrides change the standard profile, before the user's own, and RequiredOverrides after them.
 	Overrides, RequiredOverrides []string
+	// SimulatesSites is that of cluster.Options.
+	SimulatesSites bool
 	// Execute returns an error if the case did not reach its checks.
 	Execute func(ctx context.Context, runner *Runner) error
 }
@@ -82,6 +84,7 @@ type Runner struct {
 // Run executes the case. The result is never nil, and the error is nil only if every check passed.
 func (c Case) Run(ctx context.Context, options Options) (*Result, error) {
 	options.Cluster.Overrides = slices.Concat(c.Overrides, options.Cluster.Overrides, c.RequiredOverrides)
+	options.Cluster.SimulatesSites = c.SimulatesSites
 	runner := &Runner{options: options}
 	var err error
 	if options.Access != nil {

@@ -90,7 +90,7 @@ func (c *Controller) StartFault(ctx context.Context, fault Fault) (Injection, er
 	if err != nil {
 		return Injection{}, fmt.Errorf("resolve target %s: %w", fault.Target, err)
 	}
-	if fault.Action == ActionCutLink {
+	if fault.Action.CutsLink() {
 		nodes = listLinkEnds(c.getSettings(), target.Site)
 	}
 	active := &activeFault{fault: fault, target: target, nodes: nodes}

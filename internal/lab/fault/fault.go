@@ -47,8 +47,10 @@ const (
 	// ActionPartitionOutbound blocks only what the target sends.
 	ActionPartitionOutbound Action = "partition_outbound"
 	// ActionCutLink cuts the target, which is a site, off from the next site. Both still reach the third one, and
-	// clients. It also stands for a link that fails in one direction, which stalls TCP in both.
+	// clients.
 	ActionCutLink Action = "cut_link"
+	// ActionCutLinkInbound blocks only what the target receives over that link.
+	ActionCutLinkInbound Action = "cut_link_inbound"
 	// ActionLoss drops Percent of the Raft messages and commands that the target sends.
 	ActionLoss Action = "loss"
 	// ActionDuplicate repeats Percent of them.
@@ -89,6 +91,7 @@ var actionParameters = map[Action]parameter{
 	ActionPartitionInbound:  parameterNone,
 	ActionPartitionOutbound: parameterNone,
 	ActionCutLink:           parameterNone,
+	ActionCutLinkInbound:    parameterNone,
 	ActionLoss:              parameterPercent,
 	ActionDuplicate:         parameterPercent,
 	ActionClockSkew:         parameterSignedValue,
@@ -107,6 +110,9 @@ func (a Action) StopsProcess() bool {
 	actions := []Action{ActionKill, ActionStop, ActionWipe, ActionDestroy, ActionRollback, ActionTornLog, ActionCorrupt}
 	return slices.Contains(actions, a)
 }
+
+// CutsLink reports whether the action applies to the link between two sites.
+func (a Action) CutsLink() bool { return a == ActionCutLink || a == ActionCutLinkInbound }
 
 // DeletesData reports whether the node restarts with an empty disk.
 func (a Action) DeletesData() bool { return a == ActionWipe || a == ActionDestroy }
@@ -138,7 +144,7 @@ func (f Fault) Validate(settings config.Settings) error {
 		return err
 	}
 	target, err := ParseTarget(f.Target, settings)
-	if err == nil && f.Action == ActionCutLink && target.Site == 0 {
+	if err == nil && f.Action.CutsLink() && target.Site == 0 {
 		return fmt.Errorf("target=%q: action %s needs site/1, site/2 or site/3", f.Target, f.Action)
 	}
 	return err
@@ -175,8 +181,8 @@ func (f Fault) getPreparationTime() time.Duration {
 // addToState adds the effect of the fault to the state of id, which is one of its nodes.
 func (a *activeFault) addToState(state *pb.FaultState, id config.NodeID, settings config.Settings) {
 	switch f := a.fault; f.Action {
-	case ActionCutLink:
-		state.LinkBlocks = append(state.LinkBlocks, buildLinkCut(settings, id, a.nodes))
+	case ActionCutLink, ActionCutLinkInbound:
+		state.LinkBlocks = append(state.LinkBlocks, a.buildLinkCut(settings, id))
 	case ActionPartition, ActionPartitionInbound, ActionPartitionOutbound:
 		block := &pb.LinkBlock{
 			Inbound: f.Action != ActionPartitionOutbound, Outbound: f.Action != ActionPartitionInbound,

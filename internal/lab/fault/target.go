@@ -99,7 +99,7 @@ func (t Target) listCandidates(settings config.Settings) []config.NodeID {
 	var candidates []config.NodeID
 	for _, id := range settings.ListNodeIDs() {
 		if (t.Role == "" || t.Role == id.Role) && (t.Group == 0 || t.Group == id.Group) &&
-			(t.Member == 0 || t.Member == id.Member) && (t.Site == 0 || t.Site == getSite(id)) {
+			(t.Member == 0 || t.Member == id.Member) && (t.Site == 0 || t.Site == id.GetSimulatedSite()) {
 			candidates = append(candidates, id)
 		}
 	}

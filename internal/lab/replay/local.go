@@ -49,7 +49,7 @@ func WithLocalCluster(ctx context.Context, options cluster.Options, use func(*cl
 func RunLocal(
 	ctx context.Context, clusterOptions cluster.Options, day *Day, options Options,
 ) (report *Report, err error) {
-	clusterOptions.EnableFaults = len(day.Faults) > 0
+	clusterOptions.EnableFaults = len(day.Faults) > 0 || clusterOptions.SimulatesSites
 	if options.Observer != nil {
 		options.Observer.ObservePhase(PhaseStart)
 	}

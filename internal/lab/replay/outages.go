@@ -21,7 +21,8 @@ type faultHistory struct {
 // disablesNode reports whether a node cannot serve while it suffers the fault.
 func disablesNode(injected fault.Fault) bool {
 	switch injected.Action {
-	case fault.ActionDuplicate, fault.ActionClockSkew, fault.ActionWatcherLag, fault.ActionDiskSlow, fault.ActionCutLink:
+	case fault.ActionDuplicate, fault.ActionClockSkew, fault.ActionWatcherLag, fault.ActionDiskSlow,
+		fault.ActionCutLink, fault.ActionCutLinkInbound:
 		return false
 	case fault.ActionLoss:
 		return injected.Percent > 50

@@ -74,6 +74,8 @@ type recorder struct {
 	series        []Second
 	// valuePosted and valueCleared have one entry for each ledger.
 	valuePosted, valueCleared []money.Total
+	// claimedAtMS has the time of each ledger's last claim.
+	claimedAtMS map[uint32]int64
 	// These are the values of the other runners, in currency units.
 	otherValuePosted, otherValueCleared   decimal.Decimal
 	outcomes, refusals, rejections        map[string]int64
@@ -92,8 +94,9 @@ func newRecorder(format dayfile.Format, length time.Duration) *recorder {
 		format:           format,
 		steadyFromSecond: GetRampUpSeconds(length), steadyUntilSecond: int(length.Round(time.Second).Seconds()),
 		valuePosted: make([]money.Total, ledgerCount), valueCleared: make([]money.Total, ledgerCount),
-		outcomes: map[string]int64{"SETTLED": 0, "REFUSED": 0, "REFUNDED": 0},
-		refusals: map[string]int64{}, rejections: map[string]int64{},
+		outcomes:    map[string]int64{"SETTLED": 0, "REFUSED": 0, "REFUNDED": 0},
+		claimedAtMS: map[uint32]int64{},
+		refusals:    map[string]int64{}, rejections: map[string]int64{},
 		latency: newDistribution(), steadyLatency: newDistribution(), secondLatency: newDistribution(),
 		refusalLatency: newDistribution(), lateness: newDistribution(),
 		findingLatency: newDistribution(), settlingLatency: newDistribution(),
@@ -138,7 +141,7 @@ func (r *recorder) recordCounts(ledger uint32, timeMS int64, added audit.Counts)
 		lagMS := r.startMS.Load() + nowMS - timeMS
 		r.eventLag.addDuration(lagMS)
 		second.EventLagMS = max(second.EventLagMS, lagMS)
-		r.addCountsLocked(second, nowMS, ledger, added)
+		r.addCountsLocked(second, nowMS, ledger, timeMS, added)
 	})
 }
 
@@ -147,11 +150,15 @@ func (r *recorder) recordPastCounts(ledger uint32, timeMS int64, added audit.Cou
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if atMS := timeMS - r.startMS.Load(); atMS >= 0 {
-		r.addCountsLocked(r.extendSeriesLocked(atMS), atMS, ledger, added)
+		r.addCountsLocked(r.extendSeriesLocked(atMS), atMS, ledger, timeMS, added)
 	}
 }
 
-func (r *recorder) addCountsLocked(second *Second, atMS int64, ledger uint32, added audit.Counts) {
+func (r *recorder) addCountsLocked(second *Second, atMS int64, ledger uint32, timeMS int64, added audit.Counts) {
+	if added.ClaimedLegs > 0 {
+		second.SettlementGapMS = max(second.SettlementGapMS, timeMS-cmp.Or(r.claimedAtMS[ledger], timeMS))
+		r.claimedAtMS[ledger] = timeMS
+	}
 	second.ObligationsPosted += added.PostedObligations
 	second.ObligationsDischarged += added.DischargedObligations
 	if int(ledger) <= len(r.valuePosted) { // The day has no row for a ledger that is added during it.

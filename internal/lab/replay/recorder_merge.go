@@ -71,6 +71,7 @@ func (s *Second) addSecond(other Second) {
 	s.CyclesRefunded += other.CyclesRefunded
 	s.Latency.raiseTo(other.Latency)
 	s.SendLatenessMS, s.EventLagMS = max(s.SendLatenessMS, other.SendLatenessMS), max(s.EventLagMS, other.EventLagMS)
+	s.SettlementGapMS = max(s.SettlementGapMS, other.SettlementGapMS)
 	if other.PostingLatencyMS > s.PostingLatencyMS {
 		s.PostingLatencyMS, s.SlowestLedger = other.PostingLatencyMS, other.SlowestLedger
 	}

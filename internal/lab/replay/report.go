@@ -103,6 +103,8 @@ type Second struct {
 	SendLatenessMS   int64 `json:"send_lateness_ms"`
 	PostingLatencyMS int64 `json:"posting_latency_ms"`
 	EventLagMS       int64 `json:"event_lag_ms"`
-	// SlowestLedger is the ledger of that posting.
+	// SettlementGapMS is the longest interval without a claim on one ledger, on its clock, that has ended in this second.
+	SettlementGapMS int64 `json:"settlement_gap_ms"`
+	// SlowestLedger is the ledger of the posting in PostingLatencyMS.
 	SlowestLedger uint32 `json:"slowest_ledger"`
 }

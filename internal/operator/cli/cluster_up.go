@@ -45,6 +45,8 @@ If it holds a cluster already, that cluster restarts with its data and settings.
 	flags.Uint16Var(&options.APIPort, "port", 0, "`port` of the public API (default: a free one)")
 	flags.BoolVar(&options.EnableFaults, "enable-faults", false,
 		"accept injected faults, and skew a new cluster's clocks (for tests)")
+	flags.BoolVar(&options.SimulatesSites, "simulate-sites", false,
+		"spread a new cluster over three sites, with round trips of 20, 70 and 80 ms under --enable-faults")
 	flags.BoolVar(&options.EnablePprof, "enable-pprof", false, "serve /debug/pprof on each node's metrics address")
 	return command
 }

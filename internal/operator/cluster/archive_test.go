@@ -288,13 +288,13 @@ func TestGroupsStayAttachedWhileALinkToTheArchiveIsCut(t *testing.T) {
 	started := clustertest.Start(t, "finder_count=0")
 	api := started.NewOperatorClient()
 	running := startLoad(t, api)
-	// The archive is at site 1. The shard's leader is at another after this restart, and loses its link to site 1.
-	release := started.StopProcess(config.NodeID{Role: config.RoleCoordinator, Group: 1, Member: 1}, false)
+	// The archive is at site 2. The shard's leader is at another after this restart, and loses its link to site 2.
+	release := started.StopProcess(config.NodeID{Role: config.RoleCoordinator, Group: 1, Member: 2}, false)
 	running.waitForProgress()
 	release()
 	started.RequireReady()
-	secondID, target := config.NodeID{Role: config.RoleCoordinator, Group: 1, Member: 2}, "site/3"
-	if started.GetNodeStatuses(t.Context(), []config.NodeID{secondID})[secondID].GetLeader() {
+	firstID, target := config.NodeID{Role: config.RoleCoordinator, Group: 1, Member: 1}, "site/2"
+	if started.GetNodeStatuses(t.Context(), []config.NodeID{firstID})[firstID].GetLeader() {
 		target = "site/1"
 	}
 	started.InjectFault(fault.Fault{Action: fault.ActionCutLink, Target: target})

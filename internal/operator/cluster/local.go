@@ -38,6 +38,8 @@ type Options struct {
 	Overrides []string
 	// HasTrueClocks leaves the standard profile's injected clock skew out of a new cluster.
 	HasTrueClocks bool
+	// SimulatesSites spreads a new cluster over three sites. With EnableFaults, their links have delays.
+	SimulatesSites bool
 	// APIPort fixes the port of the first gateway; 0 selects a free one.
 	APIPort uint16
 	// Executable is the cervane binary; the default is the running program.

@@ -95,7 +95,10 @@ func loadOrDescribeCluster(layout layout, options Options) (cluster *config.Clus
 		if err == nil {
 			err = checkRefundGuard(settings, options.EnableFaults)
 		}
-		return newCluster(settings), true, err
+		if cluster = newCluster(settings); options.SimulatesSites {
+			cluster.SimulateSites()
+		}
+		return cluster, true, err
 	}
 	if err != nil {
 		return nil, false, err

@@ -25,6 +25,7 @@ type clusterFile struct {
 	ClusterID      string         `toml:"cluster_id"`
 	Supervisor     string         `toml:"supervisor_address,omitempty"`
 	PreferredSites []string       `toml:"preferred_sites,omitempty"`
+	SimulatedSites bool           `toml:"simulated_sites,omitempty"`
 	Settings       map[string]any `toml:"settings"`
 	Machines       []Machine      `toml:"machines,omitempty"`
 	Nodes          []Node         `toml:"nodes"`
@@ -57,6 +58,7 @@ func ParseCluster(path string, content []byte) (*Cluster, error) {
 		Nodes:             file.Nodes,
 		Machines:          file.Machines,
 		PreferredSites:    file.PreferredSites,
+		HasSimulatedSites: file.SimulatedSites,
 		SupervisorAddress: file.Supervisor,
 		Ancestors:         file.Ancestors,
 	}
@@ -79,6 +81,7 @@ func (c *Cluster) Save(path string) error {
 		Nodes:          c.Nodes,
 		Machines:       c.Machines,
 		PreferredSites: c.PreferredSites,
+		SimulatedSites: c.HasSimulatedSites,
 		Ancestors:      c.Ancestors,
 	})
 }

@@ -147,6 +147,9 @@ func (c *Cluster) ListNodesOn(host string) []Node {
 
 // ListSites returns the machines' distinct sites, in the order of the cluster file.
 func (c *Cluster) ListSites() (sites []string) {
+	for site := uint32(1); c.HasSimulatedSites && site <= SimulatedSiteCount; site++ {
+		sites = append(sites, formatSimulatedSite(site))
+	}
 	for _, machine := range c.Machines {
 		if machine.Site != "" && !slices.Contains(sites, machine.Site) {
 			sites = append(sites, machine.Site)
@@ -157,6 +160,9 @@ func (c *Cluster) ListSites() (sites []string) {
 
 // GetSite returns the site of a node's machine, or "" if it has none.
 func (c *Cluster) GetSite(id NodeID) string {
+	if c.HasSimulatedSites {
+		return formatSimulatedSite(id.GetSimulatedSite())
+	}
 	node, _ := c.GetNode(id)
 	if index := findMachine(c.Machines, node.GetHost()); index >= 0 {
 		return c.Machines[index].Site
@@ -186,7 +192,7 @@ func (c *Cluster) ValidateMachines() error {
 	}
 	sites := c.ListSites()
 	for _, machine := range c.ListMachines() {
-		if machine.Site == "" && len(sites) > 0 {
+		if machine.Site == "" && len(sites) > 0 && !c.HasSimulatedSites {
 			return fmt.Errorf("host %q has no site, but other hosts have one; expected %[1]s@SITE, such as %[1]s@%s", machine.Host, sites[0])
 		}
 	}

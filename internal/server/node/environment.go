@@ -123,6 +123,11 @@ func (e *Environment) createNetwork() {
 		return
 	}
 	e.network = transport.NewNetwork(e.Cluster, e.Credentials, e.options.Faults.GetDialOptions)
+	if e.Cluster.HasSimulatedSites {
+		e.network.WrapConnection = func(peer config.NodeID, connection net.Conn) net.Conn {
+			return e.options.Faults.DelayConnection(e.ID, peer, connection)
+		}
+	}
 	e.Server = e.network.NewServer(e.options.Faults.GetServerOptions()...)
 }
 

@@ -26,6 +26,8 @@ type Faults interface {
 
 	GetDialOptions(peer config.NodeID) []grpc.DialOption
 	GetServerOptions() []grpc.ServerOption
+	// DelayConnection applies to the connections that node id dials in a cluster with simulated sites.
+	DelayConnection(id, peer config.NodeID, connection net.Conn) net.Conn
 	WrapListener(listener net.Listener) net.Listener
 	WrapFileSystem(fileSystem vfs.FS) vfs.FS
 	// DrawCopyCount returns how many copies of a message to send.

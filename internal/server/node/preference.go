@@ -11,7 +11,8 @@ import (
 func (e *Environment) getPreference() succession.Preference {
 	cluster := e.network.GetCluster()
 	hasRemotePeer := slices.ContainsFunc(cluster.Nodes, func(node config.Node) bool {
-		return node.ID.Role == e.ID.Role && node.ID.Group == e.ID.Group && node.GetHost() != e.node.GetHost()
+		return node.ID.Role == e.ID.Role && node.ID.Group == e.ID.Group && node.ID != e.ID &&
+			(cluster.HasSimulatedSites || node.GetHost() != e.node.GetHost())
 	})
 	return succession.Preference{IsEnabled: hasRemotePeer, SiteRank: cluster.GetSiteRank(cluster.GetSite(e.ID))}
 }

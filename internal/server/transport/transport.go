@@ -51,6 +51,9 @@ const (
 // Network is one process's access to the other nodes of its cluster. It is safe
 // for concurrent use.
 type Network struct {
+	// WrapConnection, which may be set before the first use, applies to each dialed connection.
+	WrapConnection func(peer config.NodeID, connection net.Conn) net.Conn
+
 	credentials *auth.Credentials
 	cluster     atomic.Pointer[config.Cluster]
 	peerOptions func(peer config.NodeID) []grpc.DialOption
@@ -178,7 +181,11 @@ func (n *Network) buildDialOptions(handshakes *handshaker) []grpc.DialOption {
 			if err != nil {
 				return nil, err
 			}
-			return n.names.DialTCP(ctx, address)
+			connection, err := n.names.DialTCP(ctx, address)
+			if err == nil && n.WrapConnection != nil {
+				connection = n.WrapConnection(peer, connection)
+			}
+			return connection, err
 		}),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)),
 		experimental.WithBufferPool(buffers),

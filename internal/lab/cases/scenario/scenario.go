@@ -1,6 +1,6 @@
 // Package scenario reproduces, on a real local cluster, the three failures that
 // the system is designed against: contention, watcher lag and a stale graph.
-// It also cuts the links between sites.
+// It also disrupts sites and the links between them.
 // Each run is a replay with its audit, followed by the scenario's own checks.
 //
 // The package's tests cover the cases that need exact timing; see sim.Cluster.
@@ -22,7 +22,8 @@ type Scenario struct {
 	// HasConcurrency is true if Options.Concurrency applies.
 	HasConcurrency bool
 	// overrides change the standard profile, before the user's own.
-	overrides []string
+	overrides      []string
+	simulatesSites bool
 	// execute returns an error if the run did not reach its checks.
 	execute func(ctx context.Context, s *session) error
 }
@@ -50,7 +51,7 @@ func List() []Scenario {
 
 // BuildCase returns the case that runs the scenario with options.
 func (c Scenario) BuildCase(options Options) cases.Case {
-	return cases.Case{Overrides: c.overrides, Execute: func(ctx context.Context, runner *cases.Runner) error {
+	return cases.Case{Overrides: c.overrides, SimulatesSites: c.simulatesSites, Execute: func(ctx context.Context, runner *cases.Runner) error {
 		if !(options.Scale >= 0.001 && options.Scale <= 100) {
 			return fmt.Errorf("scale=%g, expected 0.001 to 100", options.Scale)
 		}

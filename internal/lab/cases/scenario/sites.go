@@ -1,59 +1,132 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/lab/replay"
 	"github.com/cervane/cervane/internal/lab/workload"
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/server/config"
 )
 
 const (
-	// Each link fails in turn for linkFaultLength, because leaders decide which of them is in use.
-	// linkRecoveryLength precedes each of these periods.
-	linkFaultLength, linkRecoveryLength = 16 * time.Second, 6 * time.Second
-	linkFlapInterval                    = 2 * time.Second
-	// maxCutLinkLatency is the limit for the p99 of the time from a cycle's last posting to SETTLED.
-	maxCutLinkLatency = 2 * time.Second
+	// recoveryLength precedes each fault, which lasts linkFaultLength or siteFaultLength, and follows the last.
+	recoveryLength                   = 6 * time.Second
+	linkFaultLength, siteFaultLength = 16 * time.Second, 8 * time.Second
+	flapInterval                     = 2 * time.Second
+	// slowSiteLength covers the leaders' move, and several seconds of its result.
+	slowSiteLength = 20 * time.Second
+
+	// maxSiteLatency limits the p99 of the time from a cycle's last posting to SETTLED.
+	maxSiteLatency = 2 * time.Second
+	// These limit the longest interval in which a ledger settles nothing.
+	maxSiteGap, maxLostSiteGap = 2 * time.Second, 1500 * time.Millisecond
+	// maxMovedPartitionGap also lets the site that returns catch up, because every quorum then includes it.
+	maxMovedPartitionGap = 3 * time.Second
+
+	preferenceTimeout, preferencePollInterval = time.Minute, 250 * time.Millisecond
 )
 
-func listSiteScenarios() []Scenario {
-	overrides := []string{"gateway_count=3"}
-	return []Scenario{{
-		Name: "cut-link", Summary: "2,000 cycles/s in three sites, of which each pair loses its link for 16 s",
-		overrides: overrides,
-		execute:   func(ctx context.Context, s *session) error { return executeLinkCuts(ctx, s, linkFaultLength) },
-	}, {
-		Name: "flap-link", Summary: "The same with a link that is down and up for 2 s each",
-		overrides: overrides,
-		execute:   func(ctx context.Context, s *session) error { return executeLinkCuts(ctx, s, linkFlapInterval) },
-	}}
+// siteSchedule is a scenario in three simulated sites, whose leaders start in site 1.
+type siteSchedule struct {
+	name, summary string
+	faults        []fault.Fault
+	// maxGap is maxSiteGap if it is 0.
+	maxGap time.Duration
+	// keepsService is true if the faults must not raise the p99 above maxSiteLatency, and fail no cycle.
+	keepsService bool
+	// recoversAt, unless it is 0, is the time from which the p99 of each second is under maxSiteLatency again.
+	recoversAt time.Duration
 }
 
-// listLinkCuts also returns the length of the schedule. A link is up for cutLength between two of its cuts.
-func listLinkCuts(cutLength time.Duration) (faults []fault.Fault, length time.Duration) {
-	for site := 1; site <= fault.SiteCount; site++ {
-		length += linkRecoveryLength
-		for offset := time.Duration(0); offset < linkFaultLength; offset += 2 * cutLength {
-			faults = append(faults, fault.Fault{
-				Action: fault.ActionCutLink, Target: fmt.Sprint("site/", site),
-				AtMS: (length + offset).Milliseconds(), DurationMS: new(cutLength.Milliseconds()),
-			})
-		}
-		length += linkFaultLength
+func listSiteScenarios() (scenarios []Scenario) {
+	const slowSiteRecovery = recoveryLength + slowSiteLength - 5*time.Second
+	for _, schedule := range []siteSchedule{
+		{name: "three-sites", summary: "2,000 cycles/s in three sites with round trips of 20, 70 and 80 ms", keepsService: true},
+		{
+			name: "lose-site", summary: "The same while each site in turn is unreachable for 8 s", maxGap: maxLostSiteGap,
+			faults: disruptInTurn(fault.ActionPartition, recoveryLength, siteFaultLength, siteFaultLength),
+		},
+		{
+			name: "kill-site", summary: "The same while each site's processes are down for 8 s", maxGap: maxLostSiteGap,
+			faults: disruptInTurn(fault.ActionKill, recoveryLength, siteFaultLength, siteFaultLength),
+		},
+		{
+			name: "move-partition", summary: "The same while a partition moves from each site to the next at once",
+			faults: disruptInTurn(fault.ActionPartition, 0, siteFaultLength, siteFaultLength), maxGap: maxMovedPartitionGap,
+		},
+		{
+			name: "flap-site", summary: "The same while the leaders' site is unreachable and reachable for 2 s each",
+			faults: repeatFault(fault.Fault{Action: fault.ActionPartition, Target: "site/1"}, recoveryLength, linkFaultLength, flapInterval, flapInterval),
+		},
+		{
+			name: "cut-link", summary: "The same while each pair of sites loses its link for 16 s", keepsService: true,
+			faults: disruptInTurn(fault.ActionCutLink, recoveryLength, linkFaultLength, linkFaultLength),
+		},
+		{
+			name: "cut-link-one-way", summary: "The same with links that fail in one direction", keepsService: true,
+			faults: disruptInTurn(fault.ActionCutLinkInbound, recoveryLength, linkFaultLength, linkFaultLength),
+		},
+		{
+			name: "flap-link", summary: "The same with links that are down and up for 2 s each", keepsService: true,
+			faults: disruptInTurn(fault.ActionCutLink, recoveryLength, linkFaultLength, flapInterval),
+		},
+		{
+			name: "slow-site-disk", summary: "The same while each sync in the leaders' site takes 200 ms longer", recoversAt: slowSiteRecovery,
+			faults: repeatFault(fault.Fault{Action: fault.ActionDiskSlow, Target: "site/1", ValueMS: 200}, recoveryLength, slowSiteLength, slowSiteLength, 0),
+		},
+		{
+			name: "slow-site-cpu", summary: "The same while the leaders' site runs for 10% of the time", recoversAt: slowSiteRecovery,
+			faults: repeatFault(fault.Fault{Action: fault.ActionPause, Target: "site/1"}, recoveryLength, slowSiteLength, 189*time.Millisecond, 21*time.Millisecond),
+		},
+	} {
+		scenarios = append(scenarios, Scenario{
+			Name: schedule.name, Summary: schedule.summary, overrides: []string{"gateway_count=3"}, simulatesSites: true,
+			execute: schedule.execute,
+		})
 	}
-	return faults, length
+	return scenarios
 }
 
-func executeLinkCuts(ctx context.Context, s *session, cutLength time.Duration) error {
+// repeatFault alternates faultLength with and pauseLength without the fault, for totalLength from start.
+func repeatFault(template fault.Fault, start, totalLength, faultLength, pauseLength time.Duration) (faults []fault.Fault) {
+	for offset := time.Duration(0); offset < totalLength; offset += faultLength + pauseLength {
+		template.AtMS, template.DurationMS = (start + offset).Milliseconds(), new(faultLength.Milliseconds())
+		faults = append(faults, template)
+	}
+	return faults
+}
+
+// disruptInTurn applies action to each site for turnLength, with interval between two turns. Within a turn, it is on
+// and off for faultLength each.
+func disruptInTurn(action fault.Action, interval, turnLength, faultLength time.Duration) (faults []fault.Fault) {
+	for index := range time.Duration(fault.SiteCount) {
+		template := fault.Fault{Action: action, Target: fmt.Sprintf("site/%d", index+1)}
+		faults = append(faults, repeatFault(template, recoveryLength+index*(turnLength+interval), turnLength, faultLength, faultLength)...)
+	}
+	return faults
+}
+
+func (c siteSchedule) getLength() time.Duration {
+	if len(c.faults) == 0 {
+		return slowSiteLength
+	}
+	last := c.faults[len(c.faults)-1]
+	return time.Duration(last.AtMS+*last.DurationMS)*time.Millisecond + recoveryLength
+}
+
+func (c siteSchedule) execute(ctx context.Context, s *session) error {
 	if s.Settings.ReplicaCount < fault.SiteCount {
 		return fmt.Errorf("replica_count=%d, expected at least %d", s.Settings.ReplicaCount, fault.SiteCount)
 	}
-	faults, length := listLinkCuts(cutLength)
 	parameters := s.getParameters()
-	parameters.Duration, parameters.Rate = length, parameters.Rate*s.Scale
+	parameters.Duration, parameters.Rate = c.getLength(), parameters.Rate*s.Scale
 	// Every chain then settles as soon as it closes, so that the latency measures the fault.
 	parameters.UnequalShare, parameters.UnmatchedShare, parameters.ChangesPerSecond = 0, 0, 0
 	generator, err := workload.New(parameters)
@@ -61,16 +134,57 @@ func executeLinkCuts(ctx context.Context, s *session, cutLength time.Duration) e
 		return err
 	}
 	day := replay.NewGeneratedDay(generator)
-	day.Faults = faults
-	report, err := s.Replay(ctx, "", day, replay.Options{})
+	day.Faults = c.faults
+	report, err := s.Replay(ctx, "", day, replay.Options{Before: waitForPreferredLeaders})
 	if err != nil {
 		return err
 	}
-	s.AddCheck(report.Latency.P99 < maxCutLinkLatency.Milliseconds(), "the p99 latency stays under 2 s",
+	c.checkReport(s, report)
+	return nil
+}
+
+func (c siteSchedule) checkReport(s *session, report *replay.Report) {
+	loaded := report.Series[:min(int(c.getLength().Seconds()), len(report.Series))]
+	maxGap := cmp.Or(c.maxGap, maxSiteGap)
+	worst := slices.MaxFunc(loaded, func(left, right replay.Second) int { return cmp.Compare(left.SettlementGapMS, right.SettlementGapMS) })
+	s.AddFigure("longest gap", float64(worst.SettlementGapMS), "ms")
+	s.AddFigure("p99 latency", float64(report.Latency.P99), "ms")
+	s.AddCheck(worst.SettlementGapMS <= maxGap.Milliseconds(), fmt.Sprintf("no ledger settles nothing for over %s", maxGap),
+		"%d ms, until second %d", worst.SettlementGapMS, worst.Second)
+	if c.recoversAt > 0 {
+		recovered := loaded[min(int(c.recoversAt.Seconds()), len(loaded)-1):]
+		worst = slices.MaxFunc(recovered, func(left, right replay.Second) int { return cmp.Compare(left.Latency.P99, right.Latency.P99) })
+		s.AddCheck(worst.Latency.P99 < maxSiteLatency.Milliseconds(), fmt.Sprintf("the p99 latency is under 2 s again from %s", c.recoversAt),
+			"p99 of %d ms in second %d", worst.Latency.P99, worst.Second)
+	}
+	if !c.keepsService {
+		return
+	}
+	s.AddCheck(report.Latency.P99 < maxSiteLatency.Milliseconds(), "the p99 latency stays under 2 s",
 		"p99 of %d ms, maximum of %d ms", report.Latency.P99, report.Latency.Max)
 	refusalCount := report.Refusals["LEDGER_UNAVAILABLE"] + report.Refusals["COORDINATOR_UNAVAILABLE"]
-	s.AddCheck(refusalCount == 0 && report.Outcomes["REFUNDED"] == 0, "no cycle fails for a cut link",
+	s.AddCheck(refusalCount == 0 && report.Outcomes["REFUNDED"] == 0, "no cycle fails for an unavailable group",
 		"%d settled, %d refused for an unavailable group, %d refunded", report.Outcomes["SETTLED"], refusalCount,
 		report.Outcomes["REFUNDED"])
-	return nil
+}
+
+// waitForPreferredLeaders returns when every leader and the active finder are in site 1.
+func waitForPreferredLeaders(ctx context.Context, local *cluster.Local) error {
+	ctx, cancel := context.WithTimeout(ctx, preferenceTimeout)
+	defer cancel()
+	settings := local.Config.Settings
+	ids := slices.DeleteFunc(settings.ListNodeIDs(), func(id config.NodeID) bool { return id.GetSimulatedSite() != 1 })
+	expectedCount, leaderCount := len(settings.ListGroups())+min(settings.FinderCount, 1), 0
+	for wait.SleepUnlessDone(ctx, preferencePollInterval) {
+		leaderCount = 0
+		for _, status := range local.GetNodeStatuses(ctx, ids) {
+			if status.GetLeader() {
+				leaderCount++
+			}
+		}
+		if leaderCount >= expectedCount {
+			return nil
+		}
+	}
+	return fmt.Errorf("site 1 has %d leaders and active finders, expected %d: %w", leaderCount, expectedCount, ctx.Err())
 }
