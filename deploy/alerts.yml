@@ -193,6 +193,21 @@ groups:
         annotations:
           summary: "Log writes on {{ $labels.node }} take {{ $value | humanizeDuration }} at p99."
           runbook: runbook.md#diskslow
+      - alert: PlacementAtRisk
+        expr: max(cervane_critical_sites) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster would not survive the loss of one of its sites.
+          runbook: runbook.md#placementatrisk
+      - alert: LeadersOutsidePreferredSite
+        # A site that keeps failing gets no leader for up to ten minutes.
+        expr: count(cervane_replica_is_leader == 1 and on (node) cervane_node_site_rank > 0)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} leaders are outside the first preferred site."
+          runbook: runbook.md#leadersoutsidepreferredsite
       - alert: ClockWrong
         expr: abs(cervane_replica_clock_error_seconds) > 1
         for: 5m

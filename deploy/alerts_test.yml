@@ -221,3 +221,28 @@ tests:
             exp_annotations:
               summary: The disk of ledger-2-1 is 85% full, or will be full within four hours.
               runbook: runbook.md#diskspacelow
+
+  - name: a placement at risk and a leader in another site are reported after 15 minutes
+    interval: 1m
+    input_series:
+      - {series: 'cervane_critical_sites{node="ledger-1-1"}', values: 1x20}
+      - {series: 'cervane_replica_is_leader{node="ledger-1-2"}', values: 1x20}
+      - {series: 'cervane_node_site_rank{node="ledger-1-2"}', values: 1x20}
+      - {series: 'cervane_replica_is_leader{node="ledger-2-1"}', values: 1x20}
+      - {series: 'cervane_node_site_rank{node="ledger-2-1"}', values: 0x20}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: LeadersOutsidePreferredSite}
+      - eval_time: 16m
+        alertname: LeadersOutsidePreferredSite
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: 1 leaders are outside the first preferred site.
+              runbook: runbook.md#leadersoutsidepreferredsite
+      - eval_time: 16m
+        alertname: PlacementAtRisk
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: The cluster would not survive the loss of one of its sites.
+              runbook: runbook.md#placementatrisk

@@ -9,6 +9,7 @@ func newClusterCommand(extension Extension) *cobra.Command {
 		newClusterBootstrapCommand(),
 		newClusterStatusCommand(),
 		newClusterSetCommand(),
+		newClusterSetSitesCommand(),
 		newClusterAddCommand(),
 		newClusterRestartCommand(),
 		newClusterFinishUpgradeCommand(),

@@ -20,6 +20,7 @@ import (
 type nodeRow struct {
 	Name           config.NodeID `json:"name"`
 	Address        string        `json:"address"`
+	Site           string        `json:"site,omitempty"`
 	MetricsAddress string        `json:"metrics_address"`
 	Ready          bool          `json:"ready"`
 	NotReadyReason string        `json:"not_ready_reason,omitempty"`
@@ -59,6 +60,7 @@ func newClusterStatusCommand() *cobra.Command {
 		if err := printResult(command, rows, func(writer io.Writer) { writeNodeRows(writer, rows) }); err != nil {
 			return err
 		}
+		reportSiteRisks(command, access.Config)
 		reportArchivePlacement(command, access.Config)
 		if notReadyCount > 0 {
 			return fmt.Errorf("%d of %d nodes are not ready", notReadyCount, len(rows))
@@ -69,7 +71,11 @@ func newClusterStatusCommand() *cobra.Command {
 }
 
 func listNodeRows(ctx context.Context, access *cluster.Access) (rows []nodeRow, notReadyCount int) {
-	return buildNodeRows(access.Config.Nodes, access.GetNodeStatuses(ctx, access.Config.Settings.ListNodeIDs()))
+	rows, notReadyCount = buildNodeRows(access.Config.Nodes, access.GetNodeStatuses(ctx, access.Config.Settings.ListNodeIDs()))
+	for index := range rows {
+		rows[index].Site = access.Config.GetSite(rows[index].Name)
+	}
+	return rows, notReadyCount
 }
 
 // acceptedLoss is the JSON form of a pb.AcceptedLoss.
@@ -138,8 +144,9 @@ func writeNodeRows(writer io.Writer, rows []nodeRow) {
 		}
 		state += row.LogArchive.describeDetachment()
 		fmt.Fprintf(writer, "%s\t%s\t%d\t%d\t%d\t%.1f s\t%d MiB\t%s\n",
-			row.Name, row.Address, row.Term, row.AppliedIndex, row.ProcessID, row.CPUSeconds,
+			row.Name, config.Machine{Host: row.Address, Site: row.Site}, row.Term, row.AppliedIndex, row.ProcessID, row.CPUSeconds,
 			row.ResidentBytes>>20, state)
 	}
+	writeSiteRows(writer, rows)
 	writeAcceptedLosses(writer, rows)
 }

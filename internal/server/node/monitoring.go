@@ -20,6 +20,7 @@ const monitoringHeaderTimeout = 5 * time.Second
 func (e *Environment) serveMonitoring(listener net.Listener) {
 	e.registerProcessMetrics()
 	e.registerDiskMetrics()
+	e.registerSiteMetrics()
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(e.Metrics, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })

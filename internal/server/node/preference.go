@@ -3,8 +3,11 @@ package node
 import (
 	"slices"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/cervane/cervane/internal/replication/succession"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/placement"
 )
 
 // getPreference follows the cluster file.
@@ -15,4 +18,17 @@ func (e *Environment) getPreference() succession.Preference {
 			(cluster.HasSimulatedSites || node.GetHost() != e.node.GetHost())
 	})
 	return succession.Preference{IsEnabled: hasRemotePeer, SiteRank: cluster.GetSiteRank(cluster.GetSite(e.ID))}
+}
+
+func (e *Environment) registerSiteMetrics() {
+	e.Metrics.MustRegister(
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "cervane_node_site_rank",
+			Help: "The index of the node's site among the preferred sites, from 0.",
+		}, func() float64 { return float64(e.getPreference().SiteRank) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "cervane_critical_sites",
+			Help: "Sites whose loss would stop a group, the finders or the gateways, by the node's cluster file.",
+		}, func() float64 { return float64(len(placement.ListRisks(e.network.GetCluster()))) }),
+	)
 }

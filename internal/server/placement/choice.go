@@ -13,7 +13,7 @@ import (
 )
 
 // ChooseHost returns the best machine for node id among those that isAvailable accepts. The node must be in
-// cluster.Nodes. If it has an address, the result is another machine, in the same site if possible.
+// cluster.Nodes. If it has an address, the result is another machine, in the same site unless that has a majority of the group.
 //
 // It never chooses a drained machine or one with another replica of the group. It never moves a replica to another
 // site if that site would then hold a majority of the group and more replicas than the present site.
@@ -107,6 +107,10 @@ func (c chooser) getRank(machine config.Machine) []int {
 		}
 	}
 	peerCount := c.peerCountBySite[machine.Site]
+	if c.id.Role.IsReplicated() && isMajority(c.peerCountBySite[c.presentSite]+1, c.cluster.Settings.ReplicaCount) {
+		// The move is a chance to end that majority.
+		leavesSite = 0
+	}
 	if c.id.Role.IsReplicated() && peerCount == 0 {
 		// Each group needs a replica in the leaders' site. The load decides among the other sites.
 		siteRank = min(siteRank, 1)

@@ -101,7 +101,7 @@ func TestEveryGroupHasAReplicaInTheFirstOfFourSites(t *testing.T) {
 func TestRisksNameTheSiteAndWhatItHolds(t *testing.T) {
 	t.Parallel()
 	twoSites := createCluster(t, "a1 a2 b1", "finder_count=1")
-	expected := "[the cluster would not survive the loss of site a, which has a majority of the replicas of 15 groups and every finder]"
+	expected := "[The cluster would not survive the loss of site a, which has a majority of the replicas of 15 groups and every finder.]"
 	if actual := fmt.Sprint(placement.ListRisks(twoSites)); actual != expected {
 		t.Errorf("ListRisks = %s, expected %s", actual, expected)
 	}
@@ -110,6 +110,16 @@ func TestRisksNameTheSiteAndWhatItHolds(t *testing.T) {
 	err := placement.CheckMajorities(createCluster(t, "a1 a2 a3 b1 c1", "replica_count=5"))
 	if err == nil || !strings.Contains(err.Error(), "needs 3 hosts outside") {
 		t.Errorf("CheckMajorities of 3+1+1 replicas = %v, expected an error", err)
+	}
+}
+
+func TestMovedReplicaLeavesASiteThatHasItsGroupsMajority(t *testing.T) {
+	t.Parallel()
+	cluster := createCluster(t, "a1 a2 b1")
+	addMachines(cluster, "a3 c1")
+	replica := cluster.ListNodesOn("a2")[0].ID
+	if actual, err := placement.ChooseHost(cluster, replica, acceptAll); actual != "c1" {
+		t.Errorf("ChooseHost(%s) = %q, %v, expected c1", replica, actual, err)
 	}
 }
 

@@ -47,7 +47,7 @@ func ListRisks(cluster *config.Cluster) (risks []Risk) {
 	return risks
 }
 
-// String returns a sentence without its final period.
+// String returns a sentence.
 func (r Risk) String() string {
 	var parts []string
 	if len(r.Groups) > 0 {
@@ -56,7 +56,7 @@ func (r Risk) String() string {
 	for _, role := range r.Roles {
 		parts = append(parts, fmt.Sprintf("every %s", role))
 	}
-	return fmt.Sprintf("the cluster would not survive the loss of site %s, which has %s", r.Site, strings.Join(parts, " and "))
+	return fmt.Sprintf("The cluster would not survive the loss of site %s, which has %s.", r.Site, strings.Join(parts, " and "))
 }
 
 // SummarizeGroups returns the names of groups, or their count if they are many.

@@ -4237,7 +4237,7 @@ func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
 	return file_cervane_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
-// ReplicaInfo is one member of a group. Only name and address are set if it is not reachable.
+// ReplicaInfo is one member of a group. Only name, address and site are set if it is not reachable.
 type ReplicaInfo struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -4255,7 +4255,9 @@ type ReplicaInfo struct {
 	// Set on the leader of a group that has a log archive.
 	LogArchive *LogArchiveInfo `protobuf:"bytes,20,opt,name=log_archive,json=logArchive,proto3" json:"log_archive,omitempty"`
 	// True while the replica loads the log archive's copy, after its group has lost data.
-	Rebuilding    bool `protobuf:"varint,21,opt,name=rebuilding,proto3" json:"rebuilding,omitempty"`
+	Rebuilding bool `protobuf:"varint,21,opt,name=rebuilding,proto3" json:"rebuilding,omitempty"`
+	// Empty unless the hosts have sites.
+	Site          string `protobuf:"bytes,30,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4372,6 +4374,13 @@ func (x *ReplicaInfo) GetRebuilding() bool {
 		return x.Rebuilding
 	}
 	return false
+}
+
+func (x *ReplicaInfo) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 // LogArchiveInfo describes the process from which a group is rebuilt if it loses its disks.
@@ -4592,6 +4601,7 @@ type FinderInfo struct {
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// Absent if the finder is not reachable.
 	Status        *FinderStatus `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	Site          string        `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4647,13 +4657,22 @@ func (x *FinderInfo) GetStatus() *FinderStatus {
 	return nil
 }
 
+func (x *FinderInfo) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
 type ClusterStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The gateway's wall clock.
-	TimeMs        int64         `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Ledgers       []*LedgerInfo `protobuf:"bytes,2,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
-	Shards        []*ShardInfo  `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
-	Finders       []*FinderInfo `protobuf:"bytes,4,rep,name=finders,proto3" json:"finders,omitempty"`
+	TimeMs  int64         `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Ledgers []*LedgerInfo `protobuf:"bytes,2,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
+	Shards  []*ShardInfo  `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	Finders []*FinderInfo `protobuf:"bytes,4,rep,name=finders,proto3" json:"finders,omitempty"`
+	// One sentence for each site whose loss would stop a group, the finders or the gateways.
+	SiteRisks     []string `protobuf:"bytes,30,rep,name=site_risks,json=siteRisks,proto3" json:"site_risks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4712,6 +4731,13 @@ func (x *ClusterStatus) GetShards() []*ShardInfo {
 func (x *ClusterStatus) GetFinders() []*FinderInfo {
 	if x != nil {
 		return x.Finders
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetSiteRisks() []string {
+	if x != nil {
+		return x.SiteRisks
 	}
 	return nil
 }
@@ -6464,7 +6490,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\frefund_guard\x18\x05 \x01(\bR\vrefundGuard\x12!\n" +
 	"\fretention_ms\x18\x06 \x01(\x03R\vretentionMs\x12'\n" +
 	"\x0ffault_injection\x18\a \x01(\bR\x0efaultInjection\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\x9e\x03\n" +
+	"\x17GetClusterStatusRequest\"\xb2\x03\n" +
 	"\vReplicaInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -6481,7 +6507,8 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"logArchive\x12\x1e\n" +
 	"\n" +
 	"rebuilding\x18\x15 \x01(\bR\n" +
-	"rebuilding\"\xa5\x01\n" +
+	"rebuilding\x12\x12\n" +
+	"\x04site\x18\x1e \x01(\tR\x04site\"\xa5\x01\n" +
 	"\x0eLogArchiveInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\battached\x18\x02 \x01(\bR\battached\x12+\n" +
@@ -6498,17 +6525,20 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\tShardInfo\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x123\n" +
 	"\breplicas\x18\x02 \x03(\v2\x17.cervane.v1.ReplicaInfoR\breplicas\x125\n" +
-	"\x06status\x18\x03 \x01(\v2\x1d.cervane.v1.CoordinatorStatusR\x06status\"l\n" +
+	"\x06status\x18\x03 \x01(\v2\x1d.cervane.v1.CoordinatorStatusR\x06status\"\x80\x01\n" +
 	"\n" +
 	"FinderInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x120\n" +
-	"\x06status\x18\x03 \x01(\v2\x18.cervane.v1.FinderStatusR\x06status\"\xbb\x01\n" +
+	"\x06status\x18\x03 \x01(\v2\x18.cervane.v1.FinderStatusR\x06status\x12\x12\n" +
+	"\x04site\x18\x04 \x01(\tR\x04site\"\xda\x01\n" +
 	"\rClusterStatus\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x120\n" +
 	"\aledgers\x18\x02 \x03(\v2\x16.cervane.v1.LedgerInfoR\aledgers\x12-\n" +
 	"\x06shards\x18\x03 \x03(\v2\x15.cervane.v1.ShardInfoR\x06shards\x120\n" +
-	"\afinders\x18\x04 \x03(\v2\x16.cervane.v1.FinderInfoR\afinders\"S\n" +
+	"\afinders\x18\x04 \x03(\v2\x16.cervane.v1.FinderInfoR\afinders\x12\x1d\n" +
+	"\n" +
+	"site_risks\x18\x1e \x03(\tR\tsiteRisks\"S\n" +
 	"\x10AddMemberRequest\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12\x1d\n" +
 	"\n" +

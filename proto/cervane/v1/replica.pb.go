@@ -1541,8 +1541,10 @@ type MemberStatus struct {
 	IsRebuilding bool `protobuf:"varint,81,opt,name=is_rebuilding,json=isRebuilding,proto3" json:"is_rebuilding,omitempty"`
 	// Of the replicas that have answered this fenced one, only those with MemberReport.has_proven_copy have every known commit.
 	DependsOnProvenCopy bool `protobuf:"varint,85,opt,name=depends_on_proven_copy,json=dependsOnProvenCopy,proto3" json:"depends_on_proven_copy,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// As Candidacy.delay_ns.
+	DelayNs       int64 `protobuf:"varint,90,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberStatus) Reset() {
@@ -1750,6 +1752,13 @@ func (x *MemberStatus) GetDependsOnProvenCopy() bool {
 	return false
 }
 
+func (x *MemberStatus) GetDelayNs() int64 {
+	if x != nil {
+		return x.DelayNs
+	}
+	return 0
+}
+
 // ArchiveStatus is a leader's view of its group's log archive.
 type ArchiveStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1924,6 +1933,8 @@ type MemberReport struct {
 	HasUnprovenCopy bool `protobuf:"varint,60,opt,name=has_unproven_copy,json=hasUnprovenCopy,proto3" json:"has_unproven_copy,omitempty"`
 	// Set in an answer: the sender's log is still the proven copy from the log archive, and has every known commit.
 	HasProvenCopy bool `protobuf:"varint,65,opt,name=has_proven_copy,json=hasProvenCopy,proto3" json:"has_proven_copy,omitempty"`
+	// Set in an answer, unless all replicas share a machine.
+	Candidacy     *Candidacy `protobuf:"bytes,90,opt,name=candidacy,proto3" json:"candidacy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2203,6 +2214,86 @@ func (x *MemberReport) GetHasProvenCopy() bool {
 	return false
 }
 
+func (x *MemberReport) GetCandidacy() *Candidacy {
+	if x != nil {
+		return x.Candidacy
+	}
+	return nil
+}
+
+// Candidacy says how well a replica would serve as the leader, or a finder as the active one.
+type Candidacy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replica is up to date, and has not lost the leadership to a fault lately.
+	IsEligible bool `protobuf:"varint,1,opt,name=is_eligible,json=isEligible,proto3" json:"is_eligible,omitempty"`
+	// Lower for a preferred site.
+	SiteRank uint32 `protobuf:"varint,2,opt,name=site_rank,json=siteRank,proto3" json:"site_rank,omitempty"`
+	// What the replica's CPU, links and disk would have added to a commit in the last second.
+	DelayNs int64 `protobuf:"varint,3,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
+	// The peers that have answered it in that second. For a finder, the ledgers that it hears.
+	ReachedCount  uint32 `protobuf:"varint,4,opt,name=reached_count,json=reachedCount,proto3" json:"reached_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Candidacy) Reset() {
+	*x = Candidacy{}
+	mi := &file_cervane_v1_replica_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Candidacy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Candidacy) ProtoMessage() {}
+
+func (x *Candidacy) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_replica_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Candidacy.ProtoReflect.Descriptor instead.
+func (*Candidacy) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Candidacy) GetIsEligible() bool {
+	if x != nil {
+		return x.IsEligible
+	}
+	return false
+}
+
+func (x *Candidacy) GetSiteRank() uint32 {
+	if x != nil {
+		return x.SiteRank
+	}
+	return 0
+}
+
+func (x *Candidacy) GetDelayNs() int64 {
+	if x != nil {
+		return x.DelayNs
+	}
+	return 0
+}
+
+func (x *Candidacy) GetReachedCount() uint32 {
+	if x != nil {
+		return x.ReachedCount
+	}
+	return 0
+}
+
 // RecordedLog is what a replica's voting record says about the log that it has lost.
 type RecordedLog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2218,7 +2309,7 @@ type RecordedLog struct {
 
 func (x *RecordedLog) Reset() {
 	*x = RecordedLog{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[24]
+	mi := &file_cervane_v1_replica_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2321,7 @@ func (x *RecordedLog) String() string {
 func (*RecordedLog) ProtoMessage() {}
 
 func (x *RecordedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[24]
+	mi := &file_cervane_v1_replica_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2334,7 @@ func (x *RecordedLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedLog.ProtoReflect.Descriptor instead.
 func (*RecordedLog) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecordedLog) GetTerm() uint64 {
@@ -2287,7 +2378,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[25]
+	mi := &file_cervane_v1_replica_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2390,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[25]
+	mi := &file_cervane_v1_replica_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2403,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PeerMessage) GetBody() isPeerMessage_Body {
@@ -2370,7 +2461,7 @@ type PeerMessageBatch struct {
 
 func (x *PeerMessageBatch) Reset() {
 	*x = PeerMessageBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[26]
+	mi := &file_cervane_v1_replica_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2473,7 @@ func (x *PeerMessageBatch) String() string {
 func (*PeerMessageBatch) ProtoMessage() {}
 
 func (x *PeerMessageBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[26]
+	mi := &file_cervane_v1_replica_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2486,7 @@ func (x *PeerMessageBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessageBatch.ProtoReflect.Descriptor instead.
 func (*PeerMessageBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PeerMessageBatch) GetFromMemberId() uint64 {
@@ -2440,7 +2531,7 @@ type MemberSuccessor struct {
 
 func (x *MemberSuccessor) Reset() {
 	*x = MemberSuccessor{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[27]
+	mi := &file_cervane_v1_replica_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2543,7 @@ func (x *MemberSuccessor) String() string {
 func (*MemberSuccessor) ProtoMessage() {}
 
 func (x *MemberSuccessor) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[27]
+	mi := &file_cervane_v1_replica_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2556,7 @@ func (x *MemberSuccessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberSuccessor.ProtoReflect.Descriptor instead.
 func (*MemberSuccessor) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MemberSuccessor) GetMemberId() uint64 {
@@ -2508,7 +2599,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[28]
+	mi := &file_cervane_v1_replica_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2611,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[28]
+	mi := &file_cervane_v1_replica_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2624,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SnapshotChunk) GetFromMemberId() uint64 {
@@ -2568,7 +2659,7 @@ type LoggedRequest struct {
 
 func (x *LoggedRequest) Reset() {
 	*x = LoggedRequest{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[29]
+	mi := &file_cervane_v1_replica_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2671,7 @@ func (x *LoggedRequest) String() string {
 func (*LoggedRequest) ProtoMessage() {}
 
 func (x *LoggedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[29]
+	mi := &file_cervane_v1_replica_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2684,7 @@ func (x *LoggedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoggedRequest.ProtoReflect.Descriptor instead.
 func (*LoggedRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LoggedRequest) GetCaller() uint32 {
@@ -2628,7 +2719,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[30]
+	mi := &file_cervane_v1_replica_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2731,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[30]
+	mi := &file_cervane_v1_replica_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2744,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LogEntry) GetTimeMs() int64 {
@@ -2728,7 +2819,7 @@ type GroupSettings struct {
 
 func (x *GroupSettings) Reset() {
 	*x = GroupSettings{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[31]
+	mi := &file_cervane_v1_replica_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2831,7 @@ func (x *GroupSettings) String() string {
 func (*GroupSettings) ProtoMessage() {}
 
 func (x *GroupSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[31]
+	mi := &file_cervane_v1_replica_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2844,7 @@ func (x *GroupSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSettings.ProtoReflect.Descriptor instead.
 func (*GroupSettings) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GroupSettings) GetRevision() uint64 {
@@ -2956,7 +3047,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\aversion\x18\n" +
 	" \x01(\rH\x00R\aversion\x88\x01\x01B\n" +
 	"\n" +
-	"\b_version\"\xe0\a\n" +
+	"\b_version\"\xfb\a\n" +
 	"\fMemberStatus\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.cervane.v1.MemberRoleR\x04role\x12\x12\n" +
@@ -2984,13 +3075,14 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x10awaits_bootstrap\x18, \x01(\bR\x0fawaitsBootstrap\x123\n" +
 	"\aarchive\x18P \x01(\v2\x19.cervane.v1.ArchiveStatusR\aarchive\x12#\n" +
 	"\ris_rebuilding\x18Q \x01(\bR\fisRebuilding\x123\n" +
-	"\x16depends_on_proven_copy\x18U \x01(\bR\x13dependsOnProvenCopyJ\x04\b\x11\x10\x12J\x04\b\x12\x10\x13\"S\n" +
+	"\x16depends_on_proven_copy\x18U \x01(\bR\x13dependsOnProvenCopy\x12\x19\n" +
+	"\bdelay_ns\x18Z \x01(\x03R\adelayNsJ\x04\b\x11\x10\x12J\x04\b\x12\x10\x13\"S\n" +
 	"\rArchiveStatus\x12+\n" +
 	"\x11detachment_reason\x18\x01 \x01(\tR\x10detachmentReason\x12\x15\n" +
 	"\x06lag_ms\x18\x02 \x01(\x03R\x05lagMs\"X\n" +
 	"\rAwaitedWrites\x12\x19\n" +
 	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12,\n" +
-	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\xe5\v\n" +
+	"\x12confirmed_until_ms\x18\x02 \x01(\x03R\x10confirmedUntilMs\"\x9a\f\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -3030,9 +3122,16 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\frecorded_log\x187 \x01(\v2\x17.cervane.v1.RecordedLogR\vrecordedLog\x12(\n" +
 	"\x10has_recorded_log\x188 \x01(\bR\x0ehasRecordedLog\x12*\n" +
 	"\x11has_unproven_copy\x18< \x01(\bR\x0fhasUnprovenCopy\x12&\n" +
-	"\x0fhas_proven_copy\x18A \x01(\bR\rhasProvenCopyB\x11\n" +
+	"\x0fhas_proven_copy\x18A \x01(\bR\rhasProvenCopy\x123\n" +
+	"\tcandidacy\x18Z \x01(\v2\x15.cervane.v1.CandidacyR\tcandidacyB\x11\n" +
 	"\x0f_logged_time_msB\x10\n" +
-	"\x0e_retained_termJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b,\x10-\"z\n" +
+	"\x0e_retained_termJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b,\x10-\"\x89\x01\n" +
+	"\tCandidacy\x12\x1f\n" +
+	"\vis_eligible\x18\x01 \x01(\bR\n" +
+	"isEligible\x12\x1b\n" +
+	"\tsite_rank\x18\x02 \x01(\rR\bsiteRank\x12\x19\n" +
+	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\x12#\n" +
+	"\rreached_count\x18\x04 \x01(\rR\freachedCount\"z\n" +
 	"\vRecordedLog\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12(\n" +
@@ -3134,7 +3233,7 @@ func file_cervane_v1_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_cervane_v1_replica_proto_goTypes = []any{
 	(GroupReplyCode)(0),          // 0: cervane.v1.GroupReplyCode
 	(MemberRole)(0),              // 1: cervane.v1.MemberRole
@@ -3163,72 +3262,74 @@ var file_cervane_v1_replica_proto_goTypes = []any{
 	(*ArchiveStatus)(nil),        // 24: cervane.v1.ArchiveStatus
 	(*AwaitedWrites)(nil),        // 25: cervane.v1.AwaitedWrites
 	(*MemberReport)(nil),         // 26: cervane.v1.MemberReport
-	(*RecordedLog)(nil),          // 27: cervane.v1.RecordedLog
-	(*PeerMessage)(nil),          // 28: cervane.v1.PeerMessage
-	(*PeerMessageBatch)(nil),     // 29: cervane.v1.PeerMessageBatch
-	(*MemberSuccessor)(nil),      // 30: cervane.v1.MemberSuccessor
-	(*SnapshotChunk)(nil),        // 31: cervane.v1.SnapshotChunk
-	(*LoggedRequest)(nil),        // 32: cervane.v1.LoggedRequest
-	(*LogEntry)(nil),             // 33: cervane.v1.LogEntry
-	(*GroupSettings)(nil),        // 34: cervane.v1.GroupSettings
-	nil,                          // 35: cervane.v1.StoredWitnessCommits.CommitsEntry
-	nil,                          // 36: cervane.v1.StoredWitnessCommits.TermsEntry
-	(*AcceptedLoss)(nil),         // 37: cervane.v1.AcceptedLoss
+	(*Candidacy)(nil),            // 27: cervane.v1.Candidacy
+	(*RecordedLog)(nil),          // 28: cervane.v1.RecordedLog
+	(*PeerMessage)(nil),          // 29: cervane.v1.PeerMessage
+	(*PeerMessageBatch)(nil),     // 30: cervane.v1.PeerMessageBatch
+	(*MemberSuccessor)(nil),      // 31: cervane.v1.MemberSuccessor
+	(*SnapshotChunk)(nil),        // 32: cervane.v1.SnapshotChunk
+	(*LoggedRequest)(nil),        // 33: cervane.v1.LoggedRequest
+	(*LogEntry)(nil),             // 34: cervane.v1.LogEntry
+	(*GroupSettings)(nil),        // 35: cervane.v1.GroupSettings
+	nil,                          // 36: cervane.v1.StoredWitnessCommits.CommitsEntry
+	nil,                          // 37: cervane.v1.StoredWitnessCommits.TermsEntry
+	(*AcceptedLoss)(nil),         // 38: cervane.v1.AcceptedLoss
 }
 var file_cervane_v1_replica_proto_depIdxs = []int32{
 	10, // 0: cervane.v1.WitnessReport.unchecked_gaps:type_name -> cervane.v1.RestartGap
 	7,  // 1: cervane.v1.WitnessReport.saved_commit:type_name -> cervane.v1.SavedCommit
 	5,  // 2: cervane.v1.WitnessReport.terms:type_name -> cervane.v1.WitnessedTerm
 	5,  // 3: cervane.v1.WitnessedTerms.terms:type_name -> cervane.v1.WitnessedTerm
-	35, // 4: cervane.v1.StoredWitnessCommits.commits:type_name -> cervane.v1.StoredWitnessCommits.CommitsEntry
-	36, // 5: cervane.v1.StoredWitnessCommits.terms:type_name -> cervane.v1.StoredWitnessCommits.TermsEntry
+	36, // 4: cervane.v1.StoredWitnessCommits.commits:type_name -> cervane.v1.StoredWitnessCommits.CommitsEntry
+	37, // 5: cervane.v1.StoredWitnessCommits.terms:type_name -> cervane.v1.StoredWitnessCommits.TermsEntry
 	13, // 6: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
 	0,  // 7: cervane.v1.GroupReply.code:type_name -> cervane.v1.GroupReplyCode
 	15, // 8: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
 	20, // 9: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
 	1,  // 10: cervane.v1.MemberStatus.role:type_name -> cervane.v1.MemberRole
-	34, // 11: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
+	35, // 11: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
 	25, // 12: cervane.v1.MemberStatus.awaited_writes:type_name -> cervane.v1.AwaitedWrites
-	37, // 13: cervane.v1.MemberStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
+	38, // 13: cervane.v1.MemberStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
 	24, // 14: cervane.v1.MemberStatus.archive:type_name -> cervane.v1.ArchiveStatus
-	34, // 15: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
+	35, // 15: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
 	7,  // 16: cervane.v1.MemberReport.saved_commit:type_name -> cervane.v1.SavedCommit
 	2,  // 17: cervane.v1.MemberReport.log_state:type_name -> cervane.v1.LogState
-	27, // 18: cervane.v1.MemberReport.recorded_log:type_name -> cervane.v1.RecordedLog
-	26, // 19: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
-	28, // 20: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
-	30, // 21: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
-	32, // 22: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
-	34, // 23: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
-	7,  // 24: cervane.v1.StoredWitnessCommits.CommitsEntry.value:type_name -> cervane.v1.SavedCommit
-	6,  // 25: cervane.v1.StoredWitnessCommits.TermsEntry.value:type_name -> cervane.v1.WitnessedTerms
-	14, // 26: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
-	17, // 27: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
-	19, // 28: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
-	11, // 29: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
-	11, // 30: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
-	11, // 31: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
-	11, // 32: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
-	29, // 33: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
-	11, // 34: cervane.v1.GroupService.GetReadPosition:input_type -> cervane.v1.GroupEmpty
-	31, // 35: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
-	3,  // 36: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
-	16, // 37: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
-	12, // 38: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
-	21, // 39: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
-	22, // 40: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
-	23, // 41: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
-	12, // 42: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
-	11, // 43: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
-	11, // 44: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
-	18, // 45: cervane.v1.GroupService.GetReadPosition:output_type -> cervane.v1.GroupReadPosition
-	11, // 46: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
-	4,  // 47: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
-	37, // [37:48] is the sub-list for method output_type
-	26, // [26:37] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	28, // 18: cervane.v1.MemberReport.recorded_log:type_name -> cervane.v1.RecordedLog
+	27, // 19: cervane.v1.MemberReport.candidacy:type_name -> cervane.v1.Candidacy
+	26, // 20: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
+	29, // 21: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
+	31, // 22: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
+	33, // 23: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
+	35, // 24: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
+	7,  // 25: cervane.v1.StoredWitnessCommits.CommitsEntry.value:type_name -> cervane.v1.SavedCommit
+	6,  // 26: cervane.v1.StoredWitnessCommits.TermsEntry.value:type_name -> cervane.v1.WitnessedTerms
+	14, // 27: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
+	17, // 28: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
+	19, // 29: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
+	11, // 30: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
+	11, // 31: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
+	11, // 32: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
+	11, // 33: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
+	30, // 34: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
+	11, // 35: cervane.v1.GroupService.GetReadPosition:input_type -> cervane.v1.GroupEmpty
+	32, // 36: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
+	3,  // 37: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.WitnessQuery
+	16, // 38: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
+	12, // 39: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
+	21, // 40: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
+	22, // 41: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
+	23, // 42: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
+	12, // 43: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
+	11, // 44: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
+	11, // 45: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
+	18, // 46: cervane.v1.GroupService.GetReadPosition:output_type -> cervane.v1.GroupReadPosition
+	11, // 47: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
+	4,  // 48: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
+	38, // [38:49] is the sub-list for method output_type
+	27, // [27:38] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_replica_proto_init() }
@@ -3239,7 +3340,7 @@ func file_cervane_v1_replica_proto_init() {
 	file_cervane_v1_types_proto_init()
 	file_cervane_v1_replica_proto_msgTypes[19].OneofWrappers = []any{}
 	file_cervane_v1_replica_proto_msgTypes[23].OneofWrappers = []any{}
-	file_cervane_v1_replica_proto_msgTypes[25].OneofWrappers = []any{
+	file_cervane_v1_replica_proto_msgTypes[26].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_Report)(nil),
 	}
@@ -3249,7 +3350,7 @@ func file_cervane_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_replica_proto_rawDesc), len(file_cervane_v1_replica_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

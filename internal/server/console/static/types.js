@@ -134,6 +134,7 @@
 /**
  * @typedef {object} Replica
  * @property {string} name
+ * @property {string} site
  * @property {boolean} reachable
  * @property {boolean} leader
  * @property {boolean} fenced
@@ -157,8 +158,8 @@
 
 /** @typedef {{shard: number, replicas: Replica[], status?: ShardStatus}} ShardInfo */
 /** @typedef {{active: boolean, idle: boolean, openObligationCount: number, pendingSearchCount: number, inFlightCycleCount: number}} FinderStatus */
-/** @typedef {{name: string, status?: FinderStatus}} FinderInfo */
-/** @typedef {{timeMs: number, ledgers: LedgerInfo[], shards: ShardInfo[], finders: FinderInfo[]}} ClusterStatus */
+/** @typedef {{name: string, site: string, status?: FinderStatus}} FinderInfo */
+/** @typedef {{timeMs: number, ledgers: LedgerInfo[], shards: ShardInfo[], finders: FinderInfo[], siteRisks: string[]}} ClusterStatus */
 
 /**
  * @typedef {object} ListResponse

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/groupclient"
+	"github.com/cervane/cervane/internal/server/placement"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -34,6 +35,9 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ *pb.GetClusterStatusRe
 	ctx, cancel := context.WithTimeout(ctx, groupclient.ProbeTimeout)
 	defer cancel()
 	status := &pb.ClusterStatus{TimeMs: time.Now().UnixMilli()}
+	for _, risk := range placement.ListRisks(s.config.GetCluster()) {
+		status.SiteRisks = append(status.SiteRisks, risk.String())
+	}
 	var probes sync.WaitGroup
 	for _, ledger := range ledgers {
 		info := &pb.LedgerInfo{Description: s.groups.DescribeLedger(ledger)}
@@ -54,7 +58,7 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ *pb.GetClusterStatusRe
 	finderStatuses := s.finders.GetStatuses(ctx)
 	for index, node := range s.config.Cluster.ListNodes(config.RoleFinder, 0) {
 		status.Finders = append(status.Finders,
-			&pb.FinderInfo{Name: node.ID.String(), Address: node.Address, Status: finderStatuses[index]})
+			&pb.FinderInfo{Name: node.ID.String(), Address: node.Address, Site: s.config.GetCluster().GetSite(node.ID), Status: finderStatuses[index]})
 	}
 	probes.Wait()
 	for _, info := range status.Ledgers {
@@ -82,6 +86,7 @@ func (s *Service) describeReplicas(ctx context.Context, role config.Role, target
 		replicas[index] = &pb.ReplicaInfo{
 			Name:         nodes[index].ID.String(),
 			Address:      nodes[index].Address,
+			Site:         s.config.GetCluster().GetSite(nodes[index].ID),
 			Reachable:    member.Role != pb.MemberRole_MEMBER_ROLE_UNREACHABLE,
 			Leader:       member.Role == pb.MemberRole_MEMBER_ROLE_LEADER && member.Term == newestTerm,
 			Fenced:       member.Fenced,

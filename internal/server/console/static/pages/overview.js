@@ -41,7 +41,7 @@ function formatSum(groups, total) {
 }
 
 /** @param {ClusterStatus} cluster */
-function listProblems({ledgers, shards, finders}) {
+function listProblems({ledgers, shards, finders, siteRisks}) {
   const gaps = ledgers.flatMap(({description: {ledger}, status}) =>
     (status && getSupplyGap(status) !== 0n ? [`by ${formatMoney(ledger, getSupplyGap(status))} on ledger ${ledger}`]
       : []));
@@ -68,6 +68,7 @@ function listProblems({ledgers, shards, finders}) {
       `${formatTotal(shards, (status) => status.unconfirmedCount)}. `,
       createLink('attention', {}, 'List them')),
     silentNodes.length > 0 && createNotice('warning', `No answer from ${silentNodes.join(', ')}.`),
+    ...siteRisks.map((risk) => createNotice('warning', risk)),
     pausedLedgers.length > 0 && createNotice('warning',
       `New cycles are paused on ${formatList('ledger', pausedLedgers)}.`),
     finders.length > 0 && !finders.some(({status}) => status?.active) &&

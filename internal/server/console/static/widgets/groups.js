@@ -25,8 +25,9 @@ function createReplicaBadge(replica, index) {
     [className, state] = ['warning', replica.rebuilding ? 'rebuilding' : 'catching up'];
   }
   const details = replica.reachable ? `, term ${replica.term}, applied index ${replica.appliedIndex}` : '';
+  const label = replica.site ? `${index + 1}@${replica.site}` : index + 1;
   return createElement('span', {class: `badge ${className}`, title: `${replica.name}: ${state}${details}`},
-    state === 'follower' ? index + 1 : `${index + 1} ${state}`);
+    state === 'follower' ? label : `${label} ${state}`);
 }
 
 /** @param {{replicas: Replica[], status?: object}} group */
@@ -98,7 +99,7 @@ export function createShardTable(cluster) {
 /** @param {ClusterStatus} cluster */
 export function createFinderTable(cluster) {
   return createTable([
-    {title: 'Finder', getCell: ({name}) => name},
+    {title: 'Finder', getCell: ({name, site}) => (site ? `${name}@${site}` : name)},
     {title: 'State', getCell: ({status}) => {
       if (!status) {
         return createBadge('bad', 'down');
