@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -68,16 +69,34 @@ func TestConcurrentCallsShareDialsThatBackOff(t *testing.T) {
 	}
 }
 
-func TestCallAfterAClosedConnectionNeedsNoRetry(t *testing.T) {
+// interceptingContext calls callback when net/http asks for the trace of a request, which it does after the selection of
+// its connection and before it sends anything.
+type interceptingContext struct {
+	context.Context
+	callback func()
+}
+
+func (c interceptingContext) Value(key any) any {
+	if fmt.Sprintf("%T", key) == "httptrace.clientEventContextKey" {
+		c.callback()
+	}
+	return c.Context.Value(key)
+}
+
+func TestUnsentRequestMovesToAnotherConnection(t *testing.T) {
 	t.Parallel()
 	_, config := startServer(t, echoGateway{})
-	api := newClient(t, config)
-	for range 3 {
-		// IssueToken is not retried, and this header makes its connection unusable for later requests.
-		ctx, call := connect.NewClientContext(t.Context())
+	api, wasIntercepted := newClient(t, config), false
+	ctx := interceptingContext{Context: t.Context(), callback: sync.OnceFunc(func() {
+		// This call makes the selected connection unusable for later requests.
+		closingCtx, call := connect.NewClientContext(t.Context())
 		call.RequestHeader().Set("Connection", "close")
-		_, err := api.IssueToken(ctx, &pb.IssueTokenRequest{})
-		require.NoError(t, err)
+		_, err := api.IssueToken(closingCtx, &pb.IssueTokenRequest{})
+		wasIntercepted = err == nil
+	})}
+	// IssueToken is not retried.
+	if response, err := api.IssueToken(ctx, &pb.IssueTokenRequest{Subject: "alice"}); response.GetToken() != "alice" || !wasIntercepted {
+		t.Errorf("response=%v, error=%v and was_intercepted=%t, expected a token after the interception", response, err, wasIntercepted)
 	}
 }
 

@@ -20,7 +20,7 @@ const (
 	// minChunkBytes is the least that a write sends on one stripe before it considers another.
 	minChunkBytes = 4 << 10
 	// growthDelay is how long loss must limit all stripes before their number grows by growthFactor.
-	growthDelay  = 300 * time.Millisecond
+	growthDelay  = 100 * time.Millisecond
 	growthFactor = 4
 )
 

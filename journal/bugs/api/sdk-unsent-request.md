@@ -15,4 +15,5 @@ On a healthy cluster with retries off, failures fell from 22 to 0 of 1,400 `Stre
 
 **Cost.** A few allocations for each call, not measured.
 
-**Test.** `TestConcurrentStreamsDoNotSelectTheSameConnection` and `TestUnsentRequestMovesToAnotherConnection`.
+**Test.** `TestUnsentRequestMovesToAnotherConnection`. Since the SDK [selects its connections itself](../../decisions/sdk-connections.md),
+`TestOutcomesAndEachLedgerHaveTheirOwnConnection` covers the single-use ones.

@@ -8,7 +8,11 @@
 
 **Cost.** One more query of each ledger during an outage.
 
-**Left.** Beyond 2.5 s no answer is recent enough, so writes are refused.
+**Left.** Beyond 2.5 s no answer is recent enough, so writes are refused. The gateway is then not ready, and its clients leave it.
+
+**Considered.** A write could wait for a poll that began at most 2.5 s before the write *arrived*, instead of before it is sent. That keeps the promise, because the
+write is then concurrent with every revocation that the poll has missed. But a write's own timeout is 3 s plus the commit delay, so the limit would only move
+from 2.5 s to about 3 s, and each message of a stream would wait up to 1 s for its own poll. It was not built.
 
 **Tests.** `TestWritesAreAdmittedWithARoundTripAboveTheProbeTimeout`, and the expected failure
 `TestKnownIssueWritesAreAdmittedWithARoundTripAboveTheRevocationDelay`.
