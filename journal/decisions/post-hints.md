@@ -34,9 +34,12 @@ Nothing is replicated, so hints work at version 6, and a leader of release 0.4.0
 
 ## What remains
 
-A valid post that its leader loses in a failover may have started a cycle. The gateway repeats the post; if the shard's repeated reservation arrives first, the cycle is
-refused as stale and planned again. A hold or cancellation that a later request sends within the commit delay makes a cycle stale as it did
-before, and counts as a retraction.
+A valid post that its leader loses in a failover may have started a cycle. The gateway repeats the post, and the shard its reservation. The guess was that
+few would arrive in the wrong order, but `ledger-takeover` at 2,850 postings/s had 28 refusals, which were also its slowest cycles (1,373 ms). The shard now waits 50 ms
+before it sends anything to a ledger's new leader. Four of five runs then had no refusal and a longest cycle of 926 to 1,077 ms; the fifth had 57, at a load average of over 100 on
+32 cores. A gateway that is over 50 ms slower than the shard still loses that race, and the cycle is refused as stale and planned again.
+
+A hold or cancellation that a later request sends within the commit delay makes a cycle stale as it did before, and counts as a retraction.
 
 The simulation checks that each hint's entry posts that debt unless the term ends first, and that no hint repeats a post of any term. Of 120 seeds, 68 fail
 without the check of pending IDs, and one without the block at the start of a subscription. None fails without the limit of 350 ms, which has a test of its own.

@@ -101,6 +101,9 @@ func (c *Client) writeCommands(ctx context.Context, stream pb.GroupService_Submi
 	// If the choice has changed since the stream was opened, ctx is about to end.
 	term, streamNumber := c.leaders.getLeader().term, c.streamCount
 	c.streamCount++
+	if streamNumber > 0 && c.config.ResendDelay > 0 {
+		wait.SleepUnlessDone(ctx, c.config.ResendDelay)
+	}
 	for nextID := uint64(0); ctx.Err() == nil; {
 		copyCount := c.config.Faults.getCopyCount()
 		commands, nextID = c.commands.takeUnsent(nextID, copyCount)

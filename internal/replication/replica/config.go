@@ -217,6 +217,8 @@ type ClientConfig struct {
 	// SubmitTimeout bounds the wait for a command's reply, over any number of
 	// failovers. It must exceed the commit delay. The default is 3 s.
 	SubmitTimeout time.Duration
+	// ResendDelay precedes the commands after each failover, so that those of other clients are logged first.
+	ResendDelay time.Duration
 	// OnCommitted, which may be nil, precedes replies, answers and records. It receives what the group has committed with them.
 	OnCommitted func(committed core.CommitBound)
 	// OnTermID, which may be nil, precedes replies. It receives the group's last core.TermStart.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -61,5 +62,26 @@ func TestHintsFollowTheLeaderAndNameTheirEntries(t *testing.T) {
 	defer cancel()
 	if err := g.client.SubscribeHints(ctx, func(machine.Hint) {}, func() {}); err == nil || ctx.Err() != nil {
 		t.Errorf("a gateway's subscription ended with error=%v, expected a refusal", err)
+	}
+}
+
+func TestResendDelayLetsAnotherClientRepeatItsCommandFirst(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t, func(config *Config) { config.CommitDelay = 100 * time.Millisecond })
+	delayed := NewClient(ClientConfig{
+		Group: testGroupName, Members: g.dialMembers(Caller{Role: machine.RoleCoordinator}), SubmitTimeout: testTimeout,
+		ResendDelay: time.Second,
+	})
+	t.Cleanup(delayed.Close)
+	_, err := delayed.Execute(t.Context(), []byte("first"), PriorityNormal)
+	requireNoError(t, err)
+	leader, _ := g.waitForLeader()
+	g.killMember(leader)
+	responses := make(chan []byte, 1)
+	delayed.Submit([]byte("reservation"), PriorityNormal, func(response []byte, _ error) { responses <- response })
+	g.addKey("election")
+	postOrdinal := g.addKey("post")
+	if response := <-responses; len(response) == 0 || binary.BigEndian.Uint64(response) < postOrdinal {
+		t.Errorf("the delayed command has response=%v, expected an ordinal after %d", response, postOrdinal)
 	}
 }

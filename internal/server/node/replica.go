@@ -122,19 +122,27 @@ func (e *Environment) getClient(group config.NodeID) *replica.Client {
 	return e.clients[group]
 }
 
+// A ledger's lost leader may have hinted posts that it has not replicated. A shard waits for reservationResendDelay, so
+// that the gateways repeat those posts before it repeats their reservations. See journal/decisions/post-hints.md.
+const reservationResendDelay = 50 * time.Millisecond
+
 // newClient returns a client of group that the caller closes.
 func (e *Environment) newClient(group config.NodeID) *replica.Client {
-	var commitDelay time.Duration
+	var commitDelay, resendDelay time.Duration
 	if group.Role == config.RoleLedger {
 		// The file may hold a change that is about to be stored.
 		commitDelay = max(e.GetSettings().GetLedger(group.Group).CommitDelay,
 			e.Cluster.Settings.GetLedger(group.Group).CommitDelay)
+		if e.ID.Role == config.RoleCoordinator {
+			resendDelay = reservationResendDelay
+		}
 	}
 	name := group.GetGroupName()
 	return replica.NewClient(replica.ClientConfig{
 		Group:         name,
 		Members:       e.network.GetGroupConnections(group.Role, group.Group),
 		SubmitTimeout: submitTimeout + commitDelay,
+		ResendDelay:   resendDelay,
 		OnCommitted:   func(committed core.CommitBound) { e.witness.ObserveCommit(name, committed) },
 		OnTermID:      func(term, termID uint64) { e.witness.ObserveTermID(name, term, termID) },
 		Faults:        e.getReplicaFaults(),
