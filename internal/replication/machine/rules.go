@@ -184,6 +184,8 @@ const (
 	VersionShardOnlyRefusals = 7
 	// VersionConflictRecords: a ledger stores pb.ConflictRecord.
 	VersionConflictRecords = 7
+	// VersionDurableRefunds: a ledger stores pb.RefundRecord as a used ID, which outlasts history.
+	VersionDurableRefunds = 7
 	// VersionLegCompletion: after an accepted loss, a ledger moves no money until it has applied pb.CompletionCommand.
 	VersionLegCompletion = 7
 )

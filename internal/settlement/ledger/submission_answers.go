@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -15,6 +16,8 @@ const (
 	keySettlement = 'z'
 	// keyRefund, cycle ID: the finished_at_ms of the first pb.RefundRecord with that ID, as 8 bytes.
 	keyRefund = 'Z'
+	// idRefund replaces keyRefund from machine.VersionDurableRefunds on. It is a kind of used ID, with that time as its digest.
+	idRefund = 'R'
 )
 
 func (l *Ledger) recordAnswers(command *pb.RecordAnswersCommand) *pb.LedgerResult {
@@ -37,10 +40,21 @@ func (l *Ledger) recordAnswers(command *pb.RecordAnswersCommand) *pb.LedgerResul
 	}
 	if l.version >= machine.VersionRefundRecords {
 		for _, refund := range command.GetRefunds() {
-			l.storeFirstValue(keyRefund, refund.CycleId, binary.BigEndian.AppendUint64(nil, uint64(refund.FinishedAtMs)))
+			l.storeRefund(refund)
 		}
 	}
 	return accepted
+}
+
+func (l *Ledger) storeRefund(refund *pb.RefundRecord) {
+	if l.version < machine.VersionDurableRefunds {
+		l.storeFirstValue(keyRefund, refund.CycleId, binary.BigEndian.AppendUint64(nil, uint64(refund.FinishedAtMs)))
+		return
+	}
+	key := machine.NewIDKey(idRefund, "", refund.CycleId)
+	if _, isStored := l.history.GetID(key); !isStored {
+		l.history.PutID(key, machine.IDRecord{Digest: uint64(refund.FinishedAtMs)})
+	}
 }
 
 // storeFirstValue stores value if id is valid and has no key of kind.
@@ -85,13 +99,16 @@ func addAnswerTimes(history machine.HistoryReader, ids []string, records []*pb.S
 // addRefunds adds to result the record of each of cycleIDs that has one.
 func addRefunds(history machine.HistoryReader, cycleIDs []string, result *pb.LedgerQueryResult) error {
 	for _, cycleID := range cycleIDs {
-		value, err := history.Get(appendKey(nil, keyRefund, cycleID))
-		if err != nil {
+		value, keyErr := history.Get(appendKey(nil, keyRefund, cycleID))
+		used, isStored, idErr := history.GetID(machine.NewIDKey(idRefund, "", cycleID))
+		if err := cmp.Or(keyErr, idErr); err != nil {
 			return err
 		}
 		if value != nil {
-			finishedAtMS := int64(binary.BigEndian.Uint64(value))
-			result.Refunds = append(result.Refunds, &pb.RefundRecord{CycleId: cycleID, FinishedAtMs: finishedAtMS})
+			used.Digest, isStored = binary.BigEndian.Uint64(value), true
+		}
+		if isStored {
+			result.Refunds = append(result.Refunds, &pb.RefundRecord{CycleId: cycleID, FinishedAtMs: int64(used.Digest)})
 		}
 	}
 	return nil

@@ -84,7 +84,7 @@ func TestKnownIssueRefundOfAnIsolatedGatewayIsReadWithoutItsLedgers(t *testing.T
 	knownissue.ExpectFailure(t, "has answer=CYCLE_STATUS_IN_DOUBT", compareAnswers(refunded.String(), status.String()))
 }
 
-func TestKnownIssueRecordedRefundIsReadAfterTheExpiryOfHistory(t *testing.T) {
+func TestRecordedRefundIsReadAfterTheExpiryOfHistory(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	refundWithoutShard(cluster, postCycleOnLedger2(cluster))
 	requireStatus(t, newIsolatedGateway(t, cluster).lookUpCycle("cycle"), refunded)
@@ -92,6 +92,5 @@ func TestKnownIssueRecordedRefundIsReadAfterTheExpiryOfHistory(t *testing.T) {
 	for _, ledger := range []uint32{1, 3, 4} {
 		cluster.GetLedger(ledger).ExpireHistory()
 	}
-	status := g.lookUpCycle("cycle").GetStatus()
-	knownissue.ExpectFailure(t, "has answer=CYCLE_STATUS_IN_DOUBT", compareAnswers(refunded.String(), status.String()))
+	requireStatus(t, g.lookUpCycle("cycle"), refunded)
 }

@@ -6,8 +6,8 @@
 
 **Cause.** The record is in history, and a ledger retains history only for its own unfinished cycles.
 
-**Still open** (`TestKnownIssueRecordedRefundIsReadAfterTheExpiryOfHistory`).
+**Fix.** From version 7 the record is a used ID, which lasts for `id_retention` (`TestRecordedRefundIsReadAfterTheExpiryOfHistory`). It costs one ID on each ledger for each refund that a gateway derives.
 
 **Attempt, not kept.** The shard made every ledger retain its history for every unfinished cycle. On real processes, the cycle then read
 `REFUNDED` for all 75 s of the test. But one cycle in doubt would stop the expiry of history on every ledger, so one ledger's outage could
-fill the disks of ledgers that share no cycle with it. Not tried: storing the record with the IDs, for `id_retention`.
+fill the disks of ledgers that share no cycle with it.
