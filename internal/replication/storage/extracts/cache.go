@@ -59,7 +59,11 @@ type miss struct {
 	blockOffset int64
 }
 
-func (s *spanState) isDue() bool { return s.missedBytes > s.StoredBytes }
+// buildCostFactor is the cost of caching a span, as a multiple of the cost of reading each of its blocks once. Waiting
+// until queries have spent that much keeps the total within twice that of the better choice.
+const buildCostFactor = 2
+
+func (s *spanState) isDue() bool { return s.missedBytes > buildCostFactor*s.StoredBytes }
 
 // New returns an empty cache of source that keeps its data in files.
 func New(source history.Reader, files *disk.FileSet) *Cache {
