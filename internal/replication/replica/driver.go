@@ -168,6 +168,7 @@ func (n *Node) runTask(task core.Task, pacer *snapshotPacer) (position core.Posi
 		position = n.applier.GetPosition()
 		// A reply reads the time first, and so never has it with an earlier term.
 		n.appliedTerm.Store(position.Term)
+		n.appliedIndex.Store(position.Index)
 		n.appliedTimeMS.Store(position.TimeMS)
 		if count := len(position.TermStarts); count > 0 {
 			n.termStart.Store(&position.TermStarts[count-1])

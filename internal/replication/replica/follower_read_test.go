@@ -3,7 +3,6 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -51,11 +50,13 @@ func startObservedGroup(t *testing.T) *observedGroup {
 	g.leader, _ = g.waitForLeader()
 	g.follower = g.members[g.leader.node.config.MemberID%3]
 	g.reader, g.links = g.newLinkedClient(Caller{Role: machine.RoleGateway}, ClientConfig{})
-	waitUntil(t, "the follower's claim", func() bool {
-		index, isFound := g.reader.leaders.selectFollower()
-		return isFound && g.members[index] == g.follower
-	})
+	waitUntil(t, "the follower's claim", g.isFollowerSelected)
 	return g
+}
+
+func (g *observedGroup) isFollowerSelected() bool {
+	index, isFound := g.reader.leaders.selectFollower()
+	return isFound && g.members[index] == g.follower
 }
 
 // requireFreshRead writes key, and requires that the next read has it.
@@ -69,18 +70,17 @@ func (g *observedGroup) requireFreshRead(key string) {
 
 func TestLaggingFollowerAnswersWithEveryAcknowledgedWrite(t *testing.T) {
 	g := startObservedGroup(t)
-	getObserved(g.follower).applyDelay.Store(int64(20 * time.Millisecond))
-	var writers sync.WaitGroup
-	for writer := range 4 {
-		writers.Go(func() {
-			for sequence := range 10 {
-				g.requireFreshRead(fmt.Sprint(writer, "/", sequence))
-			}
-		})
-	}
-	writers.Wait()
-	if getObserved(g.follower).queryCount.Load() == 0 {
-		t.Error("the follower has query_count=0, expected more")
+	observed := getObserved(g.follower)
+	// An attempt that a busy machine delays too long is answered elsewhere.
+	for attempt := 0; observed.queryCount.Load() < 3; attempt++ {
+		waitUntil(t, "the selection of the follower", g.isFollowerSelected)
+		// The follower has several entries to apply when the read arrives.
+		observed.applyDelay.Store(int64(200 * time.Millisecond))
+		for index := range 3 {
+			g.addKey(fmt.Sprint(attempt, "/", index))
+		}
+		observed.applyDelay.Store(int64(20 * time.Millisecond))
+		g.requireFreshRead(fmt.Sprint(attempt))
 	}
 }
 

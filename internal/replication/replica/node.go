@@ -75,6 +75,7 @@ type Node struct {
 	markerMutex   sync.Mutex
 	appliedTimeMS atomic.Int64
 	appliedTerm   atomic.Uint64
+	appliedIndex  atomic.Uint64
 	// termStart is the last one that the member has applied, or nil.
 	termStart atomic.Pointer[core.TermStart]
 

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/replication/replica/core"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -25,8 +26,9 @@ func (s *service) GetReadPosition(ctx context.Context, _ *pb.GroupEmpty) (*pb.Gr
 	if err != nil {
 		return nil, err
 	}
+	// The index is read last, so that it is no earlier than the cursor unless an entry is being applied.
 	cursor, _, _ := n.store.History.GetPosition()
-	return &pb.GroupReadPosition{Cursor: cursor, Term: n.appliedTerm.Load()}, nil
+	return &pb.GroupReadPosition{Cursor: cursor, Term: n.appliedTerm.Load(), Index: n.appliedIndex.Load()}, nil
 }
 
 // passFollowerBarrier is passReadBarrier on any replica. A follower waits until it has applied what its leader had
@@ -46,6 +48,7 @@ func (n *Node) passFollowerBarrier(ctx context.Context) error {
 	if err != nil {
 		return status.Errorf(codes.Unavailable, "get the read position of leader_id=%d: %v", leaderID, err)
 	}
+	n.driveCore(func(core.Instant) { n.core.ObserveLeaderApplied(required.Term, required.Index) })
 	for {
 		cursor, _, advanced := n.store.History.GetPosition()
 		// The term tells the leader's log from one that an accepted loss has superseded.

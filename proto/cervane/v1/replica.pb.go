@@ -1195,9 +1195,11 @@ func (x *GroupQuery) GetOnFollower() bool {
 
 // GroupReadPosition describes an applied entry that follows every command acknowledged before the call.
 type GroupReadPosition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cursor        uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Term   uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The Raft index of an applied entry, which ends the commit delay on the follower up to there.
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1242,6 +1244,13 @@ func (x *GroupReadPosition) GetCursor() uint64 {
 func (x *GroupReadPosition) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *GroupReadPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
 	}
 	return 0
 }
@@ -3025,10 +3034,11 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\vallow_stale\x18\x02 \x01(\bR\n" +
 	"allowStale\x12\x1f\n" +
 	"\von_follower\x18\x03 \x01(\bR\n" +
-	"onFollower\"?\n" +
+	"onFollower\"U\n" +
 	"\x11GroupReadPosition\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x8d\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\x8d\x01\n" +
 	"\x11GroupSubscription\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12!\n" +
 	"\fafter_cursor\x18\x02 \x01(\x04R\vafterCursor\x12\x18\n" +

@@ -22,6 +22,16 @@ type pipeline struct {
 	committed     []*raftpb.Entry
 	// receivedIndex is that of the last entry that Raft has added to committed.
 	receivedIndex uint64
+	// leaderApplied is the greatest argument of ObserveLeaderApplied.
+	leaderApplied logPosition
+}
+
+// ObserveLeaderApplied reports an entry that a leader has applied. Its commit delay has passed, and so has that of each
+// earlier one, so a follower with a waiting read applies them as soon as it knows that they are committed.
+func (c *Core) ObserveLeaderApplied(term, index uint64) {
+	if known := &c.pipeline.leaderApplied; term > known.term || term == known.term && index > known.index {
+		*known = logPosition{term: term, index: index}
+	}
 }
 
 // holdEntries records when newly appended entries fall due. A follower does not
@@ -54,6 +64,8 @@ func (c *Core) getNextCommitted() (dueAt time.Duration, own *batch) {
 	switch proposed := c.batcher.proposed; {
 	case len(proposed) > 0 && proposed[0].position == position:
 		dueAt, own = c.getDueAt(proposed[0]), proposed[0]
+	case position.index <= p.leaderApplied.index && position.term <= p.leaderApplied.term:
+		// The entry is due.
 	case len(p.holds) > 0 && p.holds[0].index == position.index:
 		dueAt = p.holds[0].dueAt
 	default:
