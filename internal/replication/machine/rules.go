@@ -173,6 +173,8 @@ const (
 	VersionCalendarTimeZone = 7
 	// VersionTimeGapConfirmation: ledger 1 records a gap in its time until an operator confirms it.
 	VersionTimeGapConfirmation = 7
+	// VersionWholeSecondRetention: a ledger that retains history for a day or a cycle does so from the start of a second.
+	VersionWholeSecondRetention = 7
 )
 
 // Submissions and outcomes.

@@ -229,6 +229,10 @@ func (w *Writer) FinishBatch(escrowTotal int64, openObligationCount int) []byte 
 
 func getSecond(timeMS int64) uint64 { return uint64(max(timeMS, 0) / 1000) }
 
+// GetRequiredHorizonMS returns the latest horizon with which the time index finds the batches
+// from timeMS on. A second's key is written with its first batch, and expires with it.
+func GetRequiredHorizonMS(timeMS int64) int64 { return int64(getSecond(timeMS)) * 1000 }
+
 func buildTimeKey(timeMS int64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{keyTime}, getSecond(timeMS))
 }

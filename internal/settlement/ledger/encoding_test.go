@@ -58,6 +58,8 @@ func wrapCommand(message any) (*pb.LedgerCommand, machine.Role) {
 		command.Kind, role = &pb.LedgerCommand_Lock{Lock: typed}, machine.RoleCoordinator
 	case *pb.ClaimCommand:
 		command.Kind, role = &pb.LedgerCommand_Claim{Claim: typed}, machine.RoleCoordinator
+	case *pb.RetainCommand:
+		command.Kind, role = &pb.LedgerCommand_Retain{Retain: typed}, machine.RoleCoordinator
 	case *pb.RelayCommand:
 		command.Kind, role = &pb.LedgerCommand_Relay{Relay: typed}, machine.RoleSelf
 	}

@@ -3,6 +3,8 @@ package ledger
 import (
 	"slices"
 
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/journal"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -38,5 +40,9 @@ func (l *Ledger) GetRetainedFromMS() int64 {
 	if len(l.retention.firstTimeoutsMS) == 0 || l.paymentsSuspended || l.awaitsCompletion {
 		return 0
 	}
-	return min(slices.Min(l.retention.firstTimeoutsMS)-l.retention.maxLeadMS, l.getUnarchivedFromMS())
+	fromMS := min(slices.Min(l.retention.firstTimeoutsMS)-l.retention.maxLeadMS, l.getUnarchivedFromMS())
+	if l.version >= machine.VersionWholeSecondRetention {
+		return journal.GetRequiredHorizonMS(fromMS)
+	}
+	return fromMS
 }

@@ -144,3 +144,24 @@ func TestPeriodOfOperatorActionsIsCompleteOrExpired(t *testing.T) {
 		}
 	}
 }
+
+// The time index has one key for each second, which expires with that second's first batch.
+func TestStatementHasEveryEntryFromTheRetainedTime(t *testing.T) {
+	f := newFixture(t)
+	const retainedFromMS = startMS + 500
+	f.timeMS = startMS + 100
+	f.depositFunds("bob", 1)
+	f.timeMS = startMS + 700
+	f.depositFunds("alice", 1)
+	f.advanceTo(startMS + 5000)
+	f.requireAccepted(&pb.RetainCommand{Shard: 1, ShardCount: 1, FirstTimeoutMs: retainedFromMS})
+
+	for _, fromMS := range []int64{0, retainedFromMS} {
+		query := buildStatementPageQuery(nil)
+		query.GetStatement().FromMs = fromMS
+		result := f.executeExpiringQuery(query, 0, f.ledger.GetRetainedFromMS())
+		if entryCount := len(result.Statement.GetEntries()); entryCount != 1 {
+			t.Errorf("entry_count=%d and error={%v} with from_ms=%d, expected 1 entry", entryCount, result.Error, fromMS)
+		}
+	}
+}

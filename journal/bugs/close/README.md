@@ -29,6 +29,7 @@
 - [`--pay-due` paid a newer debt before an older one that had been released](pay-due-released-debt.md)
 - [A debtor could make the close skip its debt](pay-due-request-id.md)
 - [`--pay-due` spent its limit of payments on split funds](pay-due-split-funds.md)
+- [A statement omitted the first second of retained history](retained-second-without-index.md)
 - [A schedule in a zone of one host never closed](schedule-host-zone.md)
 - [A large statement never crossed a slow link](slow-statement-read.md)
 - [A statement without a start failed while history expired](statement-at-horizon.md)
