@@ -28,6 +28,8 @@ const (
 type Lease struct {
 	// Holder is the name of this finder.
 	Holder string
+	// IsHolderUnreachable, which the caller sets before ObserveAnswer, makes an expired lease vacant without that count.
+	IsHolderUnreachable bool
 
 	isRequested, hasRestartedCount bool
 	// expiresAtMS and answeredAtMS are those of the last answer, on the shard's clock.
@@ -62,7 +64,7 @@ func (l *Lease) ObserveAnswer(lease *pb.FinderLease, timeMS int64) (isHeld bool)
 	l.expiresAtMS, l.answeredAtMS = lease.GetExpiresAtMs(), timeMS
 	isExpired, isOwn := l.expiresAtMS <= timeMS, lease.GetHolder() == l.Holder
 	isSilent := l.silentCount >= outageAnswerCount || l.silentCount >= silentAnswerCount && !l.hasRestartedCount
-	isVacant := lease.GetHolder() == "" || isReleased || isSilent
+	isVacant := lease.GetHolder() == "" || isReleased || isSilent || l.IsHolderUnreachable
 	l.isRequested = isOwn || isExpired && isVacant
 	return isOwn && !isExpired
 }

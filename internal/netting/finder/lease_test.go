@@ -17,7 +17,8 @@ func TestStandbyTakesOnlyTheLeaseOfASilentHolder(t *testing.T) {
 		// After faultAtMS, the shard next answers each finder this much later, and then at every intervalMS.
 		holderDelayMS, standbyDelayMS, intervalMS int64
 		// maxTakeoverMS is 0 if the holder must keep the lease.
-		maxTakeoverMS int64
+		maxTakeoverMS       int64
+		isHolderUnreachable bool
 	}{
 		{name: "holder returns late from a failover", holderDelayMS: 2_600, standbyDelayMS: 2_000, intervalMS: 100},
 		{name: "shard stays slow", holderDelayMS: 4_000, standbyDelayMS: 1_000, intervalMS: 1_500},
@@ -26,6 +27,11 @@ func TestStandbyTakesOnlyTheLeaseOfASilentHolder(t *testing.T) {
 			name: "holder and leader are lost", holderDelayMS: never, standbyDelayMS: 500,
 			intervalMS: 100, maxTakeoverMS: 1_400,
 		},
+		{
+			name: "holder and leader are lost, and a probe shows it", holderDelayMS: never, standbyDelayMS: 700,
+			intervalMS: 100, maxTakeoverMS: 800, isHolderUnreachable: true,
+		},
+		{name: "holder renews across a cut link", intervalMS: 100, isHolderUnreachable: true},
 		{name: "holder is lost at a slow shard", holderDelayMS: never, intervalMS: 1_000, maxTakeoverMS: 10_000},
 	}
 	for _, testCase := range testCases {
@@ -47,7 +53,7 @@ func TestStandbyTakesOnlyTheLeaseOfASilentHolder(t *testing.T) {
 				}
 				return lease.ObserveAnswer(response.FinderLease, response.TimeMs)
 			}
-			holder, standby := &finder.Lease{Holder: "finder-1"}, &finder.Lease{Holder: "finder-2"}
+			holder, standby := &finder.Lease{Holder: "finder-1"}, &finder.Lease{Holder: "finder-2", IsHolderUnreachable: testCase.isHolderUnreachable}
 			for entry.TimeMS = 100; entry.TimeMS < endMS; entry.TimeMS += 100 {
 				askShard(holder, testCase.holderDelayMS)
 				if askShard(standby, testCase.standbyDelayMS) {

@@ -63,6 +63,8 @@ type Role struct {
 	isHandingOver atomic.Bool
 	view          atomic.Pointer[graphView]
 	leaseDelays   leaseDelays
+	// renewal is nil until shard 1 has answered.
+	renewal atomic.Pointer[renewal]
 	// candidacy is that of the last round of followPreference.
 	candidacy atomic.Pointer[pb.Candidacy]
 	// explainSlots admits explanations.
@@ -79,6 +81,7 @@ func Start(config Config) *Role {
 	config.StartTask("finder lease", role.renewLease)
 	config.StartTask("finder handover", role.watchStandbys)
 	config.StartTask("finder preference", role.followPreference)
+	config.StartTask("finder holder watch", role.watchHolder)
 	config.StartTask("finder election", role.electWithoutLease)
 	return role
 }
@@ -129,10 +132,10 @@ func (r *Role) renewLease(ctx context.Context) error {
 			r.releaseLease(ctx, shard)
 		} else if view := r.view.Load(); view.isStarted.Load() && view.heardLedgerCount.Load() > 0 {
 			var err error
-			holdsLease, err = pollLease(ctx, shard, &lease, &view.checkpoints)
+			holdsLease, err = r.pollLease(ctx, shard, &lease, &view.checkpoints)
 			if err == nil && !holdsLease && lease.IsRequested() {
 				// A takeover does not wait for the next tick.
-				holdsLease, err = pollLease(ctx, shard, &lease, &view.checkpoints)
+				holdsLease, err = r.pollLease(ctx, shard, &lease, &view.checkpoints)
 			}
 			if err != nil {
 				continue
@@ -154,7 +157,7 @@ func (r *Role) setActive(isActive bool) {
 	}
 }
 
-func pollLease(
+func (r *Role) pollLease(
 	ctx context.Context, shard *groupclient.Shard, lease *finder.Lease, checkpoints *checkpointExchange,
 ) (isHeld bool, err error) {
 	request := lease.BuildRequest()
@@ -164,6 +167,7 @@ func pollLease(
 		return false, failure
 	}
 	checkpoints.observeResponse(request, response, time.Now())
+	lease.IsHolderUnreachable = r.observeLease(response.FinderLease)
 	return lease.ObserveAnswer(response.FinderLease, response.TimeMs), nil
 }
 

@@ -1,0 +1,60 @@
+package finderrole
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/netting/finder"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// A standby probes the holder once it has seen no renewal for maxRenewalAge. Both times together exceed the lease,
+	// and end before shard 1 answers again if its leader has failed with the holder.
+	maxRenewalAge      = 2 * finder.LeaseInterval
+	holderProbeTimeout = 4 * finder.LeaseInterval
+)
+
+// renewal is a state of the lease, and the time at which this finder first saw it.
+type renewal struct {
+	holder      string
+	expiresAtMS int64
+	seenAt      time.Time
+	// isUnreachable is true if the holder has failed the last probe since.
+	isUnreachable atomic.Bool
+}
+
+// observeLease reports whether the holder of lease is known to be unreachable.
+func (r *Role) observeLease(lease *pb.FinderLease) (isHolderUnreachable bool) {
+	if last := r.renewal.Load(); last != nil && last.holder == lease.GetHolder() && last.expiresAtMS == lease.GetExpiresAtMs() {
+		return last.isUnreachable.Load()
+	}
+	r.renewal.Store(&renewal{holder: lease.GetHolder(), expiresAtMS: lease.GetExpiresAtMs(), seenAt: time.Now()})
+	return false
+}
+
+// watchHolder detects the failure of the active finder while shard 1 fails over, as after the loss of their site.
+func (r *Role) watchHolder(ctx context.Context) error {
+	for wait.SleepUntilMultiple(ctx, finder.LeaseInterval) {
+		last := r.renewal.Load()
+		if last == nil || time.Since(last.seenAt) < maxRenewalAge {
+			continue
+		}
+		holder, err := config.ParseNodeID(last.holder)
+		finders := r.config.ListFinders()
+		if err != nil || holder == r.config.ID || int(holder.Member) > len(finders) {
+			continue
+		}
+		probeContext, cancel := context.WithTimeout(ctx, holderProbeTimeout)
+		_, err = pb.NewFinderServiceClient(finders[holder.Member-1]).GetCandidacy(probeContext, &pb.GetFinderStatusRequest{})
+		cancel()
+		last.isUnreachable.Store(status.Code(err) == codes.Unavailable || status.Code(err) == codes.DeadlineExceeded)
+	}
+	return nil
+}
