@@ -124,6 +124,7 @@ type peer struct {
 
 	lastHeardAt  time.Duration
 	lastAppendAt time.Duration
+	nextProbeAt  time.Duration
 	// offeredCommit is the highest commit index of an append that Raft has
 	// addressed to the peer.
 	offeredCommit uint64
@@ -244,7 +245,9 @@ func (c *Core) receiveRaft(sender *peer, message *raftpb.Message) {
 	}
 	c.lease.observeCommitIndex(message)
 	c.observeForElection(message)
-	c.stepRaft(message)
+	if !c.isRepeatedProbeRequest(sender, message) {
+		c.stepRaft(message)
+	}
 }
 
 // ReportUnreachable tells Raft that messages to the peer were discarded.

@@ -71,3 +71,32 @@ func TestEntryThatIsSlowOnEveryMemberCausesNoElection(t *testing.T) {
 		t.Errorf("is_leading=%t in term=%d, expected true and %d", isLeading, term, expectedTerm)
 	}
 }
+
+func TestHeartbeatsThatAHealedLinkDeliversCauseOneProbe(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t, Config{})
+	absent, _ := g.getRoles()
+	var heldMessages []Message
+	g.observe = func(message Message) bool {
+		if message.To == absent.getID() {
+			heldMessages = append(heldMessages, message)
+		}
+		return message.To != absent.getID() && message.From != absent.getID()
+	}
+	g.runFor(8 * time.Second)
+	leader, _ := g.getRoles()
+	appendCount := 0
+	g.observe = func(message Message) bool {
+		if message.From == leader.getID() && message.To == absent.getID() && len(message.Raft.GetEntries()) > 0 {
+			appendCount++
+		}
+		return true
+	}
+	absent.inbox = heldMessages
+	g.runFor(minProbeInterval)
+	if appendCount > 3 {
+		t.Errorf("the leader has sent %d appends after %d held messages, expected at most 3", appendCount, len(heldMessages))
+	}
+	g.commitCommand()
+	g.expectServing(1, g.members...)
+}
