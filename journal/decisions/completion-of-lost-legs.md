@@ -48,11 +48,16 @@ parties follow from its neighbours. Only the debts that it has paid are unknown.
 |---|---|
 | Open a debt under a made-up ID, and pay that | A member that repeats its lost post, or whose debt is in the copy, owes twice. |
 | Pay without a debt, and credit the pair's later posts | A new kind of balance in the ledger, its statements and the audit. |
-| **Pay the pair's oldest debts, as a found cycle does** | Chosen. The pair's total is right, although another invoice may be marked as paid. If the pair owes too little, its post is lost too, and the leg waits for the repetition. |
+| **Pay the pair's oldest debts, as a found cycle does** | Chosen for found cycles. The pair's total is right. If the pair owes too little, its post is lost too, and the leg waits for the repetition. |
+
+At first clients' cycles were completed in that way too. In a load that paid each invoice only in part, the inferred legs then closed the remainders of invoices that no client had
+chosen. The other ledgers have the digest of a client's submission, so the run now tries each open debt of the payer until the digest matches. That also finds the member between two lost legs.
+A leg that has paid several debts is not found, and stays listed. In that load, with 3 ledgers and 12 members, a limit of 50,000 guesses for each cycle left 27 of 523 legs after the posts were repeated.
+With a million, another run completed all 608 in 4.7 s.
 
 The shards' cycles go first, so that an inferred leg takes no debt that one of theirs names. `accept-loss --without` does not wait for lost posts, because it exists to resume service.
 
-**What cannot be inferred.** Let A pay X and X pay B on the lost ledger. The other ledgers have the same state for every X, and X's debts may be lost too. So no rule pays
+**What cannot be inferred.** Let A pay X and X pay B on the lost ledger, in a found cycle. The other ledgers have the same state for every X, and X's debts may be lost too. So no rule pays
 the right member in all those runs. Such a cycle is listed for A and B, and its debts stay payable. A guess from the open debts would close the invoices of a member that was not in the cycle.
 
 ## Lost restrictions

@@ -206,7 +206,7 @@ func (c *completer) restoreDebts(ctx context.Context, lost []*lostCycle) ([]Rest
 // a shard logs outcomes in another order than that of their claims. So it repeats the others while any succeeds.
 func (c *completer) completeCycles(ctx context.Context, lost []*lostCycle) error {
 	pending := slices.DeleteFunc(slices.Clone(lost), func(cycle *lostCycle) bool {
-		return cycle.claim == nil || cycle.hasUnknownParty || cycle.isCompleted()
+		return cycle.claim == nil || cycle.obstacle != "" || cycle.isCompleted()
 	})
 	for previousCount := 0; len(pending) != previousCount; {
 		commands := make([]*pb.CompletionCommand, len(pending))

@@ -201,40 +201,43 @@ func checkLossOfLedgerAndShard(t *testing.T, overrides ...string) {
 		f.depositFunds(2, participant, amount)
 	}
 	both := []uint32{1, 2}
+	// The client has not chosen alice's oldest debt to bob.
+	f.postRing("older", both, "alice", "bob")
 	copiedDebts, adjacent := f.postRing("copied-debts", both, "alice", "bob"), f.postRing("adjacent", []uint32{1, 1, 2}, "erin", "frank", "grace")
 	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() {
 		f.settleCycle(copiedDebts)
 		f.settleCycle(adjacent)
 		f.settleCycle(f.postRing("lost-debts", both, "carol", "dave"))
 	})
-	expectReport := func(expected ...completion.Member) {
+	expectReport := func(completedLegCount int, expected ...completion.Member) {
 		t.Helper()
 		report, err := completion.CompleteLegs(t.Context(), f.Access, 1, false)
-		if report == nil || (err != nil) != (len(expected) > 2) || !slices.Equal(report.ShardsWithLoss, []uint32{1}) ||
-			report.CompletedLegCount != 1 || report.InferredLegCount != 1 || !reflect.DeepEqual(report.Members, expected) {
-			t.Fatalf("report=%+v and err=%v, expected one inferred leg, members=%+v, and an error only while a debt is lost", report, err, expected)
+		if report == nil || (err != nil) != (len(expected) > 0) || !slices.Equal(report.ShardsWithLoss, []uint32{1}) ||
+			report.CompletedLegCount != completedLegCount || !reflect.DeepEqual(report.Members, append([]completion.Member{}, expected...)) {
+			t.Fatalf("report=%+v and err=%v, expected completed_leg_count=%d, members=%+v, and an error only while a debt is lost",
+				report, err, completedLegCount, expected)
 		}
 	}
-	lostDebt, unknownParty := []completion.Cause{completion.CauseLostDebt}, []completion.Cause{completion.CauseUnknownParty}
-	erin := completion.Member{Name: "erin", LegCount: 1, UnpaidAmount: amount, Causes: unknownParty}
-	grace := completion.Member{Name: "grace", LegCount: 1, UnreceivedAmount: amount, Causes: unknownParty}
-	expectReport(completion.Member{Name: "carol", LegCount: 1, UnpaidAmount: amount, Causes: lostDebt},
-		completion.Member{Name: "dave", LegCount: 1, UnreceivedAmount: amount, Causes: lostDebt}, erin, grace)
-	f.expectBalances(map[string]int64{"alice": 0, "bob": amount, "carol": amount})
+	causes := []completion.Cause{completion.CauseLostDebt}
+	expectReport(3, completion.Member{Name: "carol", LegCount: 1, UnpaidAmount: amount, Causes: causes},
+		completion.Member{Name: "dave", LegCount: 1, UnreceivedAmount: amount, Causes: causes})
+	f.expectBalances(map[string]int64{"alice": 0, "bob": amount, "carol": amount, "erin": 0, "frank": 0, "grace": amount})
+	if debt, err := f.api.GetObligation(t.Context(), &pb.GetObligationRequest{Ledger: 1, Debtor: "alice", Id: "older"}); err != nil || debt.Settled != 0 {
+		t.Errorf("obligation={%v} and err=%v, expected an unpaid one", debt, err)
+	}
 	_, err := f.api.Withdraw(t.Context(), &pb.FundsRequest{Ledger: 1, Participant: "carol", Amount: 1, RequestId: "withdrawal"})
 	if client.GetError(err).GetCode() != pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED {
 		t.Errorf("a withdrawal has err=%v while a leg lacks its debt, expected PAYMENTS_SUSPENDED", err)
 	}
 
 	f.postRing("lost-debts", both, "carol", "dave")
-	expectReport(erin, grace)
-	f.expectBalances(map[string]int64{"alice": 0, "bob": amount, "carol": 0, "dave": amount, "erin": amount})
-	if cycle, err := f.api.SubmitCycle(t.Context(), copiedDebts); cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+	expectReport(1)
+	f.expectBalances(map[string]int64{"alice": 0, "bob": amount, "carol": 0, "dave": amount})
+	if cycle, err := f.api.SubmitCycle(t.Context(), adjacent); cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
 		t.Errorf("the repetition has cycle={%v} and err=%v, expected SETTLED", cycle, err)
 	}
-	_, violations := f.runAudit()
-	if len(violations) != 1 || !strings.Contains(violations[0], `["grace"] paid amount=100 without being paid`) {
-		t.Errorf("violations=%q, expected only that of the cycle with an unknown party", violations)
+	if _, violations := f.runAudit(); len(violations) > 0 {
+		t.Errorf("violations=%q, expected none", violations)
 	}
 }
 
@@ -282,18 +285,47 @@ func TestLostRestrictionsForAllLedgersAreRestoredOnce(t *testing.T) {
 	expectSuspended(nil, map[string]bool{"alice": false})
 }
 
-// No group knows that frank, and not another debtor and creditor of the two, was between erin and grace.
+// No group knows that frank, and not another debtor and creditor of the two, was between erin and grace in a found cycle.
 func TestKnownIssueConsecutiveLegsThatTheirShardHasLostTooAreCompleted(t *testing.T) {
 	t.Parallel()
-	started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "first_timeout=5s")
+	started := clustertest.Start(t, "ledger_count=2", "first_timeout=5s")
 	f := &fixture{Cluster: started, t: t, api: started.NewOperatorClient()}
 	f.depositFunds(1, "erin", amount)
 	f.depositFunds(2, "grace", amount)
-	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() { f.settleCycle(f.postRing("split", []uint32{1, 1, 2}, "erin", "frank", "grace")) })
+	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() {
+		f.postRing("split", []uint32{1, 1, 2}, "erin", "frank", "grace")
+		clustertest.WaitUntil(t, func() error {
+			if debt, err := f.api.GetObligation(t.Context(), &pb.GetObligationRequest{Ledger: 2, Debtor: "grace", Id: "split"}); debt.GetSettled() == 0 {
+				return fmt.Errorf("obligation={%v}, expected a settled one: %w", debt, err)
+			}
+			return nil
+		})
+	})
 	report, err := completion.CompleteLegs(t.Context(), f.Access, 1, false)
 	require.NoError(t, err)
 	if len(report.MissingLegs) > 0 {
+		causes := []completion.Cause{completion.CauseUnknownParty}
+		expected := []completion.Member{
+			{Name: "erin", LegCount: 1, UnpaidAmount: amount, Causes: causes}, {Name: "grace", LegCount: 1, UnreceivedAmount: amount, Causes: causes},
+		}
+		if !reflect.DeepEqual(report.Members, expected) {
+			t.Fatalf("members=%+v, expected %+v", report.Members, expected)
+		}
 		err = fmt.Errorf("missing_legs=%+v, expected none", report.MissingLegs)
 	}
 	knownissue.ExpectFailure(t, string(completion.CauseUnknownParty), err)
+}
+
+func TestKnownIssueClientsLegWithSeveralDebtsIsCompletedWithoutItsShard(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "first_timeout=5s")
+	f := &fixture{Cluster: started, t: t, api: started.NewOperatorClient()}
+	f.depositFunds(1, "alice", amount)
+	f.depositFunds(2, "bob", amount)
+	f.postRing("other", []uint32{1, 2}, "alice", "bob")
+	submission := f.postRing("split", []uint32{1, 2}, "alice", "bob")
+	submission.Legs[0].Allocations = []*pb.Allocation{{ObligationId: "split", Amount: 1}, {ObligationId: "other", Amount: amount - 1}}
+	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() { f.settleCycle(submission) })
+	_, err := completion.CompleteLegs(t.Context(), f.Access, 1, false)
+	knownissue.ExpectFailure(t, "lost legs lack funds or debts", err)
 }

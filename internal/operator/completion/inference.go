@@ -13,7 +13,8 @@ import (
 )
 
 // If a shard has lost a cycle too, the other ledgers still have its terms and their own legs. In a ring, a leg's payer is
-// the payee of the previous leg, and its payee the payer of the next. Nobody knows which of that pair's debts it has paid.
+// the payee of the previous leg, and its payee the payer of the next. A found cycle's leg then pays that pair's
+// oldest debts, as it did before. A client's cycle needs a digestSearch.
 
 // claimLeadMS is how long before a loss the search for claims starts, apart from the clocks' distance. A ledger had
 // locked its legs of any cycle with an earlier claim, and its watcher claims those.
@@ -66,8 +67,21 @@ func (c *completer) inferLostCycles(ctx context.Context, listed []*lostCycle) ([
 			return nil, err
 		}
 	}
+	search := &digestSearch{ledgers: c.ledgers, openDebts: map[debtorAccount][]*pb.Obligation{}}
 	for _, cycle := range inferred {
-		cycle.inferParties(c.target.Number)
+		if !cycle.inferParties(c.target.Number) {
+			cycle.obstacle = CauseUnknownParty
+		}
+		if swap.IsFinderID(cycle.SubmissionId) || cycle.claim == nil {
+			continue
+		}
+		isRecovered, err := search.recoverLegs(ctx, cycle, c.target.Number)
+		if err != nil {
+			return nil, err
+		}
+		if cycle.obstacle = ""; !isRecovered {
+			cycle.obstacle = CauseLostDebt
+		}
 	}
 	return inferred, nil
 }
@@ -133,12 +147,14 @@ func readLegs(ctx context.Context, source *groupclient.Ledger, cycles []*lostCyc
 }
 
 // inferParties fills each unknown leg on ledger from its neighbours. The party between two unknown legs stays empty.
-func (c *lostCycle) inferParties(ledger uint32) {
+func (c *lostCycle) inferParties(ledger uint32) (hasEveryParty bool) {
+	hasEveryParty = true
 	for index, leg := range c.iterateLegs(ledger) {
 		if leg.Payer == "" {
 			previous, next := c.Legs[(index+len(c.Legs)-1)%len(c.Legs)], c.Legs[(index+1)%len(c.Legs)]
 			leg.Payer, leg.Payee, leg.SetOff = previous.Payee, next.Payer, index > 0 && previous.Ledger == ledger
 		}
-		c.hasUnknownParty = c.hasUnknownParty || leg.Payer == "" || leg.Payee == ""
+		hasEveryParty = hasEveryParty && leg.Payer != "" && leg.Payee != ""
 	}
+	return hasEveryParty
 }

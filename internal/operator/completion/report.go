@@ -17,9 +17,10 @@ const (
 	CauseFunds Cause = "INSUFFICIENT_FUNDS"
 	// CauseDebt: a debt of such a leg is closed, held, not due, or too small.
 	CauseDebt Cause = "DEBT_NOT_PAYABLE"
-	// CauseLostDebt: a shard has lost the cycle too, and the payer of such a leg owes its payee less than the amount.
+	// CauseLostDebt: a shard has lost the cycle too, and the ledger lacks the debt of such a leg. For a client's cycle,
+	// the leg may also have paid several debts.
 	CauseLostDebt Cause = "DEBT_LOST"
-	// CauseUnknownParty: a shard has lost the cycle too, and no group knows the member between two lost legs.
+	// CauseUnknownParty: a shard has lost a found cycle too, and no group knows the member between two lost legs.
 	CauseUnknownParty Cause = "PARTY_UNKNOWN"
 	// CauseSuspension: a party of such a leg is suspended.
 	CauseSuspension Cause = "SUSPENDED"
@@ -36,7 +37,7 @@ type Report struct {
 	Ledger uint32 `json:"ledger"`
 	// CompletedLegCount counts the legs that were missing at the start of this run, and no longer are.
 	CompletedLegCount int `json:"completed_leg_count"`
-	// InferredLegCount counts those of them whose debts no group knows. They have paid their parties' oldest debts.
+	// InferredLegCount counts those of found cycles whose debts no group knows. They have paid their parties' oldest debts.
 	InferredLegCount int `json:"inferred_leg_count"`
 	// UndoneLegCount counts the MissingLegs with CauseNoClaim.
 	UndoneLegCount int `json:"undone_leg_count"`
@@ -70,7 +71,7 @@ type Member struct {
 	Causes []Cause `json:"causes"`
 }
 
-// MissingLeg is a lost leg that could not be completed. With CauseUnknownParty, Payer and Payee may be empty.
+// MissingLeg is a lost leg that could not be completed. Payer and Payee are empty if no group knows them.
 type MissingLeg struct {
 	SubmissionID  string   `json:"submission_id"`
 	CycleID       string   `json:"cycle_id"`
@@ -126,8 +127,8 @@ func buildReport(ledger uint32, lost []*lostCycle) *Report {
 // getCause requires that the cycle is not completed.
 func (c *lostCycle) getCause() Cause {
 	switch result := c.result; {
-	case c.hasUnknownParty:
-		return CauseUnknownParty
+	case c.obstacle != "":
+		return c.obstacle
 	case result == nil:
 		return CauseNoClaim
 	case result.Error != nil:

@@ -25,9 +25,9 @@ const (
 // lostCycle is a cycle of which the ledger has no claim.
 type lostCycle struct {
 	*pb.Cycle
-	// shard is nil if the cycle is inferred from the other ledgers. hasUnknownParty can be true only then.
-	shard           *groupclient.Shard
-	hasUnknownParty bool
+	// shard is nil if the cycle is inferred from the other ledgers. obstacle is empty unless that has failed.
+	shard    *groupclient.Shard
+	obstacle Cause
 	// claim is nil unless another ledger has claimed a leg.
 	claim *pb.LostLegs
 	// result is that of the last command with claim.
