@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -21,6 +22,9 @@ const (
 
 	idleConnectionTimeout = time.Minute
 )
+
+// errHandshakeFailed marks a dial that has failed after its TCP connection was accepted, as under an overload.
+var errHandshakeFailed = errors.New("the handshake has failed")
 
 // trustStore follows the authorities in Config.CAFile.
 type trustStore struct {
@@ -99,6 +103,9 @@ func (d *gatewayDialer) dialGateway(address, ipAddress string, proxy *url.URL) (
 	}
 	if err != nil {
 		opened.cancel(err)
+		if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); opened.socket != nil && !isUntrusted {
+			err = fmt.Errorf("%w: %w", errHandshakeFailed, err)
+		}
 		return nil, fmt.Errorf("connect to %s: %w", address, err)
 	}
 	// TCP and TLS have taken a round trip each.

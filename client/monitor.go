@@ -15,7 +15,7 @@ import (
 // answered while the first still has not. See journal/decisions/sdk-connections.md.
 const (
 	// callProbeDelay is the longest silence before a probe while a call awaits an answer.
-	callProbeDelay = time.Second
+	callProbeDelay = 750 * time.Millisecond
 	// maxProgressDelay is that for a stream of events or outcomes, whose gateway reports progress every 5 s.
 	maxProgressDelay = 6 * time.Second
 	// A search for a replacement starts if no byte arrives within probeTimeout of a probe. This timeout and the following

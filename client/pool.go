@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"math/rand/v2"
 	"net"
 	"net/url"
 	"slices"
@@ -21,11 +20,15 @@ import (
 )
 
 const (
-	// dialHeadStart, with jitter, is how long a dial runs before the next endpoint is tried beside it.
-	dialHeadStart = 1500 * time.Millisecond
+	// dialHeadStart, with jitter, is how long a dial runs before the next endpoint is tried beside it. It grows by
+	// headStartFactor for each other running dial, because several slow gateways suggest an overload.
+	dialHeadStart   = 1500 * time.Millisecond
+	headStartFactor = 4
 	// The delay after a failed dial doubles between these bounds, with jitter.
 	minRedialDelay = 20 * time.Millisecond
 	maxRedialDelay = time.Second
+	// After errHandshakeFailed it is at least the duration of that dial, and at most this for each endpoint of the pool.
+	maxOverloadDelay = 4 * time.Second
 )
 
 // gatewayPool selects a gateway, and holds the connections that calls share.
@@ -84,6 +87,32 @@ func (s *connectionSet) getSlot(target *endpoint) *connectionSlot {
 		s.slots[target] = &connectionSlot{}
 	}
 	return s.slots[target]
+}
+
+func (s *connectionSet) getHeadStart() time.Duration {
+	headStart := dialHeadStart
+	for _, slot := range s.slots {
+		if !slot.headStartEnd.IsZero() {
+			headStart = min(headStart*headStartFactor, 2*dialTimeout)
+		}
+	}
+	return headStart
+}
+
+// recordDial takes the result of a dial in a pool of endpointCount endpoints.
+func (e *endpoint) recordDial(err error, duration time.Duration, endpointCount int) {
+	e.dialError = err
+	switch {
+	case err == nil:
+		e.redialDelay, e.redialAt = 0, time.Time{}
+		return
+	case errors.Is(err, errHandshakeFailed):
+		e.redialDelay = min(max(2*e.redialDelay, minRedialDelay, duration), maxOverloadDelay*time.Duration(endpointCount))
+	default:
+		e.redialDelay = min(max(2*e.redialDelay, minRedialDelay), maxRedialDelay)
+	}
+	e.failedAt = time.Now()
+	e.redialAt = e.failedAt.Add(applyJitter(e.redialDelay))
 }
 
 // reserveConnection returns nil if no connection of the slot takes another call.
@@ -148,7 +177,7 @@ func (p *gatewayPool) acquireConnection(ctx context.Context, set *connectionSet)
 // selectConnectionLocked returns a reserved connection, an error, or the latest time at which to call it again.
 func (p *gatewayPool) selectConnectionLocked(set *connectionSet, startedAt time.Time) (*connection, time.Time, error) {
 	now, firstIndex, hasFailed := time.Now(), p.currentIndex.Load(), p.haveAllFailedLocked(startedAt)
-	retryAt := now.Add(maxRedialDelay)
+	retryAt := now.Add(dialTimeout)
 	for offset := range p.endpoints {
 		target := p.endpoints[(int(firstIndex)+offset)%len(p.endpoints)]
 		slot := set.getSlot(target)
@@ -165,7 +194,7 @@ func (p *gatewayPool) selectConnectionLocked(set *connectionSet, startedAt time.
 				retryAt = slices.MinFunc([]time.Time{retryAt, dialAt}, time.Time.Compare)
 				continue
 			}
-			slot.headStartEnd = now.Add(applyJitter(dialHeadStart))
+			slot.headStartEnd = now.Add(applyJitter(set.getHeadStart()))
 			go p.runDial(set, target)
 		}
 		if slot.headStartEnd.After(now) {
@@ -220,13 +249,7 @@ func (p *gatewayPool) runDial(set *connectionSet, target *endpoint) {
 	if probeError != nil {
 		slot.notBefore = time.Now().Add(dialTimeout)
 	}
-	if target.dialError = cmp.Or(err, probeError); target.dialError == nil {
-		target.redialDelay, target.redialAt = 0, time.Time{}
-	} else {
-		target.failedAt, target.redialDelay = time.Now(), min(max(2*target.redialDelay, minRedialDelay), maxRedialDelay)
-		// A slow failure suggests an overload, and spreads the next dials further.
-		target.redialAt = target.failedAt.Add(applyJitter(target.redialDelay) + rand.N(time.Since(startedAt)/4+1))
-	}
+	target.recordDial(cmp.Or(err, probeError), time.Since(startedAt), len(p.endpoints))
 	if err == nil && !isDiscarded {
 		slot.connections = append(slot.connections, opened)
 		go p.monitorConnection(opened)
