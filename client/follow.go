@@ -3,11 +3,13 @@ package client
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cervane/cervane/internal/base/wait"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -55,7 +57,9 @@ func (c *Client) FollowParticipant(
 		request.AfterCursors = map[uint32]uint64{}
 	}
 	parts := partJoiner[*pb.LedgerEvent]{}
-	silences := &ledgerSilences{timeout: c.transport.silenceTimeout, ledgers: map[uint32]*ledgerSilence{}}
+	// The jitter spreads the members' new streams when a ledger is down for all of them.
+	silenceTimeout := c.transport.silenceTimeout + rand.N(c.transport.silenceTimeout/2+1)
+	silences := &ledgerSilences{timeout: silenceTimeout, ledgers: map[uint32]*ledgerSilence{}}
 	var ledgerCount uint32
 	open := func(
 		ctx context.Context, request *pb.StreamParticipantEventsRequest,
@@ -148,6 +152,7 @@ func followStream[Request, Message any](
 				return apiError
 			}
 			c.transport.leaveIfUnavailable(gatewayIndex, apiError)
+			wait.SleepUnlessDone(ctx, getRetryDelay(apiError))
 		}
 		if err := delays.waitForRetry(ctx); err != nil {
 			return err

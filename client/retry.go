@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
 )
 
 const (
@@ -58,17 +60,41 @@ func classifyUnaryError(request connect.AnyRequest, err error) *pb.Error {
 	return apiError
 }
 
+// isUrgent reports whether a delay of procedure could cost the participant its funds. No gateway refuses it for overload.
+func isUrgent(procedure string) bool {
+	return procedure == cervanev1connect.ClearingServiceLockLegProcedure ||
+		procedure == cervanev1connect.ClearingServiceClaimLegProcedure
+}
+
+// explainUnsentAttempt returns the error of a call whose next attempt callThrottle.beginCall has failed with err.
+func explainUnsentAttempt(err error, mayHaveApplied bool) error {
+	if refusal, isRefusal := errors.AsType[*pb.Error](err); isRefusal && mayHaveApplied {
+		return keepUncertainty(refusal)
+	}
+	return err
+}
+
 // newRetryInterceptor repeats the unary calls that the schema marks as idempotent.
 func newRetryInterceptor(httpClient *authorizingClient, retryTimeout time.Duration) connect.UnaryInterceptorFunc {
+	throttle := &callThrottle{}
 	return func(call connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			isIdempotent := request.Spec().IdempotencyLevel != connect.IdempotencyUnknown
 			var deadline time.Time
 			var delays backoff
 			mayHaveApplied := false
+			isThrottled := retryTimeout > 0 && !isUrgent(request.Spec().Procedure)
 			for {
+				if isThrottled {
+					if err := throttle.beginCall(ctx, cmp.Or(deadline, time.Now().Add(retryTimeout))); err != nil {
+						return nil, explainUnsentAttempt(err, mayHaveApplied)
+					}
+				}
 				usedToken, gatewayIndex := httpClient.getToken(), httpClient.transport.currentIndex.Load()
 				response, err := call(ctx, request)
+				if isThrottled {
+					throttle.endCall(GetError(err))
+				}
 				if err == nil {
 					if mayHaveApplied {
 						markResent(response.Any())

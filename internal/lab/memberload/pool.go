@@ -87,7 +87,7 @@ func (p *Pool) Close() {
 	}
 }
 
-// ConnectMembers opens every member's stream at once, and returns when each has heard every ledger.
+// ConnectMembers opens every member's stream, and returns when each has heard every ledger.
 func (p *Pool) ConnectMembers() (Result, error) {
 	return p.executeCommands(func(index int) command { return command{Start: p.starts[index]} })
 }

@@ -22,7 +22,7 @@ type command struct {
 	Verify bool
 }
 
-// startCommand opens every member's stream at once.
+// startCommand opens every member's stream.
 type startCommand struct {
 	// Operator reads the ledgers' streams. The members have its other settings.
 	Operator client.Config
@@ -42,6 +42,8 @@ type postCommand struct {
 type Result struct {
 	// LateMemberCount is the number of members that had not reached the cursors at waitTimeout.
 	LateMemberCount int
+	// StreamErrors counts the streams that have ended by themselves, by error.
+	StreamErrors map[string]int64
 	// The other fields are set only by the verification.
 	Phases []Phase
 	// EventCount counts the events that the members have received.
@@ -51,8 +53,6 @@ type Result struct {
 	WrongStreamCount int64
 	// MissingPostCount counts the acknowledged posts that have no event.
 	MissingPostCount int64
-	// StreamErrors counts the streams that have ended by themselves, by error.
-	StreamErrors map[string]int64
 }
 
 // Phase describes the posts that were due in one period.

@@ -23,6 +23,9 @@ const (
 	pollInterval = 50 * time.Millisecond
 	// maxUnansweredPosts bounds a member's concurrent calls. It leaves out a post that is due beyond that.
 	maxUnansweredPosts = 16
+	// maxConnectingMembers keeps a worker's own backlog of handshakes below its clients' timeouts. Real members do not
+	// share their processors.
+	maxConnectingMembers = 200
 )
 
 // worker is the state of one worker process.
@@ -106,15 +109,23 @@ func (w *worker) connectMembers(ctx context.Context, start *startCommand) (err e
 		w.members[name] = &member{name: name, api: api, records: make([]streamRecord, start.Day.LedgerCount)}
 	}
 	ctx, w.stopStreams = context.WithCancel(ctx)
+	connecting, timeout := make(chan struct{}, maxConnectingMembers), time.After(waitTimeout)
 	for _, follower := range w.members {
-		w.streams.Go(func() { w.followEvents(ctx, follower) })
+		select {
+		case connecting <- struct{}{}:
+		case <-timeout:
+			return nil
+		}
+		w.streams.Go(func() { w.followEvents(ctx, follower, sync.OnceFunc(func() { <-connecting })) })
 	}
 	return nil
 }
 
-func (w *worker) followEvents(ctx context.Context, follower *member) {
+func (w *worker) followEvents(ctx context.Context, follower *member, markConnected func()) {
+	defer markConnected()
 	request := &pb.StreamParticipantEventsRequest{FromTip: true}
 	err := follower.api.FollowParticipant(ctx, request, func(batch *pb.LedgerEventBatch) error {
+		markConnected()
 		follower.records[batch.Ledger-1].addBatch(batch)
 		for _, event := range batch.Events {
 			switch change := event.GetObligation(); {
@@ -148,7 +159,9 @@ func (w *worker) waitForCursors(ctx context.Context, cursors []uint64) Result {
 			return true
 		})
 	}
-	return Result{LateMemberCount: len(lateMembers)}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return Result{LateMemberCount: len(lateMembers), StreamErrors: maps.Clone(w.result.StreamErrors)}
 }
 
 func (w *worker) postDebts(ctx context.Context, startTime time.Time) {

@@ -12,6 +12,7 @@ import (
 	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/gateway/httpio"
+	"github.com/cervane/cervane/internal/server/gateway/quota"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -46,11 +47,28 @@ func (g *Gateway) admitCall(request *http.Request) (ctx context.Context, endCall
 	}
 	client, endQuota := access.GetCaller(ctx), func() {}
 	if err = client.AuthorizeMethod(method); err == nil && !client.SeesEverything() {
-		ctx, endQuota, err = g.quotas.StartCall(ctx, client.Claims.Subject, method)
+		ctx, endQuota, err = g.admitParticipantCall(ctx, client.Claims.Subject, method)
 	}
 	if err != nil {
 		endSession()
 		return nil, nil, err
 	}
 	return ctx, func() { endQuota(); endSession() }, nil
+}
+
+// admitParticipantCall applies the participant's quotas, and then waits for the gateway to have capacity.
+func (g *Gateway) admitParticipantCall(
+	ctx context.Context, participant, method string,
+) (_ context.Context, endCall func(), err *pb.Error) {
+	if ctx, endCall, err = g.quotas.StartCall(ctx, participant, method); err != nil || quota.IsUrgentMethod(method) {
+		return ctx, endCall, err
+	}
+	admit := g.admission.AdmitCall
+	if method == "StreamParticipantEvents" {
+		admit = g.admission.AdmitEventStream
+	}
+	if err = admit(ctx, g.quotas.CountCalls(quota.GetUsage(ctx))); err != nil {
+		endCall()
+	}
+	return ctx, endCall, err
 }

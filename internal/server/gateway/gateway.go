@@ -17,6 +17,7 @@ import (
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/gateway/actions"
 	"github.com/cervane/cervane/internal/server/gateway/admin"
+	"github.com/cervane/cervane/internal/server/gateway/admission"
 	"github.com/cervane/cervane/internal/server/gateway/controls"
 	"github.com/cervane/cervane/internal/server/gateway/cycles"
 	"github.com/cervane/cervane/internal/server/gateway/days"
@@ -103,6 +104,7 @@ type Gateway struct {
 	config    Config
 	members   *members.Directory
 	quotas    *quota.Table
+	admission *admission.Controller
 	metrics   *metrics
 	readiness *readiness.Monitor
 }
@@ -125,6 +127,9 @@ func New(config Config) (*Gateway, error) {
 		members: members.NewDirectory(groups, config.Cluster.ID, config.GetSettings),
 		quotas:  quota.NewTable(config.GetSettings()),
 		metrics: newMetrics(registerer),
+	}
+	if g.admission, err = admission.NewController(registerer); err != nil {
+		return nil, err
 	}
 	g.quotas.LoadFile(config.DataDirectory, config.Logger)
 	g.actionService = actions.NewService(groups, g.members, pageTokens)
@@ -155,6 +160,7 @@ func New(config Config) (*Gateway, error) {
 // runBackgroundTasks returns when ctx ends.
 func (g *Gateway) runBackgroundTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
+	tasks.Go(func() { g.admission.MeasureLag(ctx) })
 	tasks.Go(func() { g.FollowRevocations(ctx) })
 	tasks.Go(func() { g.readiness.WatchLedgers(ctx) })
 	tasks.Go(func() { g.FlushActionsPeriodically(ctx) })

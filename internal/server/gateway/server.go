@@ -68,7 +68,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener, tlsConfig *t
 	defer cancelCalls(nil)
 	tasks.Go(func() { g.runBackgroundTasks(callCtx) })
 	failure := make(chan error, 1)
-	tasks.Go(func() { failure <- server.ServeTLS(listener, "", "") })
+	tasks.Go(func() { failure <- server.ServeTLS(g.admission.PaceListener(listener), "", "") })
 	select {
 	case err := <-failure:
 		return err

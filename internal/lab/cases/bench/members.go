@@ -108,8 +108,8 @@ func (r *membersRun) measureIdleMembers(ctx context.Context, local *cluster.Loca
 		return err
 	}
 	if result.LateMemberCount > 0 {
-		return fmt.Errorf("%d of %d members have no stream; each takes one of a gateway's open files",
-			result.LateMemberCount, len(r.names))
+		return fmt.Errorf("%d of %d members have no stream; each takes one of a gateway's open files; errors: %v",
+			result.LateMemberCount, len(r.names), result.StreamErrors)
 	}
 	r.AddFigure("all members connected after", time.Since(startTime).Seconds(), "s")
 	idleDuration := min(2*r.phaseDuration, maxIdleDuration)

@@ -36,3 +36,6 @@ func classifyMethod(method string) callClass {
 
 // IsBatchMethod reports whether the messages of method carry many items.
 func IsBatchMethod(method string) bool { return classifyMethod(method) == classBatch }
+
+// IsUrgentMethod reports whether a call of method must not be throttled.
+func IsUrgentMethod(method string) bool { return classifyMethod(method) == classUrgent }

@@ -87,6 +87,13 @@ func (t *Table) endCall(used *Usage, class callClass) {
 	used.callCounts[class]--
 }
 
+// CountCalls returns the number of a participant's calls in progress, apart from the urgent ones.
+func (t *Table) CountCalls(used *Usage) int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return used.callCounts[classOrdinary] + used.callCounts[classBatch] + used.callCounts[classSearch]
+}
+
 // ChargeItems spends itemCount units of a participant's rate limit. used is nil for an operator.
 func (t *Table) ChargeItems(used *Usage, itemCount int) *pb.Error {
 	if used == nil {

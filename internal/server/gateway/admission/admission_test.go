@@ -1,0 +1,190 @@
+package admission
+
+import (
+	"errors"
+	"io"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/base/require"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// newTestController returns a controller whose lag is the value of the result, and whose guaranteed calls are spent.
+func newTestController(t *testing.T) (*Controller, *atomic.Int64) {
+	controller, err := NewController(nil)
+	require.NoError(t, err)
+	t.Cleanup(controller.meter.close)
+	var lag atomic.Int64
+	controller.getLag = func() time.Duration { return time.Duration(lag.Load()) }
+	controller.guaranteedCalls = newRateLimiter(1, 0)
+	return controller, &lag
+}
+
+func TestLagRefusesBusyParticipantsFirstAndEventStreamsLast(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		controller, lag := newTestController(t)
+		countAdmitted := func(admit func() *pb.Error) (count int) {
+			for range 1000 {
+				if err := admit(); err == nil {
+					count++
+				} else if err.Code != apierror.Overloaded || !err.Retryable || err.RetryAfterMs == 0 {
+					t.Fatalf("error={%v}, expected a retryable %s with retry_after_ms", err, apierror.Overloaded)
+				}
+			}
+			return count
+		}
+		for _, testCase := range []struct {
+			lag      time.Duration
+			expected [3]bool
+		}{
+			{lag: 0, expected: [3]bool{true, true, true}},
+			{lag: 2 * minCallLag, expected: [3]bool{false, true, true}},
+			{lag: 3 * (minCallLag + callLagRange) / 2, expected: [3]bool{false, false, true}},
+			{lag: 2 * maxStreamLag},
+		} {
+			lag.Store(int64(testCase.lag))
+			actual := [3]bool{
+				countAdmitted(func() *pb.Error { return controller.AdmitEventStream(t.Context(), 100) }) > 0,
+				countAdmitted(func() *pb.Error { return controller.AdmitCall(t.Context(), 2) }) > 0,
+				countAdmitted(func() *pb.Error { return controller.AdmitEventStream(t.Context(), 1) }) > 0,
+			}
+			if actual != testCase.expected {
+				t.Errorf("lag=%s admits a 100th stream, a second call and a first stream: %v, expected %v",
+					testCase.lag, actual, testCase.expected)
+			}
+		}
+	})
+}
+
+func TestHeldCallOutlastsAShortLag(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		controller, lag := newTestController(t)
+		lag.Store(int64(time.Second))
+		time.AfterFunc(holdInterval, func() { lag.Store(0) })
+		if err := controller.AdmitCall(t.Context(), 1); err != nil {
+			t.Errorf("error={%v}, expected none", err)
+		}
+	})
+}
+
+func TestSomeCallsAreAdmittedAtAnyLag(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		controller, lag := newTestController(t)
+		controller.guaranteedCalls = newRateLimiter(1, 3)
+		lag.Store(int64(time.Hour))
+		for index := range 4 {
+			if err := controller.AdmitCall(t.Context(), 1); (err == nil) != (index < 3) {
+				t.Errorf("call %d has error={%v}, expected one only after the burst of 3", index, err)
+			}
+		}
+	})
+}
+
+func TestMeterSeesBusyGoroutines(t *testing.T) {
+	meter, err := newLagMeter()
+	require.NoError(t, err)
+	go meter.receiveProbes(t.Context())
+	var busy sync.WaitGroup
+	var hasLag atomic.Bool
+	deadline := time.Now().Add(time.Minute)
+	for range 50 * runtime.GOMAXPROCS(0) {
+		busy.Go(func() {
+			for !hasLag.Load() && time.Now().Before(deadline) {
+				hasLag.CompareAndSwap(false, meter.getLag() > minCallLag)
+			}
+		})
+	}
+	if busy.Wait(); !hasLag.Load() {
+		t.Fatalf("the lag stayed below %s", minCallLag)
+	}
+	for meter.getLag() > minCallLag {
+		if time.Sleep(probeInterval); time.Now().After(deadline) {
+			t.Fatal("the lag has outlasted the load")
+		}
+	}
+}
+
+// pipeListener accepts the connections that dialPipe opens.
+type pipeListener struct {
+	net.Listener
+	connections chan net.Conn
+}
+
+func (l pipeListener) dialPipe() (clientEnd, serverEnd net.Conn) {
+	clientEnd, serverEnd = net.Pipe()
+	l.connections <- serverEnd
+	synctest.Wait()
+	return clientEnd, serverEnd
+}
+
+func (l pipeListener) Accept() (net.Conn, error) {
+	if connection, isOpen := <-l.connections; isOpen {
+		return connection, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (l pipeListener) Close() error {
+	close(l.connections)
+	return nil
+}
+
+func expectClosed(t *testing.T, connection net.Conn) {
+	t.Helper()
+	if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Errorf("a read has error=%v, expected the gateway to have closed the connection", err)
+	}
+}
+
+func TestLaggingGatewayClosesOldConnectionsAndServesTheNewestFirst(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		controller, lag := newTestController(t)
+		lag.Store(int64(maxStreamLag))
+		inner := pipeListener{connections: make(chan net.Conn)}
+		listener := controller.newPacedListener(inner, 10, 1)
+		defer listener.Close()
+		listener.guaranteedHandshakes = newRateLimiter(1, 0)
+		accepted := make(chan net.Conn, 1)
+		go func() {
+			connection, _ := listener.Accept()
+			accepted <- connection
+		}()
+		oldest, _ := inner.dialPipe()
+		expectClosed(t, oldest)
+		inner.dialPipe()
+		_, newest := inner.dialPipe()
+		lag.Store(0)
+		if (<-accepted).(*countedConnection).Conn != newest {
+			t.Error("the listener has passed on an older connection than the newest")
+		}
+	})
+}
+
+func TestListenerKeepsItsLimitOfConnections(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		controller, _ := newTestController(t)
+		inner := pipeListener{connections: make(chan net.Conn)}
+		listener := controller.newPacedListener(inner, 1, 1)
+		defer listener.Close()
+		for range 2 {
+			inner.dialPipe()
+			accepted, err := listener.Accept()
+			require.NoError(t, err)
+			surplus, _ := inner.dialPipe()
+			expectClosed(t, surplus)
+			require.NoError(t, errors.Join(accepted.Close(), accepted.Close()))
+		}
+	})
+}
