@@ -1,5 +1,5 @@
 # Prometheus alert rules. They need job="cervane" and the labels node, role and group,
-# which prometheus-targets.json from "cervane cluster init" supplies.
+# which each machine's /targets supplies, as does the operator's prometheus-targets.json.
 groups:
   - name: cervane-promises
     rules:
@@ -58,6 +58,26 @@ groups:
         annotations:
           summary: "{{ $labels.node }} does not answer."
           runbook: runbook.md#nodedown
+      - alert: MachineBlocked
+        expr: max by (machine) (cervane_machine_blocked) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Machine {{ $labels.machine }} cannot be repaired, drained or updated."
+          runbook: runbook.md#machineblocked
+      - alert: MachineRepaired
+        expr: time() - max(cervane_machine_last_repair_timestamp_seconds > 0) < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "A spare has replaced a dead machine."
+          runbook: runbook.md#machinerepaired
+      - alert: MachineUncontrolled
+        expr: cervane_machine_controlled == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No controller reaches machine {{ $labels.node }}."
+          runbook: runbook.md#machineuncontrolled
       - alert: NodeNotReady
         expr: cervane_node_ready == 0
         for: 2m

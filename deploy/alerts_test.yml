@@ -246,3 +246,24 @@ tests:
             exp_annotations:
               summary: The cluster would not survive the loss of one of its sites.
               runbook: runbook.md#placementatrisk
+
+  - name: a repair fires for an hour, and a blocked one until it proceeds
+    interval: 1m
+    input_series:
+      - {series: 'cervane_machine_last_repair_timestamp_seconds{node="a"}', values: 0x9 600x90}
+      - {series: 'cervane_machine_blocked{node="a", machine="c"}', values: 1x9 0x90}
+      - {series: 'cervane_machine_blocked{node="b", machine="c"}', values: 1x9 0x90}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: MachineRepaired, exp_alerts: []}
+      - eval_time: 5m
+        alertname: MachineBlocked
+        exp_alerts:
+          - exp_labels: {severity: critical, machine: c}
+            exp_annotations: {summary: "Machine c cannot be repaired, drained or updated.", runbook: runbook.md#machineblocked}
+      - {eval_time: 20m, alertname: MachineBlocked, exp_alerts: []}
+      - eval_time: 20m
+        alertname: MachineRepaired
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: A spare has replaced a dead machine., runbook: runbook.md#machinerepaired}
+      - {eval_time: 80m, alertname: MachineRepaired, exp_alerts: []}

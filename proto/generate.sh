@@ -24,7 +24,8 @@ for name in types events replica; do
 done
 buf generate
 # Services that are called a few times a second use the standard encoders.
-buf generate --template buf.gen.vtproto.yaml --exclude-path cervane/v1/admin.proto --exclude-path cervane/v1/backup.proto
+buf generate --template buf.gen.vtproto.yaml --exclude-path cervane/v1/admin.proto --exclude-path cervane/v1/backup.proto \
+  --exclude-path cervane/v1/machines.proto
 # The public API is served with Connect, and the services between nodes with gRPC.
 buf generate --template buf.gen.grpc.yaml --exclude-path cervane/v1/api.proto
 if [ -f cervane/v1/api.proto ]; then

@@ -71,6 +71,7 @@
 - [Reservation order](reservation-order.md)
 - [The restart fence (S8)](restart-fence.md)
 - [A backlog of searches on `sparse`](search-backlog.md)
+- [Joining, self-repair and draining](self-repair.md)
 - [A load generator and an audit on several machines](several-runners.md)
 - [A shard's takeover under load](shard-takeover.md)
 - [How soon a silent leader is replaced](silent-leader.md)

@@ -34,18 +34,23 @@ func replaceFile(path string, content []byte) error {
 	if err != nil {
 		return err
 	}
-	return renameDurably(temporary.Name(), path)
+	return Rename(temporary.Name(), path)
 }
 
-// renameDurably moves a file onto a file, or a directory onto an empty or absent one.
-func renameDurably(oldPath, newPath string) error {
+// Rename durably moves a file onto a file, or a directory onto an empty or absent one.
+func Rename(oldPath, newPath string) error {
 	// Unlike os.Rename, the system call accepts an empty directory as its target.
 	if err := syscall.Rename(oldPath, newPath); err != nil {
 		return &os.LinkError{Op: "rename", Old: oldPath, New: newPath, Err: err}
 	}
-	parent, err := os.Open(filepath.Dir(newPath))
+	return SyncDirectory(filepath.Dir(newPath))
+}
+
+// SyncDirectory makes the names in a directory durable.
+func SyncDirectory(path string) error {
+	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return errors.Join(directory.Sync(), directory.Close())
 }

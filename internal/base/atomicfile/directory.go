@@ -59,7 +59,7 @@ func createAbsentDirectory(directory string, fill func(staging string) error) er
 	if err := os.MkdirAll(parent, 0o700); err != nil {
 		return err
 	}
-	return stageContent(parent, fill, func(staging string) error { return renameDurably(staging, directory) })
+	return stageContent(parent, fill, func(staging string) error { return Rename(staging, directory) })
 }
 
 func stageContent(parent string, fill, publish func(staging string) error) error {
@@ -86,12 +86,12 @@ func moveEntries(staging, directory, commitName string) error {
 		if entry.Name() == commitName {
 			continue
 		}
-		if err := renameDurably(filepath.Join(staging, entry.Name()),
+		if err := Rename(filepath.Join(staging, entry.Name()),
 			filepath.Join(directory, entry.Name())); err != nil {
 			return err
 		}
 	}
-	if err := renameDurably(filepath.Join(staging, commitName), filepath.Join(directory, commitName)); err != nil {
+	if err := Rename(filepath.Join(staging, commitName), filepath.Join(directory, commitName)); err != nil {
 		return err
 	}
 	return os.Remove(staging)

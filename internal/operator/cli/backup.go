@@ -118,9 +118,6 @@ with those of the cluster. Each cluster needs its own location. Repeat the comma
 		keyFile := recovery.GetKeyFile(access)
 		return printResult(command, map[string]string{"location": arguments[0], "key_file": keyFile}, func(writer io.Writer) {
 			fmt.Fprintf(writer, "Keep a copy of %s at another site: nothing can be restored without it.\n", keyFile)
-			if !access.IsLocal() {
-				fmt.Fprintf(writer, "Distribute the files of %s.\n", config.BackupArchiveID)
-			}
 			fmt.Fprintln(writer, `"cervane backup status --wait 1m" shows when the first copy is complete.`)
 		})
 	})
@@ -130,15 +127,11 @@ with those of the cluster. Each cluster needs its own location. Repeat the comma
 func newBackupDisableCommand() *cobra.Command {
 	command := &cobra.Command{Use: "disable", Short: "End the continuous backup, and keep what it has stored", Args: cobra.NoArgs}
 	command.RunE = addClusterFlag(command).withAccess(func(command *cobra.Command, _ []string, access *cluster.Access) error {
-		if err := recovery.DisableBackup(access); err != nil {
+		if err := recovery.DisableBackup(command.Context(), access); err != nil {
 			return err
 		}
 		return printResult(command, struct{}{}, func(writer io.Writer) {
-			if access.IsLocal() {
-				fmt.Fprintln(writer, "The continuous backup has ended.")
-			} else {
-				fmt.Fprintf(writer, "Delete /etc/cervane/nodes/%s/credentials/backup.* on its host to end the backup.\n", config.BackupArchiveID)
-			}
+			fmt.Fprintln(writer, "The continuous backup has ended.")
 		})
 	})
 	return command

@@ -21,10 +21,8 @@ func newClusterAddCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "add ledger|shard|gateway|finder|archive",
 		Short: "Add a ledger, a shard, a gateway, a finder or a log archive to a running cluster",
-		Long: `Write the files of the new nodes, wait until they run, and put them into service.
-
-"cluster up" starts the new nodes by itself. On separate machines, copy each
-hosts/HOST again and start the new nodes while this command waits.
+		Long: `Add the nodes to the cluster file, wait until they run, and put them into service.
+Their machines, or "cluster up", start them. A new machine needs "machine add".
 
 Gateways restart one at a time, and for a ledger so do the coordinators. If the
 command is interrupted, "cluster restart" completes the addition.
@@ -50,10 +48,8 @@ its groups. A further archive takes over some of the groups.`,
 			for _, node := range nodes {
 				fmt.Fprintf(progress, "Waiting for %s on %s\n", node.ID, node.GetHost())
 			}
-			if !access.IsLocal() {
-				fmt.Fprintln(progress,
-					`Copy each hosts/HOST to /etc/cervane on its machine again. On the machines above, `+
-						`install systemd/*, then run "systemctl daemon-reload && systemctl start cervane.target".`)
+			for _, host := range access.ListUnjoinedHosts() {
+				fmt.Fprintf(progress, "Machine %s has yet to join; run \"cervane machine add %[1]s\" meanwhile\n", host)
 			}
 		}
 		added, err := access.AddNodes(command.Context(), addition)

@@ -49,7 +49,7 @@ func reportArchivePlacement(command *cobra.Command, cluster *config.Cluster) {
 		}
 		if len(groups) > 0 {
 			fmt.Fprintf(command.ErrOrStderr(), "Warning: %s shares host %s with a replica of %s. Give it a machine of its own, "+
-				"with --archive-hosts in a new cluster, or with \"cervane node replace %[1]s --host HOST\".\n",
+				"with --archive-hosts in a new cluster, or with \"cervane node move %[1]s HOST\".\n",
 				archive.ID, archive.GetHost(), placement.SummarizeGroups(groups))
 		}
 	}

@@ -18,7 +18,8 @@ func newClusterBootstrapCommand() *cobra.Command {
 		Short: "Let a new or restored cluster on separate machines start",
 		Long: `Replicas without data cannot tell a new cluster from one that has lost its disks,
 so they wait. Run this command once, after "cluster init" or "cluster restore"
-and the first start of the nodes. It returns when every node is ready.
+and each machine's "machine join". It admits the machines, uploads restored data,
+and returns when every node is ready.
 
 It changes nothing in a group that has started, and can be repeated. Do not run
 it automatically at every start: a cluster that has lost all its disks would

@@ -16,14 +16,13 @@ func newClusterInitCommand() *cobra.Command {
 	var overrides []string
 	command := &cobra.Command{
 		Use:   "init DIRECTORY --hosts HOST,HOST,HOST",
-		Short: "Write the configuration, certificates and systemd units for separate machines",
-		Long: `Assign the nodes to the hosts, and write DIRECTORY/hosts/HOST for each.
+		Short: "Create a cluster for separate machines, and print the command with which each joins",
+		Long: `Assign the nodes to the hosts, and print one "cervane machine join" command for each.
 
 Write a host as HOST@SITE to name its site, such as a data centre. With three
 or more sites, no site gets a majority of any group's replicas.
 
-Copy each of those directories to /etc/cervane on its machine. Keep DIRECTORY
-itself private: it holds the keys that sign certificates and tokens.`,
+Keep DIRECTORY private: it holds the keys that sign certificates and tokens.`,
 		Example: `  cervane cluster init production --hosts a.example.com,b.example.com,c.example.com --archive-hosts d.example.com
   cervane cluster init production --hosts a1@london,b1@paris,c1@oslo --archive-hosts b2@paris --spare-hosts a2@london`,
 		Args: cobra.ExactArgs(1),
@@ -36,9 +35,11 @@ itself private: it holds the keys that sign certificates and tokens.`,
 		if err != nil {
 			return err
 		}
-		return printPlacement(command, created,
-			fmt.Sprintf("Copy each %s/hosts/HOST to /etc/cervane on its machine, and enable cervane.target there.\n"+
-				`Then run "cervane cluster bootstrap".`, arguments[0]))
+		joinCommands, err := describeJoinCommands(command, arguments[0])
+		if err != nil {
+			return err
+		}
+		return printPlacement(command, created, joinCommands)
 	}
 	return command
 }
@@ -49,11 +50,11 @@ func addDeploymentFlags(command *cobra.Command, defaults cluster.Deployment) *cl
 	flags.StringSliceVar(&deployment.Hosts, "hosts", nil, "the machines' `names` or IP addresses, comma-separated, each with an optional @SITE")
 	flags.StringSliceVar(&deployment.ArchiveHosts, "archive-hosts", nil,
 		"the `names` of the log archives' own machines (default: those of --hosts)")
-	flags.StringSliceVar(&deployment.SpareHosts, "spare-hosts", nil, "the `names` of machines that start without nodes")
+	flags.StringSliceVar(&deployment.SpareHosts, "spare-hosts", nil, "the `names` of machines that replace a dead one in their site")
 	flags.StringSliceVar(&deployment.PreferredSites, "preferred-sites", nil,
 		"the `sites` for leaders and the active finder, the best first (default: as ordered in --hosts)")
 	flags.Uint16Var(&deployment.BasePort, "base-port", defaults.BasePort,
-		"first `port` on each machine; a node takes two and a gateway three")
+		"first `port` on each machine; the machine and each node take two, and a gateway three")
 	flags.StringVar(&deployment.DataDirectory, "data-directory", defaults.DataDirectory,
 		"`directory` for the nodes' data on each machine")
 	flags.StringVar(&deployment.BindHost, "bind-host", "",
@@ -77,7 +78,8 @@ func printPlacement(command *cobra.Command, placed *config.Cluster, nextStep str
 	return printResult(command, namesByHost, func(writer io.Writer) {
 		fmt.Fprintln(writer, "HOST\tNODES")
 		for _, machine := range machines {
-			fmt.Fprintf(writer, "%s\t%s\n", machine, cmp.Or(strings.Join(namesByHost[machine.Host], " "), "none (spare)"))
+			emptyText := map[bool]string{false: "none (spare)", true: "none (drained)"}[machine.IsDrained]
+			fmt.Fprintf(writer, "%s\t%s\n", machine, cmp.Or(strings.Join(namesByHost[machine.Host], " "), emptyText))
 		}
 		if len(placed.PreferredSites) > 0 {
 			fmt.Fprintf(writer, "\nLeaders prefer the sites %s, in that order.\n", strings.Join(placed.PreferredSites, ", "))

@@ -45,15 +45,24 @@ of "cluster init" default to those of the cluster that was backed up.`,
 			return err
 		}
 		defer opened.Close()
-		report, isArchived := backupReport{ClusterID: opened.ClusterID, CapturedAt: state.Time.UTC()}, false
+		report, isArchived, joinCommands := backupReport{ClusterID: opened.ClusterID, CapturedAt: state.Time.UTC()}, false, ""
 		if acceptLoss {
 			restored, err := opened.Restore(command.Context(), state, arguments[1], *deployment)
 			if err != nil {
 				return err
 			}
 			report.Directory, isArchived = arguments[1], restored.Settings.ArchiveCount > 0
+			if len(deployment.Hosts) > 0 {
+				if joinCommands, err = describeJoinCommands(command, arguments[1]); err != nil {
+					return err
+				}
+				joinCommands += "\n"
+			}
 		}
-		err = printResult(command, report, func(writer io.Writer) { writeRestoreReport(writer, report, isArchived) })
+		err = printResult(command, report, func(writer io.Writer) {
+			writeRestoreReport(writer, report, isArchived)
+			fmt.Fprint(writer, joinCommands)
+		})
 		if err != nil || acceptLoss {
 			return err
 		}

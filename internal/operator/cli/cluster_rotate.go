@@ -20,8 +20,8 @@ func newClusterRotateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "rotate",
 		Short: "Renew every certificate, or replace the authority, without downtime",
-		Long: `Write a new key and certificate for every node. Running nodes load them within a
-second; on separate machines, first copy each hosts/HOST to its machine again.
+		Long: `Give every node a new key and certificate. Running nodes load them within a
+second. Separate machines also renew their certificates by themselves.
 
 To replace the authority, run --authority add, switch and remove in that order.
 Give clients the new ca.pem after "add". A step is refused until every node has
@@ -65,7 +65,7 @@ type rotationResult struct {
 }
 
 func (r rotationResult) writeText(writer io.Writer) {
-	fmt.Fprintf(writer, "Wrote new certificates for %d nodes, valid until %s. Clients trust %s.\n",
+	fmt.Fprintf(writer, "Issued new certificates for %d nodes, valid until %s. Clients trust %s.\n",
 		r.NodeCount, r.ExpiresAt.Format(time.DateOnly), r.CAFile)
 	if r.ReplacedExpiredAuthority {
 		fmt.Fprintln(writer, "The authority had expired and was replaced: give every client that file again.")

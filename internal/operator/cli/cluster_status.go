@@ -56,8 +56,19 @@ func newClusterStatusCommand() *cobra.Command {
 			_ = access.WaitUntilReady(ctx)
 			_ = access.WaitUntilAttached(ctx)
 		}
+		machineReport, err := access.GetMachineReport(command.Context())
+		if err != nil {
+			fmt.Fprintln(command.ErrOrStderr(), "Warning: the cluster file may be outdated:", err)
+		}
 		rows, notReadyCount := listNodeRows(command.Context(), access)
-		if err := printResult(command, rows, func(writer io.Writer) { writeNodeRows(writer, rows) }); err != nil {
+		err = printResult(command, rows, func(writer io.Writer) {
+			writeNodeRows(writer, rows)
+			if machineReport != nil {
+				fmt.Fprintln(writer)
+				writeMachines(writer, machineReport)
+			}
+		})
+		if err != nil {
 			return err
 		}
 		reportSiteRisks(command, access.Config)

@@ -13,12 +13,12 @@ func newNodeCommand(faults node.Faults) *cobra.Command {
 		Short: "Run one ledger, coordinator, finder or gateway process",
 		Long: `Run one process of a cluster until SIGINT or SIGTERM.
 
-The node file names the process, and "cervane cluster init" writes it.
+"cervane machine run" and "cervane cluster up" write the node file, and run this command.
 Logs go to standard error, as JSON.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return node.Run(command.Context(), options) },
 	}
 	options.BindFlags(command.Flags())
-	command.AddCommand(newNodeReplaceCommand())
+	command.AddCommand(newNodeDrainCommand(), newNodeMoveCommand(), newNodeReplaceCommand())
 	return command
 }

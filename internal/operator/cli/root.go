@@ -56,6 +56,7 @@ func newRootCommand(extension Extension) *cobra.Command {
 		newCycleCommand(),
 		newDayCommand(),
 		newLedgerCommand(),
+		newMachineCommand(),
 		newObligationCommand(),
 		newParticipantCommand(),
 		newPositionCommand(),

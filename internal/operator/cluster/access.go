@@ -1,5 +1,5 @@
 // Package cluster creates, runs and administers whole clusters: a local one as
-// child processes, or the files for separate machines.
+// child processes, or one on separate machines.
 package cluster
 
 import (
@@ -9,13 +9,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/operator/machines"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
@@ -48,9 +48,14 @@ type Access struct {
 	credentials *auth.Credentials
 	network     *transport.Network
 	issuer      *auth.TokenIssuer
+
+	// These are nil in a local cluster.
+	store         *stateStore
+	machines      *machines.Client
+	stopFollowing func()
 }
 
-// Open reads a cluster's files; it connects to nodes on demand. The path may
+// Open reads a cluster's files, and asks its machines for a newer cluster file. It connects to nodes on demand. The path may
 // also name the directory of the cluster file.
 func Open(path string) (*Access, error) {
 	layout := locateLayout(path)
@@ -68,7 +73,7 @@ func Open(path string) (*Access, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Access{
+	access := &Access{
 		Config:      cluster,
 		ClusterFile: layout.clusterFile,
 		layout:      layout,
@@ -77,11 +82,22 @@ func Open(path string) (*Access, error) {
 		credentials: credentials,
 
 		clusterFileContent: content,
-	}, nil
+	}
+	if layout.hasHosts() {
+		if err := access.followMachines(); err != nil {
+			return nil, err
+		}
+	}
+	return access, nil
 }
 
 // Close closes the connections to the nodes.
-func (a *Access) Close() { a.network.Close() }
+func (a *Access) Close() {
+	if !a.IsLocal() {
+		a.stopFollowing()
+	}
+	a.network.Close()
+}
 
 // GetGatewayAddresses returns the HOST:PORT of each gateway's public API.
 func (a *Access) GetGatewayAddresses() []string {
@@ -179,24 +195,7 @@ func (a *Access) SetFaultState(ctx context.Context, id config.NodeID, state *pb.
 func (a *Access) GetNodeStatuses(ctx context.Context, ids []config.NodeID) map[config.NodeID]*pb.NodeStatus {
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
-	var (
-		group    sync.WaitGroup
-		mutex    sync.Mutex
-		statuses = map[config.NodeID]*pb.NodeStatus{}
-	)
-	for _, id := range ids {
-		group.Go(func() {
-			status, err := pb.NewAdminServiceClient(a.network.GetConnection(id)).GetNodeStatus(ctx,
-				&pb.GetNodeStatusRequest{})
-			if err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				statuses[id] = status
-			}
-		})
-	}
-	group.Wait()
-	return statuses
+	return machines.GetNodeStatuses(ctx, a.network, ids)
 }
 
 // WaitUntilReady returns when each of the nodes, or of all nodes if there are

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -26,6 +27,11 @@ func TestAlertsUseExportedMetricsAndHaveRunbooks(t *testing.T) {
 		}
 	}
 
+	separate, _ := startDeployment(t, "1", "", "", "replica_count=1", "ledger_count=1")
+	machine := config.Node{MetricsAddress: separate.GetHost("1:7401")}
+	if _, targets := getMonitoringPage(t, machine, "/targets"); !strings.Contains(targets, separate.Config.Nodes[0].MetricsAddress) {
+		t.Errorf("/targets = %s, expected the metrics_address of %s", targets, separate.Config.Nodes[0].ID)
+	}
 	started := clustertest.Start(t, "replica_count=1")
 	// An outcome creates the series that counts outcomes.
 	if _, err := started.NewOperatorClient().SubmitCycle(t.Context(),
@@ -34,7 +40,7 @@ func TestAlertsUseExportedMetricsAndHaveRunbooks(t *testing.T) {
 	}
 	clustertest.WaitUntil(t, func() error {
 		var exported strings.Builder
-		for _, node := range started.Config.Nodes {
+		for _, node := range append(started.Config.Clone().Nodes, machine) {
 			_, page := getMonitoringPage(t, node, "/metrics")
 			exported.WriteString(page)
 		}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cervane/cervane/internal/base/atomicfile"
+	"github.com/cervane/cervane/internal/operator/machines"
 	"github.com/cervane/cervane/internal/server/backup"
 	"github.com/cervane/cervane/internal/server/config"
 )
@@ -22,8 +24,15 @@ func (a *Access) GetConnection(id config.NodeID) grpc.ClientConnInterface {
 }
 
 // PublishBackupFiles gives the archive that runs the backup the operator's backup file and key, or neither if the
-// operator has no such file. On separate machines, the operator then distributes them.
-func (a *Access) PublishBackupFiles() error { return a.layout.publishBackupFiles(a.Config) }
+// operator has no such file.
+func (a *Access) PublishBackupFiles(ctx context.Context) error {
+	if a.IsLocal() {
+		return a.layout.publishBackupFiles(a.Config)
+	}
+	return a.changeAdoptedState(ctx, "changed the continuous backup", func(next *machines.State) error {
+		return next.PublishSecrets(a.layout.getOperatorCredentials(), machines.BackupFileNames)
+	})
+}
 
 func (l layout) publishBackupFiles(cluster *config.Cluster) error {
 	if cluster.Settings.ArchiveCount == 0 {
@@ -37,7 +46,7 @@ func (l layout) publishBackupFiles(cluster *config.Cluster) error {
 	if _, err := os.Stat(filepath.Join(source, config.BackupFileName)); errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(atomicfile.Remove(filepath.Join(target, config.BackupFileName)), atomicfile.Remove(filepath.Join(target, backup.KeyFileName)))
 	}
-	for _, name := range []string{backup.KeyFileName, config.BackupFileName} {
+	for _, name := range machines.BackupFileNames {
 		content, err := os.ReadFile(filepath.Join(source, name))
 		if err == nil {
 			err = atomicfile.Write(filepath.Join(target, name), content)

@@ -15,6 +15,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/operator/machines"
 	"github.com/cervane/cervane/internal/operator/recovery"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
@@ -178,9 +179,9 @@ func TestRestoreKeepsTheDeploymentsOptions(t *testing.T) {
 	if actual, expected := fmt.Sprint(restored.Nodes), fmt.Sprint(original.Nodes); actual != expected {
 		t.Errorf("nodes=%s, expected %s", actual, expected)
 	}
-	file, err := config.LoadNodeFile(filepath.Join(restoredDirectory, "hosts", network+"1", "nodes", "ledger-1-1", "node.toml"))
-	if expected := filepath.Join(deployment.DataDirectory, "ledger-1-1"); err != nil || file.DataDirectory != expected {
-		t.Errorf("node file = %+v, %v; expected data_directory=%s", file, err, expected)
+	state, err := machines.LoadState(restoredDirectory)
+	if err != nil || state.DataDirectory != deployment.DataDirectory {
+		t.Errorf("state = %v, %v; expected data_directory=%s", state, err, deployment.DataDirectory)
 	}
 }
 
@@ -207,7 +208,7 @@ func TestGroupsWithoutAnArchiveContinueFromTheBackup(t *testing.T) {
 		depositFunds(t, api, "alice", fmt.Sprint(index))
 	}
 	waitForCut(t, started.Access)
-	requireNoError(t, recovery.DisableBackup(started.Access))
+	requireNoError(t, recovery.DisableBackup(t.Context(), started.Access))
 	clustertest.WaitUntil(t, func() error {
 		if status, err := recovery.WaitForBackup(t.Context(), started.Access, 0); status == nil || status.Location != "" {
 			return errors.Join(errors.New("the backup still runs"), err)

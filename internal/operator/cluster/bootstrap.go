@@ -24,9 +24,14 @@ func (l layout) writeLocalPermits(nodes []config.Node, permit *pb.StoredPermit) 
 	return writes.Wait()
 }
 
-// Bootstrap starts the groups of a new or restored cluster, and returns when every node is ready. It changes nothing in
+// Bootstrap admits the machines, starts the groups of a new or restored cluster, and returns when every node is ready. It changes nothing in
 // a group that has started.
 func (a *Access) Bootstrap(ctx context.Context) error {
+	if !a.IsLocal() {
+		if err := a.SynchronizeMachines(ctx); err != nil {
+			return err
+		}
+	}
 	return a.bootstrapNodes(ctx, a.Config.Settings.ListNodeIDs())
 }
 

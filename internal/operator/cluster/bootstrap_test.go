@@ -58,8 +58,7 @@ func TestClusterFromFilesBeforeItsFirstStartStaysFenced(t *testing.T) {
 	deployment.DataDirectory = t.TempDir()
 	created, err := cluster.Initialize(directory, deployment, []string{"finder_count=0", "ledger_count=1"})
 	require.NoError(t, err)
-	oldDirectory := t.TempDir()
-	require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(directory)))
+	oldDirectory := copyNodeFiles(t, directory, deployment.Hosts...)
 	var kills []func()
 	for _, host := range deployment.Hosts {
 		kills = append(kills, startHost(t, directory, host))

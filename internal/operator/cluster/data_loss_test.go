@@ -172,8 +172,7 @@ func TestPeerWithAnOldClusterFileJoinsTheSuccessor(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*clustertest.WaitTimeout)
 	defer cancel()
 	access, _ := connectWhenReady(ctx, t, directory)
-	oldDirectory := t.TempDir()
-	require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(directory)))
+	oldDirectory := copyNodeFiles(t, directory, network+"2")
 
 	killSecondHost()
 	killThirdHost()

@@ -3,11 +3,10 @@ package cluster
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/cervane/cervane/internal/base/atomicfile"
+	"github.com/cervane/cervane/internal/operator/machines"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/placement"
 )
@@ -58,7 +57,7 @@ func Initialize(directory string, deployment Deployment, overrides []string) (*c
 	}
 	cluster := newCluster(settings)
 	return cluster, atomicfile.CreateDirectory(directory, config.ClusterFileName, func(staging string) error {
-		return deployment.writeFiles(newLayout(staging), cluster)
+		return deployment.writeFiles(newLayout(staging), cluster, false)
 	})
 }
 
@@ -67,7 +66,7 @@ func listSites(machines []config.Machine) []string {
 }
 
 func (d Deployment) placeNodes(cluster *config.Cluster) error {
-	machines, nodeErr := config.ParseMachines(d.Hosts)
+	nodeMachines, nodeErr := config.ParseMachines(d.Hosts)
 	archiveMachines, archiveErr := config.ParseMachines(d.ArchiveHosts)
 	if err := errors.Join(nodeErr, archiveErr); err != nil {
 		return err
@@ -75,7 +74,7 @@ func (d Deployment) placeNodes(cluster *config.Cluster) error {
 	if err := d.validate(cluster.Settings); err != nil {
 		return err
 	}
-	if err := d.describeMachines(cluster, machines, archiveMachines); err != nil {
+	if err := d.describeMachines(cluster, nodeMachines, archiveMachines); err != nil {
 		return err
 	}
 	for index := range cluster.Nodes {
@@ -83,11 +82,11 @@ func (d Deployment) placeNodes(cluster *config.Cluster) error {
 			node.APINames = d.APINames
 		}
 	}
-	err := placement.PlaceNodes(cluster, int(d.BasePort), func(id config.NodeID, machine config.Machine) bool {
+	err := placement.PlaceNodes(cluster, int(d.BasePort)+machines.PortCount, func(id config.NodeID, machine config.Machine) bool {
 		if id.Role == config.RoleArchive && len(archiveMachines) > 0 {
 			return machine == archiveMachines[int(id.Member-1)%len(archiveMachines)]
 		}
-		return slices.Contains(machines, machine)
+		return slices.Contains(nodeMachines, machine)
 	})
 	// The nodes' addresses imply a machine without a site.
 	cluster.Machines = slices.DeleteFunc(cluster.Machines, func(machine config.Machine) bool {
@@ -142,11 +141,8 @@ func (d Deployment) validate(settings config.Settings) error {
 		return fmt.Errorf("%d archive hosts are listed, expected at most archive_count=%d", len(d.ArchiveHosts), settings.ArchiveCount)
 	case d.BasePort == 0:
 		return errors.New("base port 0: expected 1 to 65535")
-	case !filepath.IsAbs(d.DataDirectory) || strings.ContainsAny(d.DataDirectory, " \t\n%\"'\\"):
-		return fmt.Errorf("data directory %q: expected an absolute path without spaces, quotes, backslashes or %%",
-			d.DataDirectory)
 	}
-	return nil
+	return machines.ValidateDirectory("data directory", d.DataDirectory)
 }
 
 // inheritMachines gives d the sites and the other machines of previous, unless d has its own, if d lists the hosts that ran

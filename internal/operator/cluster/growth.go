@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/operator/machines"
 	"github.com/cervane/cervane/internal/operator/supervisor"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
@@ -34,9 +34,6 @@ type Addition struct {
 	OnRestarted func(id config.NodeID)
 }
 
-// IsLocal reports whether a supervisor on this machine runs the nodes.
-func (a *Access) IsLocal() bool { return !a.layout.hasHosts() }
-
 // AddNodes writes the files of the new nodes, waits until they run, and puts them into service. After a failure that
 // follows OnWritten, RestartNodes completes the addition.
 func (a *Access) AddNodes(ctx context.Context, addition Addition) ([]config.Node, error) {
@@ -57,7 +54,7 @@ func (a *Access) AddNodes(ctx context.Context, addition Addition) ([]config.Node
 	// In a local cluster, the reservations keep the ports until the supervisor has its own.
 	var ports supervisor.PortReservations
 	defer ports.ReleaseAll()
-	added, err := a.writeAddition(addition, &ports)
+	added, err := a.writeAddition(ctx, addition, &ports)
 	if err != nil {
 		return nil, err
 	}
@@ -86,33 +83,43 @@ func (a *Access) checkAllReady(ctx context.Context) error {
 }
 
 // writeAddition saves the cluster file last, so that an earlier failure changes nothing.
-func (a *Access) writeAddition(addition Addition, ports *supervisor.PortReservations) ([]config.Node, error) {
-	settings, err := a.Config.Settings.WithAddedNodes(addition.Role, addition.LedgerValues)
+func (a *Access) writeAddition(ctx context.Context, addition Addition, ports *supervisor.PortReservations) (added []config.Node, err error) {
+	if a.IsLocal() {
+		grown := a.Config.Clone()
+		if added, err = appendNodes(grown, addition); err != nil {
+			return nil, err
+		}
+		return added, a.changeLocalFile(grown, func() error { return a.writeLocalAddition(added, addition.Hosts, ports) })
+	}
+	nodeCount := len(a.Config.Nodes)
+	err = a.changeAdoptedState(ctx, fmt.Sprintf("added nodes with role=%s", addition.Role), func(next *machines.State) error {
+		if len(next.Cluster.Nodes) != nodeCount {
+			return errors.New("another command has added or removed nodes, and this one has changed nothing; repeat it afterwards")
+		}
+		if added, err = appendNodes(next.Cluster, addition); err != nil {
+			return err
+		}
+		return placeAddedNodes(next.Cluster, added, addition.Hosts, next.GetNodeBasePort())
+	})
+	return added, err
+}
+
+// appendNodes returns the new elements of cluster.Nodes, which have no addresses yet.
+func appendNodes(cluster *config.Cluster, addition Addition) ([]config.Node, error) {
+	earlier, nodeCount := cluster.Settings, len(cluster.Nodes)
+	settings, err := earlier.WithAddedNodes(addition.Role, addition.LedgerValues)
 	if err != nil {
 		return nil, err
 	}
-	grown := *a.Config.Clone()
-	grown.Settings = settings
-	for _, id := range listAddedIDs(a.Config.Settings, settings) {
+	cluster.Settings = settings
+	for _, id := range listAddedIDs(earlier, settings) {
 		node := config.Node{ID: id}
 		if id.Role == config.RoleGateway {
-			node.APINames = grown.ListNodes(config.RoleGateway, 0)[0].APINames
+			node.APINames = cluster.ListNodes(config.RoleGateway, 0)[0].APINames
 		}
-		grown.Nodes = append(grown.Nodes, node)
+		cluster.Nodes = append(cluster.Nodes, node)
 	}
-	added := grown.Nodes[len(a.Config.Nodes):]
-	err = a.changeClusterFile(func() error {
-		if a.IsLocal() {
-			return a.writeLocalAddition(&grown, added, addition.Hosts, ports)
-		}
-		return a.writeHostAddition(&grown, added, addition.Hosts)
-	})
-	if err != nil {
-		return nil, err
-	}
-	a.Config = &grown
-	a.network.SetCluster(&grown)
-	return added, nil
+	return cluster.Nodes[nodeCount:], nil
 }
 
 func listAddedIDs(earlier, later config.Settings) []config.NodeID {
@@ -122,9 +129,7 @@ func listAddedIDs(earlier, later config.Settings) []config.NodeID {
 	})
 }
 
-func (a *Access) writeLocalAddition(
-	grown *config.Cluster, added []config.Node, hosts []string, ports *supervisor.PortReservations,
-) (err error) {
+func (a *Access) writeLocalAddition(added []config.Node, hosts []string, ports *supervisor.PortReservations) (err error) {
 	if len(hosts) > 0 {
 		return fmt.Errorf("hosts=%v: a local cluster runs on this machine only", hosts)
 	}
@@ -144,32 +149,7 @@ func (a *Access) writeLocalAddition(
 	if err != nil {
 		return err
 	}
-	if err := a.layout.writeLocalPermits(added, &pb.StoredPermit{FirstIndex: firstIndex}); err != nil {
-		return err
-	}
-	return a.layout.saveCluster(grown)
-}
-
-// writeHostAddition gives the new nodes the base port, the data directory and the bind host of the existing ones.
-func (a *Access) writeHostAddition(grown *config.Cluster, added []config.Node, hosts []string) error {
-	first := a.Config.Nodes[0]
-	existing, err := config.LoadNodeFile(a.layout.getHostLayout(first).getNodePath(first.ID, nodeFileName))
-	if err != nil {
-		return err
-	}
-	if err := placeAddedNodes(grown, added, hosts, findBasePort(a.Config)); err != nil {
-		return err
-	}
-	dataDirectory := filepath.Dir(existing.DataDirectory)
-	for _, node := range added {
-		file := config.NodeFile{
-			DataDirectory: filepath.Join(dataDirectory, node.ID.String()), BindHost: existing.BindHost,
-		}
-		if err := a.writeAddedNode(node, file); err != nil {
-			return err
-		}
-	}
-	return a.layout.savePlacement(grown, dataDirectory)
+	return a.layout.writeLocalPermits(added, &pb.StoredPermit{FirstIndex: firstIndex})
 }
 
 func (a *Access) writeAddedNode(node config.Node, file config.NodeFile) error {
@@ -205,14 +185,6 @@ func placeAddedNodes(grown *config.Cluster, added []config.Node, requested []str
 		}
 	}
 	return nil
-}
-
-func findBasePort(cluster *config.Cluster) int {
-	var ports []int
-	for _, node := range cluster.Nodes {
-		ports = append(ports, node.GetPort())
-	}
-	return slices.Min(ports)
 }
 
 // completeGrowth puts the nodes that the cluster file adds to stored into service. A gateway takes its shards and

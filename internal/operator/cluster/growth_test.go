@@ -4,11 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -18,7 +14,6 @@ import (
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/longtest"
 )
 
 func newAddition(role config.Role, ledgerValues ...string) cluster.Addition {
@@ -195,34 +190,23 @@ func TestRestartCompletesAnInterruptedAddition(t *testing.T) {
 
 func TestGrowthOnSeparateHosts(t *testing.T) {
 	t.Parallel()
-	longtest.SkipIfShort(t)
-	network := drawLoopbackNetwork(t)
-	directory, deployment := t.TempDir(), createDeployment(network+"1", network+"2", network+"3")
-	deployment.DataDirectory = t.TempDir()
-	created, err := cluster.Initialize(directory, deployment,
-		[]string{"finder_count=0", "ledger_count=3", "max_commit_delay=20ms"})
-	requireNoError(t, err)
-	superviseNodes := func(nodes []config.Node) {
-		for _, node := range nodes {
-			superviseNode(t, directory, node)
-		}
-	}
-	superviseNodes(created.Nodes)
-	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
-	defer cancel()
-	access, api := connectWhenReady(ctx, t, directory)
+	started, api := startDeployment(t, "1 2 3", "", "")
 	running := startLoad(t, api)
 
 	shard := newAddition(config.RoleCoordinator)
-	shard.Hosts = []string{network + "1", network + "4", network + "4"}
-	_, err = access.AddNodes(t.Context(), shard)
+	shard.Hosts = started.ListHosts("1 4 4")
+	_, err := started.AddNodes(t.Context(), shard)
 	requireErrorContaining(t, err, "is listed twice")
-	shard.Hosts[2] = network + "5"
+	shard.Hosts = started.ListHosts("1 4 5")
+	shard.OnWritten = func([]config.Node) {
+		for _, host := range started.ListUnjoinedHosts() {
+			requireNoError(t, started.JoinMachine(t.Context(), host))
+		}
+	}
 	for _, addition := range []cluster.Addition{
 		shard, newAddition(config.RoleLedger), newAddition(config.RoleGateway),
 	} {
-		addition.OnWritten = superviseNodes
-		addNodes(t, access, addition)
+		addNodes(t, started.Access, addition)
 	}
 	requireSettlement(t, api, "across", [2]uint32{4, 2})
 	waitForCyclesOnEachShard(t, api, 2)
@@ -253,22 +237,4 @@ func TestStreamFromTipReadsAnAddedLedgerFromItsBeginning(t *testing.T) {
 	if !errors.Is(err, errEndOfRead) {
 		t.Errorf("FollowParticipant = %v, expected the deposit on ledger 2", err)
 	}
-}
-
-// superviseNode runs a node from its host's directory, and restarts it after a clean exit, as systemd would.
-func superviseNode(t *testing.T, directory string, node config.Node) {
-	nodeFile := filepath.Join(directory, "hosts", node.GetHost(), "nodes", node.ID.String(), "node.toml")
-	var supervisor sync.WaitGroup
-	t.Cleanup(supervisor.Wait)
-	supervisor.Go(func() {
-		for t.Context().Err() == nil {
-			command := exec.CommandContext(t.Context(), os.Args[0], "node", "--config", nodeFile, "--supervised")
-			_, err := command.StdinPipe()
-			err = errors.Join(err, command.Run())
-			if err != nil && t.Context().Err() == nil {
-				t.Errorf("node %s failed: %v", node.ID, err)
-				return
-			}
-		}
-	})
 }

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -17,6 +17,7 @@ import (
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/operator/machines/daemon"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/test/longtest"
 )
@@ -25,36 +26,21 @@ func createDeployment(hosts ...string) cluster.Deployment {
 	return cluster.Deployment{Hosts: hosts, BasePort: 7400, DataDirectory: "/var/lib/cervane"}
 }
 
-func TestInitializeSeparatesReplicasAndSecrets(t *testing.T) {
+func TestInitializeSeparatesReplicas(t *testing.T) {
 	t.Parallel()
-	longtest.SkipIfShort(t)
 	directory := t.TempDir()
 	created, err := cluster.Initialize(directory,
 		createDeployment("a.example", "B.example", "192.0.2.1", "2001:db8::1"), nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	hosts, nodesByHost := cluster.GroupByHost(created)
-	for _, host := range hosts {
-		hostDirectory := filepath.Join(directory, "hosts", host)
-		target, err := os.ReadFile(filepath.Join(hostDirectory, "systemd", "cervane.target"))
-		if err != nil {
-			t.Fatal(err)
-		}
+	for _, machine := range created.ListMachines() {
 		hasGroup := map[string]bool{}
-		for _, node := range nodesByHost[host] {
-			if hasGroup[node.ID.GetGroupName()] ||
-				!strings.Contains(string(target), "Wants=cervane@"+node.ID.String()+".service\n") {
-				t.Errorf("host %s has a second member of the group of %s, or does not start it:\n%s",
-					host, node.ID, target)
+		for _, node := range created.ListNodesOn(machine.Host) {
+			if hasGroup[node.ID.GetGroupName()] {
+				t.Errorf("host %s has a second member of the group of %s", machine.Host, node.ID)
 			}
 			hasGroup[node.ID.GetGroupName()] = true
-		}
-		identities, _ := filepath.Glob(filepath.Join(hostDirectory, "nodes", "*", "credentials", "identity.pem"))
-		authorityKeys, _ := filepath.Glob(filepath.Join(hostDirectory, "nodes", "*", "credentials", "ca.key"))
-		if len(identities) != len(nodesByHost[host]) || len(authorityKeys) > 0 {
-			t.Errorf("host %s has the keys %v and %v, expected only those of its %d nodes",
-				host, identities, authorityKeys, len(nodesByHost[host]))
 		}
 	}
 	_, err = cluster.Initialize(directory, createDeployment("a", "b", "c"), nil)
@@ -82,10 +68,56 @@ func TestInitializeRefusesInvalidDeployment(t *testing.T) {
 	}
 }
 
-// startHost runs the nodes of one host from its directory, as systemd would.
+func getHostDirectory(directory, host string) string {
+	return filepath.Join(directory, "machines", host)
+}
+
+// joinHost runs the daemon of host in this process until the test ends, unless host has joined. The daemon keeps the
+// nodes' files current but starts no node, so that a test decides which nodes run, and no machine is ever dead.
+func joinHost(t *testing.T, directory, host string) {
+	t.Helper()
+	hostDirectory := getHostDirectory(directory, host)
+	if _, err := os.Stat(hostDirectory); err == nil {
+		return
+	}
+	access, err := cluster.Open(directory)
+	requireNoError(t, err)
+	defer access.Close()
+	tokens, err := access.AddMachines(t.Context(), []string{host}, time.Hour)
+	requireNoError(t, err)
+	requireNoError(t, dropResult(daemon.Join(daemon.JoinOptions{Token: tokens[0], Directory: hostDirectory})))
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() {
+		skipStart := func(string) func(bool) { return func(bool) {} }
+		if err := daemon.Run(t.Context(), daemon.Options{Directory: hostDirectory, StartNode: skipStart, Logger: slog.New(slog.DiscardHandler)}); err != nil {
+			t.Errorf("the daemon of %s has failed: %v", host, err)
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
+	defer cancel()
+	requireNoError(t, access.SynchronizeMachines(ctx, host))
+}
+
+// copyNodeFiles returns a directory from which startHost runs the nodes of hosts with their present files.
+func copyNodeFiles(t *testing.T, directory string, hosts ...string) string {
+	t.Helper()
+	target := t.TempDir()
+	for _, host := range hosts {
+		joinHost(t, directory, host)
+		source, copied := getHostDirectory(directory, host), getHostDirectory(target, host)
+		requireNoError(t, os.CopyFS(filepath.Join(copied, "nodes"), os.DirFS(filepath.Join(source, "nodes"))))
+		content, err := os.ReadFile(filepath.Join(source, config.ClusterFileName))
+		requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(copied, config.ClusterFileName), content, 0o600)))
+	}
+	return target
+}
+
+// startHost joins host, and runs each of its nodes once.
 func startHost(t *testing.T, directory, host string) (kill func()) {
 	t.Helper()
-	nodeFiles, _ := filepath.Glob(filepath.Join(directory, "hosts", host, "nodes", "*", "node.toml"))
+	joinHost(t, directory, host)
+	nodeFiles, _ := filepath.Glob(filepath.Join(getHostDirectory(directory, host), "nodes", "*", "node.toml"))
 	var commands []*exec.Cmd
 	kill = sync.OnceFunc(func() {
 		for _, command := range commands {
@@ -131,25 +163,18 @@ func connectWhenReady(ctx context.Context, t *testing.T, directory string) (*clu
 
 func TestRestoreOntoSeparateHosts(t *testing.T) {
 	t.Parallel()
-	network := drawLoopbackNetwork(t)
+	restored := clustertest.NewDeployment(t)
 	original := clustertest.Start(t, "finder_count=0")
 	running := startLoad(t, original.NewOperatorClient())
 	running.stop()
 	backup, _ := createBackup(t, original)
 	original.Kill()
 
-	directory, deployment := t.TempDir(), createDeployment(network+"1", network+"2", network+"3")
-	deployment.DataDirectory = t.TempDir()
-	restoreState(t, backup, time.Time{}, directory, deployment)
-	for _, host := range deployment.Hosts {
-		if err := os.CopyFS(deployment.DataDirectory, os.DirFS(filepath.Join(directory, "data", host))); err != nil {
-			t.Fatal(err)
-		}
-		startHost(t, directory, host)
-	}
+	restoreState(t, backup, time.Time{}, restored.GetOperatorDirectory(), createDeployment(restored.ListHosts("1 2 3")...))
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
 	defer cancel()
-	_, api := connectWhenReady(ctx, t, directory)
+	requireNoError(t, restored.JoinAndBootstrap(ctx))
+	_, api := connectWhenReady(ctx, t, restored.GetOperatorDirectory())
 	running.requireLedgersAgree(api)
 	requirePausedUntilResumed(t, api)
 }
@@ -178,11 +203,7 @@ func replaceLostHost(t *testing.T, restartSurvivors bool) {
 	access, api := connectWhenReady(ctx, t, directory)
 	running := startLoad(t, api)
 
-	var lostIDs []config.NodeID
-	_, nodesByHost := cluster.GroupByHost(created)
-	for _, node := range nodesByHost[network+"3"] {
-		lostIDs = append(lostIDs, node.ID)
-	}
+	lostIDs := listHostNodeIDs(created, network+"3")
 	requireErrorContaining(t, access.ReplaceNodes(ctx, lostIDs, network+"4"), "still answers")
 	killThirdHost()
 	for _, id := range lostIDs {

@@ -57,6 +57,6 @@ func TestRestartCompletesAdditionWithChangedSetting(t *testing.T) {
 	if _, err := started.AddNodes(ctx, addition); err == nil {
 		t.Fatal("the addition is complete, expected it to be interrupted")
 	}
-	requireNoError(t, started.ChangeSettings([]string{"lock_timeout=5s"}))
+	requireNoError(t, started.ChangeSettings(t.Context(), []string{"lock_timeout=5s"}))
 	requireNoError(t, started.RestartNodes(t.Context(), clustertest.WaitTimeout, func(config.NodeID) {}))
 }

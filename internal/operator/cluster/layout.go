@@ -4,36 +4,32 @@ import (
 	"crypto/rand"
 	"errors"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cervane/cervane/internal/operator/machines"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
 )
 
 const (
-	credentialsDirectoryName = "credentials"
+	credentialsDirectoryName = machines.CredentialsDirectoryName
 	nodeFileName             = "node.toml"
 	dataDirectoryName        = "data"
-	hostsDirectoryName       = "hosts"
 	logFileName              = "node.log"
+	// copiedHostsDirectoryName holds the directories that release 0.4.0 wrote for the operator to copy.
+	copiedHostsDirectoryName = "hosts"
 )
 
 // layout locates the files of a cluster directory:
 //
 //	cluster.toml
 //	credentials/             the authority, the token keys and the admin's certificate
-//	nodes/NAME/node.toml
-//	nodes/NAME/credentials/
-//	nodes/NAME/data/         in a local cluster
-//	nodes/NAME/node.log      in a local cluster
-//
-// For separate machines, nodes/ is inside hosts/HOST/, beside a copy of the
-// cluster file. That directory is all that the machine needs.
+//	cluster.state            on separate machines
+//	nodes/NAME/              in a local cluster: node.toml, credentials/, data/ and node.log
 type layout struct {
 	clusterFile string
 }
@@ -75,8 +71,8 @@ func (l layout) getNodePath(id config.NodeID, name string) string {
 
 // hasHosts reports whether the cluster runs on separate machines.
 func (l layout) hasHosts() bool {
-	_, err := os.Stat(filepath.Join(l.getDirectory(), hostsDirectoryName))
-	return err == nil
+	_, err := os.Stat(filepath.Join(l.getDirectory(), copiedHostsDirectoryName))
+	return err == nil || isRegularFile(filepath.Join(l.getDirectory(), machines.StateFileName))
 }
 
 // hasNoLocalNodes reports whether no node has ever been set up or run from this directory.
@@ -86,16 +82,8 @@ func (l layout) hasNoLocalNodes() bool {
 	return errors.Is(nodesErr, fs.ErrNotExist) && errors.Is(lockErr, fs.ErrNotExist)
 }
 
-// getHostLayout returns the layout that holds a node's files.
-func (l layout) getHostLayout(node config.Node) layout {
-	if !l.hasHosts() {
-		return l
-	}
-	return newLayout(filepath.Join(l.getDirectory(), hostsDirectoryName, node.GetHost()))
-}
-
 func (l layout) getNodeCredentials(node config.Node) string {
-	return l.getHostLayout(node).getNodePath(node.ID, credentialsDirectoryName)
+	return l.getNodePath(node.ID, credentialsDirectoryName)
 }
 
 // writeNodeFile completes file with paths that stay valid when its directory moves.
@@ -103,7 +91,7 @@ func (l layout) writeNodeFile(node config.Node, file config.NodeFile) error {
 	file.ID = node.ID
 	file.ClusterFile = filepath.Join("..", "..", config.ClusterFileName)
 	file.CredentialsDirectory = credentialsDirectoryName
-	return file.Save(l.getHostLayout(node).getNodePath(node.ID, nodeFileName))
+	return file.Save(l.getNodePath(node.ID, nodeFileName))
 }
 
 // issueNodeCredentials gives each of the nodes a new key and certificate.
@@ -112,23 +100,10 @@ func (l layout) issueNodeCredentials(authority *auth.Authority, nodes ...config.
 	for _, node := range nodes {
 		group.Go(func() error {
 			identity := auth.Identity{NodeID: node.ID, Generation: node.Generation}
-			return authority.IssueCredentials(l.getNodeCredentials(node), identity, listAPIHosts(node))
+			return authority.IssueCredentials(l.getNodeCredentials(node), identity, auth.ListAPIHosts(node))
 		})
 	}
 	return group.Wait()
-}
-
-// listAPIHosts returns the names under which clients reach a gateway.
-func listAPIHosts(node config.Node) []string {
-	host, _, err := net.SplitHostPort(node.APIAddress)
-	if err != nil {
-		return nil
-	}
-	hosts := append([]string{host}, node.APINames...)
-	if net.ParseIP(host).IsLoopback() {
-		hosts = append(hosts, "localhost")
-	}
-	return hosts
 }
 
 func generateClusterID() string { return strings.ToLower(rand.Text()[:16]) }

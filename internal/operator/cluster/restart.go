@@ -16,10 +16,15 @@ import (
 // at the first that is not ready again within nodeTimeout.
 //
 // It asks each node to exit, and relies
-// on systemd or the local supervisor to start it. observe follows each restart.
+// on its machine's daemon or the local supervisor to start it. observe follows each restart.
 func (a *Access) RestartNodes(ctx context.Context, nodeTimeout time.Duration, observe func(config.NodeID)) error {
 	if err := a.checkRollingUpgrade(ctx); err != nil {
 		return err
+	}
+	if !a.IsLocal() {
+		if err := a.storeEdit(ctx); err != nil {
+			return err
+		}
 	}
 	stored, err := a.readStoredSettings(ctx)
 	if err != nil {

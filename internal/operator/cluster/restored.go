@@ -73,7 +73,7 @@ func (r Restoration) WriteFiles(directory string) (_ *config.Cluster, replicaDir
 	cluster, layout := newCluster(r.Settings), newLayout(directory)
 	cluster.Ancestors = r.Ancestors
 	if len(r.Deployment.Hosts) > 0 {
-		err = r.Deployment.writeFiles(layout, cluster)
+		err = r.Deployment.writeFiles(layout, cluster, true)
 	} else {
 		err = writeStoppedLocalCluster(layout, cluster)
 	}
@@ -91,7 +91,7 @@ func (r Restoration) WriteFiles(directory string) (_ *config.Cluster, replicaDir
 }
 
 // getRestoredData returns a node's data directory, or for a separate machine the
-// directory that the operator moves there.
+// directory that is uploaded to it when it joins.
 func (l layout) getRestoredData(node config.Node) string {
 	if l.hasHosts() {
 		return filepath.Join(l.getDirectory(), dataDirectoryName, node.GetHost(), node.ID.String())
@@ -106,10 +106,9 @@ func (d Deployment) InheritOptions(previous *config.Cluster, dataDirectory, bind
 	if d.APINames == nil {
 		d.APINames = previous.ListNodes(config.RoleGateway, 0)[0].APINames
 	}
-	hosts, _ := GroupByHost(previous)
 	// A local cluster has random ports.
-	if d.BasePort == 0 && (len(hosts) > 1 || dataDirectory != "") {
-		d.BasePort = uint16(findBasePort(previous))
+	if d.BasePort == 0 && (len(previous.ListMachines()) > 1 || dataDirectory != "") {
+		d.BasePort = uint16(findMachinePort(previous))
 	}
 	d.BasePort = cmp.Or(d.BasePort, DefaultBasePort)
 	return d.inheritMachines(previous)

@@ -1,12 +1,13 @@
 package cluster
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,9 +15,9 @@ import (
 
 	"github.com/cervane/cervane/internal/base/atomicfile"
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/operator/machines"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
-	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // reloadTimeout is several times the interval at which a node reads its files.
@@ -77,7 +78,8 @@ func ReplaceExpiredAuthority(path string) (isReplaced bool, err error) {
 	layout := locateLayout(path)
 	authority, err := auth.LoadAuthority(layout.getOperatorCredentials())
 	if err == nil && authority.IsExpired() {
-		err = atomicfile.Write(layout.getReplacementMarkerPath(), nil)
+		err = errors.Join(authority.SaveSigner(filepath.Join(layout.getOperatorCredentials(), machines.ExpiredAuthorityDirectoryName)),
+			atomicfile.Write(layout.getReplacementMarkerPath(), nil))
 	}
 	if err != nil {
 		return false, err
@@ -89,13 +91,18 @@ func ReplaceExpiredAuthority(path string) (isReplaced bool, err error) {
 // GetCertificateExpiry returns when the certificates that were last written expire.
 func (a *Access) GetCertificateExpiry() time.Time { return a.credentials.GetExpiry() }
 
-// RotateCredentials writes a new key and certificate for every node and for the
-// admin. A node loads them within a second of their arrival on its machine.
+// RotateCredentials gives every node and the admin a new key and certificate. A node loads them within a second, or
+// when its machine returns.
 func (a *Access) RotateCredentials(ctx context.Context, step AuthorityStep, replaceTokenKey bool) error {
 	directory := a.layout.getOperatorCredentials()
 	authority, err := auth.LoadAuthority(directory)
 	if err != nil {
 		return err
+	}
+	if !a.IsLocal() {
+		if err := a.checkRotatable(ctx); err != nil {
+			return err
+		}
 	}
 	if !replaceTokenKey {
 		if err := checkTokenKeyPair(directory); err != nil {
@@ -113,19 +120,37 @@ func (a *Access) RotateCredentials(ctx context.Context, step AuthorityStep, repl
 	if err := authority.RenewAdminCredentials(); err != nil {
 		return err
 	}
-	if err := a.layout.issueNodeCredentials(authority, a.Config.Nodes...); err != nil {
+	if err := a.renewNodeCredentials(ctx, authority, step, replaceTokenKey); err != nil {
 		return err
 	}
 	if err := a.credentials.Reload(); err != nil {
 		return err
 	}
-	if !a.layout.hasHosts() {
-		a.waitForLocalReload(ctx)
-	}
+	a.waitForReload(ctx)
 	if err := os.Remove(a.layout.getReplacementMarkerPath()); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
+}
+
+// checkRotatable keeps a rotation from changing the operator's keys if the machines could not learn of that.
+func (a *Access) checkRotatable(ctx context.Context) error {
+	view, err := a.machines.RefreshState(ctx)
+	if err != nil {
+		return err
+	}
+	return errors.Join(view.State.CheckAdopted(), view.CheckVoterMajority())
+}
+
+func (a *Access) renewNodeCredentials(ctx context.Context, authority *auth.Authority, step AuthorityStep, replaceTokenKey bool) error {
+	if a.IsLocal() {
+		return a.layout.issueNodeCredentials(authority, a.Config.Nodes...)
+	}
+	description := fmt.Sprintf("rotated the certificates, with authority=%q and token_key=%t", step, replaceTokenKey)
+	return a.changeState(ctx, description, func(next *machines.State) error {
+		next.RotationCount++
+		return next.PublishCredentials(a.layout.getOperatorCredentials())
+	})
 }
 
 // checkTokenKeyPair fails if a replacement of the token keys in directory has written only one of the two files.
@@ -145,16 +170,17 @@ func checkTokenKeyPair(directory string) error {
 	return nil
 }
 
-// waitForLocalReload lets the operator's next command find the new keys in use.
+// waitForReload lets the operator's next command find the new keys in use.
 // It ignores the nodes that do not answer, which load them when they start.
-func (a *Access) waitForLocalReload(ctx context.Context) {
+func (a *Access) waitForReload(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, reloadTimeout)
 	defer cancel()
-	for {
-		statuses := a.GetNodeStatuses(ctx, a.Config.Settings.ListNodeIDs())
-		isPending := slices.ContainsFunc(a.Config.Nodes, func(node config.Node) bool {
-			return statuses[node.ID] != nil && a.checkNodeCredentials(node, statuses[node.ID]) != nil
-		})
+	expected, _ := a.listFingerprints(ctx)
+	for ids := slices.Collect(maps.Keys(expected)); ; {
+		isPending := false
+		for id, status := range a.GetNodeStatuses(ctx, ids) {
+			isPending = isPending || status.CredentialsFingerprint != expected[id]
+		}
 		if !isPending || !wait.SleepUnlessDone(ctx, pollInterval) {
 			return
 		}
@@ -167,17 +193,16 @@ func countAuthorities(path string) (totalCount, unexpiredCount int, err error) {
 	if err != nil {
 		return 0, 0, err
 	}
-	for block, rest := pem.Decode(bundle); block != nil; block, rest = pem.Decode(rest) {
-		certificate, err := x509.ParseCertificate(block.Bytes)
-		if err != nil {
-			return 0, 0, fmt.Errorf("%s: %w", path, err)
-		}
-		totalCount++
+	certificates, err := auth.ParseAuthorities(bundle)
+	if err != nil {
+		return 0, 0, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, certificate := range certificates {
 		if !time.Now().After(certificate.NotAfter) {
 			unexpiredCount++
 		}
 	}
-	return totalCount, unexpiredCount, nil
+	return len(certificates), unexpiredCount, nil
 }
 
 // advanceAuthority applies step to the operator's files. If they already reflect it, the step is a repetition. That
@@ -227,10 +252,7 @@ func (a *Access) advanceAuthority(ctx context.Context, authority *auth.Authority
 // switchToSuccessor refuses to follow an addition that ended before it had written every bundle.
 func (a *Access) switchToSuccessor(authority *auth.Authority) error {
 	directories := []string{a.layout.getOperatorCredentials()}
-	for _, node := range a.Config.Nodes {
-		directories = append(directories, a.layout.getNodeCredentials(node))
-	}
-	for _, directory := range directories {
+	for _, directory := range append(directories, a.listLocalCredentials()...) {
 		if err := authority.CheckSuccessorTrusted(directory); err != nil {
 			return fmt.Errorf(`the previous step is not complete: %w; run "cervane cluster rotate --authority add"`, err)
 		}
@@ -240,36 +262,71 @@ func (a *Access) switchToSuccessor(authority *auth.Authority) error {
 
 // removePredecessors refuses to follow a switch that ended before it had written every node's certificate.
 func (a *Access) removePredecessors(authority *auth.Authority) error {
-	for _, node := range a.Config.Nodes {
-		if err := authority.CheckIssued(a.layout.getNodeCredentials(node)); err != nil {
+	for _, directory := range a.listLocalCredentials() {
+		if err := authority.CheckIssued(directory); err != nil {
 			return fmt.Errorf(`the previous step is not complete: %w; complete it with "cervane cluster rotate"`, err)
 		}
 	}
 	return authority.RemovePredecessors()
 }
 
-// CheckCredentialsLoaded reports an error unless every node runs with the
-// credentials that were last written for it.
+// listLocalCredentials returns the nodes' credentials directories that are in the operator's directory.
+func (a *Access) listLocalCredentials() (directories []string) {
+	for _, node := range a.Config.Nodes {
+		if a.IsLocal() {
+			directories = append(directories, a.layout.getNodeCredentials(node))
+		}
+	}
+	return directories
+}
+
+// CheckCredentialsLoaded reports an error unless every node runs with the credentials of the last rotation, and every
+// machine has them.
 func (a *Access) CheckCredentialsLoaded(ctx context.Context) error {
+	expected, err := a.listFingerprints(ctx)
+	if err != nil {
+		return err
+	}
 	statuses := a.GetNodeStatuses(ctx, a.Config.Settings.ListNodeIDs())
 	for _, node := range a.Config.Nodes {
-		if err := a.checkNodeCredentials(node, statuses[node.ID]); err != nil {
-			return err
+		if status := statuses[node.ID]; status == nil {
+			return fmt.Errorf("node %s does not answer", node.ID)
+		} else if status.CredentialsFingerprint != expected[node.ID] {
+			return fmt.Errorf("node %s has not loaded the files in its credentials directory", node.ID)
 		}
 	}
 	return nil
 }
 
-func (a *Access) checkNodeCredentials(node config.Node, status *pb.NodeStatus) error {
-	directory := a.layout.getNodeCredentials(node)
-	expected, err := auth.LoadCredentials(directory)
-	switch {
-	case err != nil:
-		return err
-	case status == nil:
-		return fmt.Errorf("node %s does not answer", node.ID)
-	case status.CredentialsFingerprint != expected.GetFingerprint():
-		return fmt.Errorf("node %s has not loaded the files in %s", node.ID, directory)
+// listFingerprints returns those of the nodes' files. After an error, it has those that are known.
+func (a *Access) listFingerprints(ctx context.Context) (fingerprints map[config.NodeID]string, err error) {
+	fingerprints = map[config.NodeID]string{}
+	if a.IsLocal() {
+		for _, node := range a.Config.Nodes {
+			credentials, loadErr := auth.LoadCredentials(a.layout.getNodeCredentials(node))
+			if err = cmp.Or(err, loadErr); loadErr == nil {
+				fingerprints[node.ID] = credentials.GetFingerprint()
+			}
+		}
+		return fingerprints, err
 	}
-	return nil
+	view, err := a.deliverState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range view.State.Cluster.Nodes {
+		if status := view.Statuses[node.GetHost()]; status != nil {
+			fingerprints[node.ID] = status.CredentialsFingerprints[node.ID.String()]
+		}
+	}
+	if bundle, err := os.ReadFile(a.GetCAFile()); err != nil || !bytes.Equal(bundle, view.State.Authorities) {
+		return fingerprints, cmp.Or(err, errors.New(`the machines have other authorities; run "cervane cluster rotate"`))
+	}
+	err = a.checkSigner(view.State)
+	for _, host := range view.State.ListHosts() {
+		if view.State.HasJoined(host) {
+			err = cmp.Or(err, view.CheckDelivered(host))
+		}
+	}
+	return fingerprints, err
 }

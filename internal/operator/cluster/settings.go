@@ -1,24 +1,24 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/cervane/cervane/internal/server/config"
 )
 
-// ChangeSettings applies "KEY=VALUE" overrides to every copy of the cluster
-// file. They take effect with StoreSettings, or for a local key with a restart.
-func (a *Access) ChangeSettings(overrides []string) error {
-	cluster, err := changeSettings(*a.Config, overrides, a.Config.SupervisorAddress != "")
-	if err != nil {
+// ChangeSettings applies "KEY=VALUE" overrides to the cluster file. They take effect with StoreSettings, or for a local
+// key with a restart.
+func (a *Access) ChangeSettings(ctx context.Context, overrides []string) error {
+	return a.ChangeCluster(ctx, "set "+strings.Join(overrides, " "), func(cluster *config.Cluster) error {
+		changed, err := changeSettings(*cluster, overrides, cluster.SupervisorAddress != "")
+		if err == nil {
+			*cluster = *changed
+		}
 		return err
-	}
-	if err := a.changeClusterFile(func() error { return a.layout.saveCluster(cluster) }); err != nil {
-		return err
-	}
-	a.Config = cluster
-	return nil
+	})
 }
 
 // changeSettings refuses a change that the cluster's data does not allow.

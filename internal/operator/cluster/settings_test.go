@@ -123,8 +123,8 @@ func TestSetAndRestartChangeStoredSettings(t *testing.T) {
 	started := clustertest.Start(t, "gateway_count=2", "finder_count=0")
 	api := started.NewOperatorClient()
 	running := startLoad(t, api)
-	requireErrorContaining(t, started.ChangeSettings([]string{"history_retention=7s"}), "expected at least 15m4s")
-	if err := started.ChangeSettings([]string{"first_timeout=2m", "max_commit_delay=20ms"}); err != nil {
+	requireErrorContaining(t, started.ChangeSettings(t.Context(), []string{"history_retention=7s"}), "expected at least 15m4s")
+	if err := started.ChangeSettings(t.Context(), []string{"first_timeout=2m", "max_commit_delay=20ms"}); err != nil {
 		t.Fatal(err)
 	}
 	requireFirstTimeout(t, api, 30*time.Second)
@@ -142,7 +142,7 @@ func TestStoreSettingsRefusesUndistributedFile(t *testing.T) {
 	started := clustertest.Start(t, minimalProfile...)
 	setOwnClusterFile(t, started, "gateway-1")
 	started.RequireReady()
-	if err := started.ChangeSettings([]string{"lock_timeout=5s"}); err != nil {
+	if err := started.ChangeSettings(t.Context(), []string{"lock_timeout=5s"}); err != nil {
 		t.Fatal(err)
 	}
 	requireErrorContaining(t, started.StoreSettings(t.Context()), "the cluster file of gateway-1 differs")
@@ -165,7 +165,7 @@ func TestStartStoresOverridesOfExistingCluster(t *testing.T) {
 func TestOperatorToolsUseStoredSettings(t *testing.T) {
 	t.Parallel()
 	started := clustertest.Start(t, archivedProfile...)
-	if err := started.ChangeSettings([]string{"lock_timeout=5s"}); err != nil {
+	if err := started.ChangeSettings(t.Context(), []string{"lock_timeout=5s"}); err != nil {
 		t.Fatal(err)
 	}
 	backup, _ := createBackup(t, started)

@@ -171,7 +171,7 @@ func (a *Access) compareClusterFiles(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", id, err)
 		}
 		if key, differs := file.FindDifferingKey(a.Config.Settings); differs {
-			return fmt.Errorf("the cluster file of %s differs from %s in %s; distribute the file first",
+			return fmt.Errorf("the cluster file of %s differs from %s in %s; see \"cervane machine list\"",
 				id, a.ClusterFile, key)
 		}
 	}

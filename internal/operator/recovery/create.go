@@ -97,15 +97,15 @@ func EnableBackup(ctx context.Context, access *cluster.Access, settings config.B
 	if err := settings.Save(access.GetCredentialsDirectory()); err != nil {
 		return err
 	}
-	return access.PublishBackupFiles()
+	return access.PublishBackupFiles(ctx)
 }
 
 // DisableBackup ends the continuous backup. The stored objects and the operator's key stay.
-func DisableBackup(access *cluster.Access) error {
+func DisableBackup(ctx context.Context, access *cluster.Access) error {
 	if err := atomicfile.Remove(filepath.Join(access.GetCredentialsDirectory(), config.BackupFileName)); err != nil {
 		return err
 	}
-	return access.PublishBackupFiles()
+	return access.PublishBackupFiles(ctx)
 }
 
 // WaitForBackup returns the status of the continuous backup once it is up to date, or with an error after timeout.
@@ -134,7 +134,7 @@ func fetchBackupStatus(ctx context.Context, access *cluster.Access) (*pb.BackupS
 	case status.Problem != "":
 		return status, fmt.Errorf("the backup is falling behind: %s", status.Problem)
 	case status.Location != settings.Location.Address:
-		return status, fmt.Errorf("%s has location=%q, expected %q; distribute its files", config.BackupArchiveID, status.Location, settings.Location.Address)
+		return status, fmt.Errorf("%s has location=%q, expected %q; see \"cervane machine list\"", config.BackupArchiveID, status.Location, settings.Location.Address)
 	case status.Location == "":
 		return status, errors.New(`the cluster has no continuous backup; start one with "cervane backup enable"`)
 	case status.CutTimeMs == 0:

@@ -1,4 +1,4 @@
-// Package supervisor keeps the child processes of a local cluster running, and reserves their ports.
+// Package supervisor keeps the processes of nodes running, and reserves the ports of a local cluster.
 package supervisor
 
 import (
@@ -40,7 +40,8 @@ type Process struct {
 	faultState *pb.FaultState
 }
 
-// NewProcess starts nothing until SuperviseChild. The child's output is appended to logPath.
+// NewProcess starts nothing until SuperviseChild. The child's output is appended to logPath, or goes to this
+// process's standard error if that is empty.
 func NewProcess(arguments []string, logPath string, onCrash func(error, string)) *Process {
 	p := &Process{arguments: arguments, logPath: logPath, onCrash: onCrash}
 	p.changed.L = &p.mutex
@@ -71,12 +72,14 @@ func (p *Process) SuperviseChild() {
 }
 
 // runOnceLocked releases the mutex while the child runs.
-func (p *Process) runOnceLocked() error {
-	logFile, err := os.OpenFile(p.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
+func (p *Process) runOnceLocked() (err error) {
+	logFile := os.Stderr
+	if p.logPath != "" {
+		if logFile, err = os.OpenFile(p.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
+			return err
+		}
+		defer logFile.Close()
 	}
-	defer logFile.Close()
 	command := exec.Command(p.arguments[0], p.arguments[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = newProcessAttributes()

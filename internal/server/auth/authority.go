@@ -40,7 +40,7 @@ func CreateAuthority(directory string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := writeKeyPair(filepath.Join(directory, authorityFileName), signer); err != nil {
+	if err := writeKeyPair(filepath.Join(directory, AuthorityFileName), signer); err != nil {
 		return nil, err
 	}
 	if err := atomicfile.Write(filepath.Join(directory, CAFileName), encodeCertificate(signer.Leaf.Raw)); err != nil {
@@ -55,7 +55,7 @@ func CreateAuthority(directory string) (*Authority, error) {
 
 // LoadAuthority opens a directory written by CreateAuthority.
 func LoadAuthority(directory string) (*Authority, error) {
-	signer, err := loadKeyPair(filepath.Join(directory, authorityFileName))
+	signer, err := loadKeyPair(filepath.Join(directory, AuthorityFileName))
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +68,7 @@ func LoadAuthority(directory string) (*Authority, error) {
 func (a *Authority) IssueCredentials(directory string, identity Identity, hosts []string) error {
 	sharedFileNames := []string{CAFileName}
 	if identity.Role == config.RoleGateway {
-		sharedFileNames = append(sharedFileNames, tokenPublicKeyFileName, tokenPrivateKeyFileName)
+		sharedFileNames = append(sharedFileNames, TokenFileNames...)
 	}
 	for _, name := range sharedFileNames {
 		content, err := os.ReadFile(filepath.Join(a.directory, name))
@@ -79,6 +79,14 @@ func (a *Authority) IssueCredentials(directory string, identity Identity, hosts 
 			return err
 		}
 	}
+	keyPair, err := generateKeyPair(buildNodeTemplate(identity, hosts), CertificateLifetime, &a.signer)
+	if err != nil {
+		return err
+	}
+	return writeKeyPair(filepath.Join(directory, identityFileName), keyPair)
+}
+
+func buildNodeTemplate(identity Identity, hosts []string) *x509.Certificate {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: identity.String()},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
@@ -93,11 +101,7 @@ func (a *Authority) IssueCredentials(directory string, identity Identity, hosts 
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	keyPair, err := generateKeyPair(template, CertificateLifetime, &a.signer)
-	if err != nil {
-		return err
-	}
-	return writeKeyPair(filepath.Join(directory, identityFileName), keyPair)
+	return template
 }
 
 // RenewAdminCredentials replaces the admin's certificate in the authority's directory.
@@ -115,27 +119,37 @@ func generateAuthority() (tls.Certificate, error) {
 	}, authorityLifetime, nil)
 }
 
-// generateKeyPair certifies a new key; a nil signer makes it self-signed. The
-// curve is P-256 because browsers do not accept Ed25519 certificates.
+// generateKey uses P-256 because browsers do not accept Ed25519 certificates.
+func generateKey() (*ecdsa.PrivateKey, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
+
+// generateKeyPair certifies a new key; a nil signer makes it self-signed.
 func generateKeyPair(
 	template *x509.Certificate, lifetime time.Duration, signer *tls.Certificate,
 ) (tls.Certificate, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	key, err := generateKey()
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("generate key for %q: %w", template.Subject, err)
 	}
-	now := time.Now()
-	template.NotBefore, template.NotAfter = now.Add(-backdating), now.Add(lifetime)
-	parent, parentKey := template, crypto.PrivateKey(key)
-	if signer != nil {
-		parent, parentKey = signer.Leaf, signer.PrivateKey
+	if signer == nil {
+		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	der, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), parentKey)
+	der, err := signCertificate(template, lifetime, key.Public(), signer)
 	if err != nil {
-		return tls.Certificate{}, fmt.Errorf("sign certificate %q: %w", template.Subject, err)
+		return tls.Certificate{}, err
 	}
 	leaf, err := x509.ParseCertificate(der)
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: leaf}, err
+}
+
+func signCertificate(
+	template *x509.Certificate, lifetime time.Duration, publicKey crypto.PublicKey, signer *tls.Certificate,
+) (der []byte, err error) {
+	now := time.Now()
+	template.NotBefore, template.NotAfter = now.Add(-backdating), now.Add(lifetime)
+	if der, err = x509.CreateCertificate(rand.Reader, template, signer.Leaf, publicKey, signer.PrivateKey); err != nil {
+		return nil, fmt.Errorf("sign certificate %q: %w", template.Subject, err)
+	}
+	return der, nil
 }
 
 func writeKeyPair(path string, keyPair tls.Certificate) error {

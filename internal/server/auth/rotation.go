@@ -68,7 +68,7 @@ func (a *Authority) SwitchToSuccessor() error {
 	if err != nil {
 		return err
 	}
-	if err := writeKeyPair(filepath.Join(a.directory, authorityFileName), successor); err != nil {
+	if err := writeKeyPair(filepath.Join(a.directory, AuthorityFileName), successor); err != nil {
 		return err
 	}
 	a.signer = successor

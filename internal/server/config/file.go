@@ -70,10 +70,19 @@ func ParseCluster(path string, content []byte) (*Cluster, error) {
 
 // Save validates the cluster and replaces the file at path.
 func (c *Cluster) Save(path string) error {
-	if err := c.Validate(); err != nil {
+	content, err := c.Encode()
+	if err != nil {
 		return err
 	}
-	return encodeFile(path, clusterFile{
+	return atomicfile.Write(path, content)
+}
+
+// Encode validates the cluster and returns the content of its file.
+func (c *Cluster) Encode() ([]byte, error) {
+	if err := c.Validate(); err != nil {
+		return nil, err
+	}
+	return toml.Marshal(clusterFile{
 		Version:        formatVersion,
 		ClusterID:      c.ID,
 		Supervisor:     c.SupervisorAddress,

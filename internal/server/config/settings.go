@@ -72,6 +72,9 @@ type Settings struct {
 	OperatorPostsAddMembers bool `key:"operator_posts_add_members" default:"false" local:"true" sparse:"true"`
 	ParticipantIDLimit      int  `key:"participant_id_limit" default:"200000" min:"0" local:"true" sparse:"true"`
 
+	// RepairDelay is the time for which a machine must be dead before a spare replaces it. 0 disables that.
+	RepairDelay time.Duration `key:"repair_delay" default:"10m" min:"0s" local:"true" sparse:"true"`
+
 	// Process.
 	LogLevel string `key:"log_level" default:"info" oneof:"debug,info,warn,error" local:"true"`
 

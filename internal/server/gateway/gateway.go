@@ -60,6 +60,8 @@ type Config struct {
 	TokenIssuer   *auth.TokenIssuer
 	// SignContent is auth.Credentials.SignContent.
 	SignContent func(content []byte) (signature, certificate []byte, err error)
+	// ReadMachineReport returns nil unless the gateway runs on a machine that a controller has reached.
+	ReadMachineReport func() *pb.MachineReport
 	// FaultInjector is nil unless the cluster accepts injected faults.
 	FaultInjector pb.SupervisorServiceClient
 	// Console, if not nil, serves every path that is not part of the API.
@@ -153,6 +155,7 @@ func New(config Config) (*Gateway, error) {
 	g.adminService = admin.NewService(admin.Config{
 		Cluster: config.Cluster, GetCluster: config.GetCluster, GetSettings: config.GetSettings,
 		HasRefundGuard: hasRefundGuard, FaultInjector: config.FaultInjector, Logger: config.Logger,
+		ReadMachineReport: config.ReadMachineReport,
 	}, groups, g.finderService)
 	return g, nil
 }
@@ -164,6 +167,7 @@ func (g *Gateway) runBackgroundTasks(ctx context.Context) {
 	tasks.Go(func() { g.FollowRevocations(ctx) })
 	tasks.Go(func() { g.readiness.WatchLedgers(ctx) })
 	tasks.Go(func() { g.FlushActionsPeriodically(ctx) })
+	tasks.Go(func() { g.RecordClusterChanges(ctx, g.config.ReadMachineReport, g.config.GetSettings) })
 	tasks.Go(func() { g.members.RunBackgroundTasks(ctx) })
 	tasks.Go(func() { g.TrackOutcomes(ctx) })
 	tasks.Go(func() { g.AdvanceClosesPeriodically(ctx) })

@@ -2,8 +2,13 @@ package node
 
 import (
 	"context"
+	"os"
+	"path/filepath"
+
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/console"
 	"github.com/cervane/cervane/internal/server/gateway"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -28,6 +33,8 @@ func startGateway(e *Environment) error {
 		Logger:          e.Logger,
 		Registerer:      e.Metrics,
 		Console:         console.NewHandler(),
+
+		ReadMachineReport: e.readMachineReport,
 	}
 	for _, connection := range e.GetFinderConnections() {
 		gatewayConfig.Finders = append(gatewayConfig.Finders, pb.NewFinderServiceClient(connection))
@@ -54,6 +61,16 @@ func startGateway(e *Environment) error {
 		return service.Serve(ctx, listener, e.Credentials.NewAPIServerConfig())
 	})
 	return nil
+}
+
+// readMachineReport returns nil unless the machine's daemon has written a report.
+func (e *Environment) readMachineReport() *pb.MachineReport {
+	report := &pb.MachineReport{}
+	content, err := os.ReadFile(filepath.Join(filepath.Dir(e.file.ClusterFile), config.MachineReportFileName))
+	if err != nil || (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(content, report) != nil {
+		return nil
+	}
+	return report
 }
 
 // readLedgerCount returns the stored ledger_count. While the cluster file lists more ledgers, it asks a group first,

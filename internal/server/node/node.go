@@ -49,7 +49,7 @@ type Options struct {
 
 // BindFlags defines the flags that fill o.
 func (o *Options) BindFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&o.ConfigFile, "config", "", "node `file`, as written by \"cluster init\"")
+	flags.StringVar(&o.ConfigFile, "config", "", "the node's `file`")
 	flags.BoolVar(&o.EnableFaults, "enable-faults", false, "accept injected faults (for tests only)")
 	flags.BoolVar(&o.EnablePprof, "enable-pprof", false, "serve /debug/pprof on the metrics address")
 	flags.BoolVar(&o.Supervised, "supervised", false, "exit at once when standard input is closed")

@@ -48,7 +48,7 @@ func (t *successorTracker) AdoptSuccessors(reported []*pb.MemberSuccessor) {
 	defer t.mutex.Unlock()
 	for _, successor := range reported {
 		if t.isNew(successor) {
-			t.environment.Logger.Warn("a peer reports a replacement that the cluster file lacks; distribute the files",
+			t.environment.Logger.Warn("a peer reports a replacement that the cluster file lacks",
 				"member_id", successor.MemberId, "generation", successor.Generation, "address", successor.Address)
 			t.adopted[successor.MemberId] = proto.CloneOf(successor)
 		}

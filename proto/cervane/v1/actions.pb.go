@@ -51,6 +51,10 @@ const (
 	ActionKind_ACTION_KIND_CLOSE_DAY      ActionKind = 19
 	ActionKind_ACTION_KIND_SCHEDULE_CLOSE ActionKind = 20
 	ActionKind_ACTION_KIND_CONFIRM_TIME   ActionKind = 21
+	// A change of the machines, the cluster file or the keys of a cluster on separate machines.
+	ActionKind_ACTION_KIND_CHANGE_CLUSTER ActionKind = 22
+	// A controller has replaced the nodes of a dead machine.
+	ActionKind_ACTION_KIND_REPAIR ActionKind = 23
 )
 
 // Enum value maps for ActionKind.
@@ -78,6 +82,8 @@ var (
 		19: "ACTION_KIND_CLOSE_DAY",
 		20: "ACTION_KIND_SCHEDULE_CLOSE",
 		21: "ACTION_KIND_CONFIRM_TIME",
+		22: "ACTION_KIND_CHANGE_CLUSTER",
+		23: "ACTION_KIND_REPAIR",
 	}
 	ActionKind_value = map[string]int32{
 		"ACTION_KIND_UNSPECIFIED":    0,
@@ -102,6 +108,8 @@ var (
 		"ACTION_KIND_CLOSE_DAY":      19,
 		"ACTION_KIND_SCHEDULE_CLOSE": 20,
 		"ACTION_KIND_CONFIRM_TIME":   21,
+		"ACTION_KIND_CHANGE_CLUSTER": 22,
+		"ACTION_KIND_REPAIR":         23,
 	}
 )
 
@@ -607,7 +615,7 @@ const file_cervane_v1_actions_proto_rawDesc = "" +
 	"\x14OperatorActionsQuery\x12>\n" +
 	"\x06filter\x18\x01 \x01(\v2&.cervane.v1.ListOperatorActionsRequestR\x06filter\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\fR\tpageToken*\xc5\x04\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken*\xfd\x04\n" +
 	"\n" +
 	"ActionKind\x12\x1b\n" +
 	"\x17ACTION_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -632,7 +640,9 @@ const file_cervane_v1_actions_proto_rawDesc = "" +
 	"\x19ACTION_KIND_REMOVE_MEMBER\x10\x12\x12\x19\n" +
 	"\x15ACTION_KIND_CLOSE_DAY\x10\x13\x12\x1e\n" +
 	"\x1aACTION_KIND_SCHEDULE_CLOSE\x10\x14\x12\x1c\n" +
-	"\x18ACTION_KIND_CONFIRM_TIME\x10\x15B\x9e\x01\n" +
+	"\x18ACTION_KIND_CONFIRM_TIME\x10\x15\x12\x1e\n" +
+	"\x1aACTION_KIND_CHANGE_CLUSTER\x10\x16\x12\x16\n" +
+	"\x12ACTION_KIND_REPAIR\x10\x17B\x9e\x01\n" +
 	"\x0ecom.cervane.v1B\fActionsProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
 	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1b\x06proto3"

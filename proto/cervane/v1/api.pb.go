@@ -4672,7 +4672,9 @@ type ClusterStatus struct {
 	Shards  []*ShardInfo  `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
 	Finders []*FinderInfo `protobuf:"bytes,4,rep,name=finders,proto3" json:"finders,omitempty"`
 	// One sentence for each site whose loss would stop a group, the finders or the gateways.
-	SiteRisks     []string `protobuf:"bytes,30,rep,name=site_risks,json=siteRisks,proto3" json:"site_risks,omitempty"`
+	SiteRisks []string `protobuf:"bytes,30,rep,name=site_risks,json=siteRisks,proto3" json:"site_risks,omitempty"`
+	// Unset in a local cluster.
+	Machines      *MachineReport `protobuf:"bytes,5,opt,name=machines,proto3" json:"machines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4738,6 +4740,13 @@ func (x *ClusterStatus) GetFinders() []*FinderInfo {
 func (x *ClusterStatus) GetSiteRisks() []string {
 	if x != nil {
 		return x.SiteRisks
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetMachines() *MachineReport {
+	if x != nil {
+		return x.Machines
 	}
 	return nil
 }
@@ -6166,7 +6175,7 @@ var File_cervane_v1_api_proto protoreflect.FileDescriptor
 const file_cervane_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14cervane/v1/api.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/types.proto\"\xa7\x02\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x17cervane/v1/ledger.proto\x1a\x1fcervane/v1/machine_report.proto\x1a\x16cervane/v1/types.proto\"\xa7\x02\n" +
 	"\x15PostObligationRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
@@ -6531,14 +6540,15 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x120\n" +
 	"\x06status\x18\x03 \x01(\v2\x18.cervane.v1.FinderStatusR\x06status\x12\x12\n" +
-	"\x04site\x18\x04 \x01(\tR\x04site\"\xda\x01\n" +
+	"\x04site\x18\x04 \x01(\tR\x04site\"\x91\x02\n" +
 	"\rClusterStatus\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x120\n" +
 	"\aledgers\x18\x02 \x03(\v2\x16.cervane.v1.LedgerInfoR\aledgers\x12-\n" +
 	"\x06shards\x18\x03 \x03(\v2\x15.cervane.v1.ShardInfoR\x06shards\x120\n" +
 	"\afinders\x18\x04 \x03(\v2\x16.cervane.v1.FinderInfoR\afinders\x12\x1d\n" +
 	"\n" +
-	"site_risks\x18\x1e \x03(\tR\tsiteRisks\"S\n" +
+	"site_risks\x18\x1e \x03(\tR\tsiteRisks\x125\n" +
+	"\bmachines\x18\x05 \x01(\v2\x19.cervane.v1.MachineReportR\bmachines\"S\n" +
 	"\x10AddMemberRequest\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12\x1d\n" +
 	"\n" +
@@ -6860,13 +6870,14 @@ var file_cervane_v1_api_proto_goTypes = []any{
 	(*LedgerStatus)(nil),                   // 112: cervane.v1.LedgerStatus
 	(*CoordinatorStatus)(nil),              // 113: cervane.v1.CoordinatorStatus
 	(*FinderStatus)(nil),                   // 114: cervane.v1.FinderStatus
-	(*GetFundingAdviceRequest)(nil),        // 115: cervane.v1.GetFundingAdviceRequest
-	(*ListOperatorActionsRequest)(nil),     // 116: cervane.v1.ListOperatorActionsRequest
-	(*SetCloseScheduleRequest)(nil),        // 117: cervane.v1.SetCloseScheduleRequest
-	(*ConfirmTimeRequest)(nil),             // 118: cervane.v1.ConfirmTimeRequest
-	(*FundingAdvice)(nil),                  // 119: cervane.v1.FundingAdvice
-	(*ListOperatorActionsResponse)(nil),    // 120: cervane.v1.ListOperatorActionsResponse
-	(*LedgerEventBatch)(nil),               // 121: cervane.v1.LedgerEventBatch
+	(*MachineReport)(nil),                  // 115: cervane.v1.MachineReport
+	(*GetFundingAdviceRequest)(nil),        // 116: cervane.v1.GetFundingAdviceRequest
+	(*ListOperatorActionsRequest)(nil),     // 117: cervane.v1.ListOperatorActionsRequest
+	(*SetCloseScheduleRequest)(nil),        // 118: cervane.v1.SetCloseScheduleRequest
+	(*ConfirmTimeRequest)(nil),             // 119: cervane.v1.ConfirmTimeRequest
+	(*FundingAdvice)(nil),                  // 120: cervane.v1.FundingAdvice
+	(*ListOperatorActionsResponse)(nil),    // 121: cervane.v1.ListOperatorActionsResponse
+	(*LedgerEventBatch)(nil),               // 122: cervane.v1.LedgerEventBatch
 }
 var file_cervane_v1_api_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.PostObligationsRequest.obligations:type_name -> cervane.v1.PostObligationRequest
@@ -6925,133 +6936,134 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	62,  // 53: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
 	63,  // 54: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
 	64,  // 55: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
-	91,  // 56: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
-	69,  // 57: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
-	74,  // 58: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
-	93,  // 59: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
-	1,   // 60: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
-	55,  // 61: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
-	55,  // 62: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
-	84,  // 63: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
-	2,   // 64: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
-	3,   // 65: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
-	3,   // 66: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
-	4,   // 67: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
-	5,   // 68: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
-	6,   // 69: cervane.v1.ClearingService.PayObligation:input_type -> cervane.v1.PayObligationRequest
-	7,   // 70: cervane.v1.ClearingService.HoldObligation:input_type -> cervane.v1.HoldObligationRequest
-	8,   // 71: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
-	9,   // 72: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
-	9,   // 73: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
-	12,  // 74: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
-	12,  // 75: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
-	95,  // 76: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
-	14,  // 77: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
-	14,  // 78: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
-	17,  // 79: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
-	18,  // 80: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
-	17,  // 81: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
-	20,  // 82: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
-	21,  // 83: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
-	20,  // 84: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
-	23,  // 85: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
-	25,  // 86: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
-	115, // 87: cervane.v1.ClearingService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
-	20,  // 88: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
-	28,  // 89: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
-	29,  // 90: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
-	28,  // 91: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
-	31,  // 92: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
-	116, // 93: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
-	33,  // 94: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
-	117, // 95: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
-	118, // 96: cervane.v1.ClearingService.ConfirmTime:input_type -> cervane.v1.ConfirmTimeRequest
-	36,  // 97: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
-	38,  // 98: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
-	40,  // 99: cervane.v1.ClearingService.GetArchiveSignature:input_type -> cervane.v1.GetArchiveSignatureRequest
-	42,  // 100: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
-	44,  // 101: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
-	47,  // 102: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
-	48,  // 103: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
-	50,  // 104: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
-	51,  // 105: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
-	52,  // 106: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
-	54,  // 107: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
-	56,  // 108: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
-	59,  // 109: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
-	66,  // 110: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
-	68,  // 111: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
-	71,  // 112: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
-	73,  // 113: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
-	76,  // 114: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
-	78,  // 115: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
-	80,  // 116: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
-	82,  // 117: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
-	83,  // 118: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
-	86,  // 119: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
-	88,  // 120: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
-	11,  // 121: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
-	13,  // 122: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 123: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
-	11,  // 124: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
-	11,  // 125: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
-	11,  // 126: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
-	11,  // 127: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
-	11,  // 128: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
-	11,  // 129: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
-	11,  // 130: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
-	13,  // 131: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 132: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
-	96,  // 133: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
-	16,  // 134: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
-	16,  // 135: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
-	96,  // 136: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
-	19,  // 137: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
-	96,  // 138: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
-	92,  // 139: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
-	22,  // 140: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
-	92,  // 141: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
-	24,  // 142: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
-	26,  // 143: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
-	119, // 144: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
-	27,  // 145: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
-	93,  // 146: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
-	30,  // 147: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
-	93,  // 148: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
-	32,  // 149: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
-	120, // 150: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
-	103, // 151: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
-	34,  // 152: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
-	35,  // 153: cervane.v1.ClearingService.ConfirmTime:output_type -> cervane.v1.ConfirmTimeResponse
-	37,  // 154: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
-	39,  // 155: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
-	41,  // 156: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
-	43,  // 157: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
-	46,  // 158: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
-	49,  // 159: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
-	49,  // 160: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
-	121, // 161: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
-	121, // 162: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
-	53,  // 163: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
-	55,  // 164: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
-	58,  // 165: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
-	65,  // 166: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
-	67,  // 167: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
-	70,  // 168: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
-	72,  // 169: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
-	75,  // 170: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
-	77,  // 171: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
-	79,  // 172: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
-	81,  // 173: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
-	81,  // 174: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
-	85,  // 175: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
-	87,  // 176: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
-	89,  // 177: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
-	121, // [121:178] is the sub-list for method output_type
-	64,  // [64:121] is the sub-list for method input_type
-	64,  // [64:64] is the sub-list for extension type_name
-	64,  // [64:64] is the sub-list for extension extendee
-	0,   // [0:64] is the sub-list for field type_name
+	115, // 56: cervane.v1.ClusterStatus.machines:type_name -> cervane.v1.MachineReport
+	91,  // 57: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
+	69,  // 58: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
+	74,  // 59: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
+	93,  // 60: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
+	1,   // 61: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
+	55,  // 62: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
+	55,  // 63: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
+	84,  // 64: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
+	2,   // 65: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
+	3,   // 66: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
+	3,   // 67: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
+	4,   // 68: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
+	5,   // 69: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
+	6,   // 70: cervane.v1.ClearingService.PayObligation:input_type -> cervane.v1.PayObligationRequest
+	7,   // 71: cervane.v1.ClearingService.HoldObligation:input_type -> cervane.v1.HoldObligationRequest
+	8,   // 72: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
+	9,   // 73: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
+	9,   // 74: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
+	12,  // 75: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
+	12,  // 76: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
+	95,  // 77: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
+	14,  // 78: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
+	14,  // 79: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
+	17,  // 80: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
+	18,  // 81: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
+	17,  // 82: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
+	20,  // 83: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
+	21,  // 84: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
+	20,  // 85: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
+	23,  // 86: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
+	25,  // 87: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
+	116, // 88: cervane.v1.ClearingService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
+	20,  // 89: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
+	28,  // 90: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
+	29,  // 91: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
+	28,  // 92: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
+	31,  // 93: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
+	117, // 94: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
+	33,  // 95: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
+	118, // 96: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
+	119, // 97: cervane.v1.ClearingService.ConfirmTime:input_type -> cervane.v1.ConfirmTimeRequest
+	36,  // 98: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
+	38,  // 99: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
+	40,  // 100: cervane.v1.ClearingService.GetArchiveSignature:input_type -> cervane.v1.GetArchiveSignatureRequest
+	42,  // 101: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
+	44,  // 102: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
+	47,  // 103: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
+	48,  // 104: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
+	50,  // 105: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
+	51,  // 106: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
+	52,  // 107: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
+	54,  // 108: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
+	56,  // 109: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
+	59,  // 110: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
+	66,  // 111: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
+	68,  // 112: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
+	71,  // 113: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
+	73,  // 114: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
+	76,  // 115: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
+	78,  // 116: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
+	80,  // 117: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
+	82,  // 118: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
+	83,  // 119: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
+	86,  // 120: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
+	88,  // 121: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
+	11,  // 122: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
+	13,  // 123: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 124: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
+	11,  // 125: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
+	11,  // 126: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
+	11,  // 127: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
+	11,  // 128: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
+	11,  // 129: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
+	11,  // 130: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
+	11,  // 131: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
+	13,  // 132: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 133: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
+	96,  // 134: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
+	16,  // 135: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
+	16,  // 136: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
+	96,  // 137: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
+	19,  // 138: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
+	96,  // 139: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
+	92,  // 140: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
+	22,  // 141: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
+	92,  // 142: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
+	24,  // 143: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
+	26,  // 144: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
+	120, // 145: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
+	27,  // 146: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
+	93,  // 147: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
+	30,  // 148: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
+	93,  // 149: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
+	32,  // 150: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
+	121, // 151: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
+	103, // 152: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
+	34,  // 153: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
+	35,  // 154: cervane.v1.ClearingService.ConfirmTime:output_type -> cervane.v1.ConfirmTimeResponse
+	37,  // 155: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
+	39,  // 156: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
+	41,  // 157: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
+	43,  // 158: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
+	46,  // 159: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
+	49,  // 160: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
+	49,  // 161: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
+	122, // 162: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
+	122, // 163: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
+	53,  // 164: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
+	55,  // 165: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
+	58,  // 166: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
+	65,  // 167: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
+	67,  // 168: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
+	70,  // 169: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
+	72,  // 170: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
+	75,  // 171: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
+	77,  // 172: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
+	79,  // 173: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
+	81,  // 174: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
+	81,  // 175: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
+	85,  // 176: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
+	87,  // 177: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
+	89,  // 178: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
+	122, // [122:179] is the sub-list for method output_type
+	65,  // [65:122] is the sub-list for method input_type
+	65,  // [65:65] is the sub-list for extension type_name
+	65,  // [65:65] is the sub-list for extension extendee
+	0,   // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_api_proto_init() }
@@ -7065,6 +7077,7 @@ func file_cervane_v1_api_proto_init() {
 	file_cervane_v1_events_proto_init()
 	file_cervane_v1_finder_proto_init()
 	file_cervane_v1_ledger_proto_init()
+	file_cervane_v1_machine_report_proto_init()
 	file_cervane_v1_types_proto_init()
 	file_cervane_v1_api_proto_msgTypes[8].OneofWrappers = []any{
 		(*Write_Post)(nil),

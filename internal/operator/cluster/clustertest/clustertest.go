@@ -35,6 +35,7 @@ var SmallProfile = []string{
 }
 
 func init() {
+	runMachineIfRequested()
 	if len(os.Args) < 2 || os.Args[1] != "node" || !slices.Contains(os.Args, "--supervised") {
 		return
 	}

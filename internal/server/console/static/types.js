@@ -159,7 +159,9 @@
 /** @typedef {{shard: number, replicas: Replica[], status?: ShardStatus}} ShardInfo */
 /** @typedef {{active: boolean, idle: boolean, openObligationCount: number, pendingSearchCount: number, inFlightCycleCount: number}} FinderStatus */
 /** @typedef {{name: string, site: string, status?: FinderStatus}} FinderInfo */
-/** @typedef {{timeMs: number, ledgers: LedgerInfo[], shards: ShardInfo[], finders: FinderInfo[], siteRisks: string[]}} ClusterStatus */
+/** @typedef {{host: string, site: string, condition: string, nodeCount: number, voter: boolean, controller: boolean, silentMs: number, blockedReason: string, failure: string}} MachineInfo */
+/** @typedef {{timeMs: number, repairDelayMs: number, machines: MachineInfo[], changes: {actions: OperatorAction[]}[]}} MachineReport */
+/** @typedef {{timeMs: number, ledgers: LedgerInfo[], shards: ShardInfo[], finders: FinderInfo[], siteRisks: string[], machines?: MachineReport}} ClusterStatus */
 
 /**
  * @typedef {object} ListResponse

@@ -17,6 +17,8 @@ type Config struct {
 	GetCluster     func() *config.Cluster
 	GetSettings    func() *config.Settings
 	HasRefundGuard func() bool
+	// ReadMachineReport may return nil.
+	ReadMachineReport func() *pb.MachineReport
 	// FaultInjector is nil unless the cluster accepts injected faults.
 	FaultInjector pb.SupervisorServiceClient
 	Logger        *slog.Logger

@@ -11,6 +11,8 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+const listedChangeCount = 5
+
 // GetNetwork implements ClearingService.
 func (s *Service) GetNetwork(context.Context, *pb.GetNetworkRequest) (*pb.Network, error) {
 	settings := s.config.GetSettings()
@@ -37,6 +39,10 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ *pb.GetClusterStatusRe
 	status := &pb.ClusterStatus{TimeMs: time.Now().UnixMilli()}
 	for _, risk := range placement.ListRisks(s.config.GetCluster()) {
 		status.SiteRisks = append(status.SiteRisks, risk.String())
+	}
+	if status.Machines = s.config.ReadMachineReport(); status.Machines != nil {
+		// ListOperatorActions has the others.
+		status.Machines.Changes = status.Machines.Changes[max(len(status.Machines.Changes)-listedChangeCount, 0):]
 	}
 	var probes sync.WaitGroup
 	for _, ledger := range ledgers {

@@ -8,6 +8,7 @@ import {isOperator, session} from '../session.js';
 import {createChart} from '../widgets/chart.js';
 import {createFaultControls, renderFaults} from '../widgets/faults.js';
 import {createFinderTable, createLedgerTable, createShardTable, getSupplyGap} from '../widgets/groups.js';
+import {createMachineCard, listMachineProblems} from '../widgets/machines.js';
 import {createStateBadge} from '../widgets/tables.js';
 
 /** @import {Child, ClusterStatus, OutcomeCount, Page} from '../types.js' */
@@ -147,6 +148,7 @@ async function renderCluster(data) {
   data.timeMs = requestedAtMs;
   return [
     ...listProblems(cluster),
+    ...listMachineProblems(cluster),
     createTiles(cluster),
     createCharts(),
     createElement('div', {class: 'groups'},
@@ -154,6 +156,7 @@ async function renderCluster(data) {
       createCard('Coordinators', null, createShardTable(cluster)),
       createCard('Finders', null, createFinderTable(cluster))),
     createCard('Ledgers', null, createLedgerTable(cluster)),
+    cluster.machines && createMachineCard(cluster.machines),
   ];
 }
 

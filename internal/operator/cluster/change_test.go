@@ -15,14 +15,14 @@ func TestConcurrentCommandsLoseNoChangeOfClusterFile(t *testing.T) {
 	other, err := cluster.Open(started.ClusterFile)
 	requireNoError(t, err)
 	defer other.Close()
-	requireNoError(t, started.ChangeSettings([]string{"participant_rate_limit=7"}))
+	requireNoError(t, started.ChangeSettings(t.Context(), []string{"participant_rate_limit=7"}))
 	_, additionErr := other.AddNodes(t.Context(), newAddition(config.RoleGateway))
-	for _, err := range []error{additionErr, other.ChangeSettings([]string{"log_level=warn"})} {
+	for _, err := range []error{additionErr, other.ChangeSettings(t.Context(), []string{"log_level=warn"})} {
 		if err == nil || !strings.Contains(err.Error(), "another command has changed") {
 			t.Errorf("error = %v, expected the refusal of a change to an outdated file", err)
 		}
 	}
-	requireNoError(t, started.ChangeSettings([]string{"log_level=error"}))
+	requireNoError(t, started.ChangeSettings(t.Context(), []string{"log_level=error"}))
 	saved, err := config.LoadCluster(started.ClusterFile)
 	requireNoError(t, err)
 	if limit := saved.Settings.ParticipantRateLimit; limit != 7 {

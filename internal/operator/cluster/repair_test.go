@@ -1,0 +1,269 @@
+package cluster_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/objectstore"
+	"github.com/cervane/cervane/internal/lab/deployment"
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// startDeployment runs real daemons, with a repair_delay of 2 s. The arguments are those of Deployment.Start.
+func startDeployment(t *testing.T, hosts, archiveHosts, spareHosts string, overrides ...string) (*deployment.Deployment, *client.Client) {
+	t.Helper()
+	started := clustertest.NewDeployment(t)
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
+	defer cancel()
+	overrides = append([]string{"finder_count=0", "ledger_count=3", "repair_delay=2s"}, overrides...)
+	requireNoError(t, started.Start(ctx, hosts, archiveHosts, spareHosts, overrides))
+	_, api := connectWhenReady(ctx, t, started.GetOperatorDirectory())
+	return started, api
+}
+
+func newWaitContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// waitForMachine returns when isExpected accepts the report on the machine with the given number.
+func waitForMachine(t *testing.T, started *deployment.Deployment, name string, isExpected func(*pb.MachineInfo) bool) {
+	t.Helper()
+	clustertest.WaitUntil(t, func() error {
+		report, err := started.GetMachineReport(t.Context())
+		if !slices.ContainsFunc(report.GetMachines(), func(machine *pb.MachineInfo) bool {
+			return machine.Host == started.GetHost(name) && isExpected(machine)
+		}) {
+			return errors.Join(fmt.Errorf("machine %s is not as expected in %v", name, report.GetMachines()), err)
+		}
+		return nil
+	})
+}
+
+func hasNoNodes(machine *pb.MachineInfo) bool { return machine.NodeCount == 0 }
+
+func isSpare(machine *pb.MachineInfo) bool {
+	return machine.Condition == pb.MachineCondition_MACHINE_CONDITION_SPARE
+}
+
+func isBlockedBy(reason string) func(*pb.MachineInfo) bool {
+	return func(machine *pb.MachineInfo) bool { return strings.Contains(machine.BlockedReason, reason) }
+}
+
+// requireGeneration checks the highest generation of the nodes.
+func requireGeneration(t *testing.T, started *deployment.Deployment, expected uint32) {
+	t.Helper()
+	started.RefreshConfig(t.Context())
+	highest := slices.MaxFunc(started.Config.Nodes, func(left, right config.Node) int { return int(left.Generation) - int(right.Generation) })
+	if highest.Generation != expected {
+		t.Fatalf("%s has the highest generation=%d, expected %d", highest.ID, highest.Generation, expected)
+	}
+}
+
+func requireFileCount(t *testing.T, pattern string, expected int) {
+	t.Helper()
+	clustertest.WaitUntil(t, func() error {
+		if paths, _ := filepath.Glob(pattern); len(paths) != expected {
+			return fmt.Errorf("%s matches %v, expected %d paths", pattern, paths, expected)
+		}
+		return nil
+	})
+}
+
+func TestSpareReplacesADeadMachineUnderLoad(t *testing.T) {
+	t.Parallel()
+	started, api := startDeployment(t, "1@a 2@b 3@c", "", "4@a 5@c")
+	running := startLoad(t, api)
+	requireFileCount(t, started.GetMachinePath("*", "etc", "credentials", "ca.key"), 2)
+	requireFileCount(t, started.GetMachinePath("*", "etc", "nodes", "*", "credentials", "ca.key"), 0)
+	requireFileCount(t, started.GetMachinePath(started.GetHost("4"), "etc", "credentials", "*"), 1)
+
+	// Both controllers survive, and both act.
+	started.KillMachine(started.GetHost("3"))
+	waitForMachine(t, started, "3", hasNoNodes)
+	requireNoError(t, started.WaitUntilReady(newWaitContext(t)))
+	// One controller is left, and every quorum now includes a successor.
+	nodeCount := len(started.Config.ListNodesOn(started.GetHost("1")))
+	started.KillMachine(started.GetHost("1"))
+	waitForMachine(t, started, "1", hasNoNodes)
+	requireNoError(t, started.WaitUntilReady(newWaitContext(t)))
+	requireGeneration(t, started, 1)
+
+	requireNoError(t, started.StartMachine(started.GetHost("1")))
+	waitForMachine(t, started, "1", isSpare)
+	requireFileCount(t, started.GetMachinePath(started.GetHost("1"), "data", "retired", "*"), nodeCount)
+	requireFileCount(t, started.GetMachinePath(started.GetHost("1"), "etc", "nodes", "*"), 0)
+	requireFileCount(t, started.GetMachinePath(started.GetHost("1"), "etc", "credentials", "*"), 1)
+	running.waitForProgress()
+	running.requireLedgersAgree(api)
+	clustertest.WaitUntil(t, func() error {
+		listed, listErr := api.ListOperatorActions(t.Context(), &pb.ListOperatorActionsRequest{Kind: pb.ActionKind_ACTION_KIND_REPAIR})
+		status, err := api.GetClusterStatus(t.Context(), &pb.GetClusterStatusRequest{})
+		if len(listed.GetActions()) < 2 || len(status.GetMachines().GetMachines()) != 5 {
+			return errors.Join(fmt.Errorf("actions=%v and machines=%v, expected 2 repairs and 5 machines", listed, status.GetMachines()), listErr, err)
+		}
+		return nil
+	})
+}
+
+func TestRepairNeedsASpareInTheSameSite(t *testing.T) {
+	t.Parallel()
+	started, _ := startDeployment(t, "1@a 2@b 3@c", "", "4@a 5@c", "ledger_count=1")
+	started.KillMachine(started.ListHosts("3 5")...)
+	waitForMachine(t, started, "3", isBlockedBy("no spare machine in site c"))
+	requireGeneration(t, started, 0)
+
+	requireNoError(t, started.JoinMachine(t.Context(), started.GetHost("6@c")))
+	waitForMachine(t, started, "3", hasNoNodes)
+	requireNoError(t, started.WaitUntilReady(newWaitContext(t)))
+}
+
+func TestMachineWhoseNodesAnswerIsNotReplaced(t *testing.T) {
+	t.Parallel()
+	started, _ := startDeployment(t, "1 2 3", "", "4 5", "ledger_count=1")
+	defer started.PauseDaemon(started.GetHost("3"))()
+	// The spare's silence measures the controllers' passes.
+	started.KillMachine(started.GetHost("5"))
+	waitForMachine(t, started, "5", func(machine *pb.MachineInfo) bool { return machine.SilentMs > 10_000 })
+	requireGeneration(t, started, 0)
+}
+
+func TestRepairLeavesAReplicaThatItsGroupAwaits(t *testing.T) {
+	t.Parallel()
+	started, api := startDeployment(t, "1 2 3", "", "4", "ledger_count=1", "archive_count=0")
+	depositOnFirstLedger(t, api, "first")
+	// Two machines reboot, and the third stays down.
+	started.KillMachine(started.ListHosts("1 2 3")...)
+	removeMemoryFiles(started.Config)
+	requireNoError(t, errors.Join(started.StartMachine(started.GetHost("1")), started.StartMachine(started.GetHost("2"))))
+	waitForMachine(t, started, "3", isBlockedBy("fenced until members [3] answer"))
+	for _, id := range firstLedgerIDs {
+		if node, _ := started.Config.GetNode(id); node.Generation != 0 {
+			t.Fatalf("%s has generation=%d, expected 0", id, node.Generation)
+		}
+	}
+
+	clustertest.WaitUntil(t, func() error { return dropResult(started.AcceptLoss(t.Context(), nil, started.ListHosts("3"))) })
+	waitForMachine(t, started, "3", hasNoNodes)
+	requireNoError(t, started.WaitUntilReady(newWaitContext(t)))
+	if balance := depositOnFirstLedger(t, api, "second").GetAccount().GetBalance(); balance != 200 {
+		t.Errorf("balance = %d, expected 200", balance)
+	}
+}
+
+func TestReplacedLogArchiveContinuesTheBackup(t *testing.T) {
+	t.Parallel()
+	started, api := startDeployment(t, "1 2 3", "4", "5", "ledger_count=1")
+	enableBackup(t, started.Access, objectstore.Location{Address: t.TempDir()})
+	waitForCut(t, started.Access)
+	started.KillMachine(started.GetHost("4"))
+	depositOnFirstLedger(t, api, "first")
+	waitForMachine(t, started, "4", hasNoNodes)
+	requireNoError(t, started.WaitUntilAttached(newWaitContext(t)))
+	waitForCut(t, started.Access)
+}
+
+func TestDrainMovesNodesWithTheirData(t *testing.T) {
+	t.Parallel()
+	started, api := startDeployment(t, "1@a 2@b 3@c", "", "", "repair_delay=0s")
+	running, source := startLoad(t, api), started.GetHost("1")
+	requireErrorContaining(t, dropResult(started.SetDrained(t.Context(), source, true)), "add a spare machine to site a")
+	requireNoError(t, started.JoinMachine(t.Context(), started.GetHost("4@a")))
+	waitForMachine(t, started, "4", isSpare)
+
+	// No replica stops while its group lacks another.
+	started.KillMachine(started.GetHost("3"))
+	requireNoError(t, dropResult(started.SetDrained(t.Context(), source, true)))
+	waitForMachine(t, started, "1", isBlockedBy("-3 is not ready"))
+	requireFileCount(t, started.GetMachinePath(started.GetHost("4"), "data", "incoming", "*", "replica"), 4)
+	running.waitForProgress()
+	requireGeneration(t, started, 0)
+
+	// Only a copy of the directory has this file.
+	requireNoError(t, os.WriteFile(started.GetMachinePath(source, "data", "ledger-1-1", "copied"), nil, 0o600))
+	requireNoError(t, started.StartMachine(started.GetHost("3")))
+	requireNoError(t, started.WaitUntilDrained(newWaitContext(t), source, func(error) {}))
+	requireFileCount(t, started.GetMachinePath(started.GetHost("4"), "data", "ledger-1-1", "copied"), 1)
+	requireFileCount(t, started.GetMachinePath(started.GetHost("4"), "data", "incoming", "*"), 0)
+	requireNoError(t, started.RemoveMachines(t.Context(), []string{source}, false))
+	requireFileCount(t, started.GetMachinePath(source, "etc", "credentials", "*"), 1)
+
+	requireNoError(t, started.MoveNode(newWaitContext(t), firstLedgerIDs[1], started.GetHost("2"), func(error) {}))
+	requireErrorContaining(t, started.MoveNode(t.Context(), firstLedgerIDs[1], started.GetHost("3"), func(error) {}), "a replica of the same group")
+	started.KillMachine(started.GetHost("3"))
+	running.waitForProgress()
+	running.requireLedgersAgree(api)
+}
+
+func TestMachinesFollowRotationsAndSettings(t *testing.T) {
+	t.Parallel()
+	started, api := startDeployment(t, "1 2 3", "", "4", "repair_delay=0s")
+	running := startLoad(t, api)
+	started.KillMachine(started.GetHost("4"))
+	requireNoError(t, started.RotateCredentials(t.Context(), cluster.AuthorityAdd, false))
+	requireErrorContaining(t, started.RotateCredentials(t.Context(), cluster.AuthoritySwitch, false), started.GetHost("4")+" does not answer")
+	requireNoError(t, started.StartMachine(started.GetHost("4")))
+	for _, step := range []cluster.AuthorityStep{cluster.AuthoritySwitch, cluster.AuthorityRemove} {
+		clustertest.WaitUntil(t, func() error { return started.CheckCredentialsLoaded(t.Context()) })
+		requireNoError(t, started.RotateCredentials(t.Context(), step, false))
+	}
+	requireNoError(t, started.ChangeSettings(t.Context(), []string{"lock_timeout=5s", "repair_delay=1s"}))
+	requireNoError(t, started.StoreSettings(newWaitContext(t)))
+	running.waitForProgress()
+	running.requireLedgersAgree(api)
+
+	// The controllers sign with the new authority, and pass on the new token key.
+	requireNoError(t, started.RotateCredentials(t.Context(), cluster.AuthorityKeep, true))
+	started.KillMachine(started.GetHost("1"))
+	waitForMachine(t, started, "1", hasNoNodes)
+	access, api := connectWhenReady(newWaitContext(t), t, started.GetOperatorDirectory())
+	started.KillMachine(started.GetHost("2"))
+	depositOnFirstLedger(t, api, "rotated")
+	if timeout := access.Config.Settings.LockTimeout; timeout != 5*time.Second {
+		t.Errorf("lock_timeout=%s, expected 5s", timeout)
+	}
+}
+
+func TestClusterStateSurvivesTheLossOfEveryVoter(t *testing.T) {
+	t.Parallel()
+	started, api := startDeployment(t, "1 2 3", "4", "", "ledger_count=1")
+	depositOnFirstLedger(t, api, "first")
+	lostHosts := started.ListHosts("1 2 3")
+	requireErrorContaining(t, started.RemoveMachines(t.Context(), lostHosts, true), "still answers")
+	started.KillMachine(lostHosts...)
+	removeMemoryFiles(started.Config)
+	requireErrorContaining(t, started.JoinMachine(t.Context(), started.GetHost("5")), "machine remove --force")
+	requireErrorContaining(t, started.RemoveMachines(t.Context(), lostHosts[:1], true), "nothing was removed")
+	requireNoError(t, started.RemoveMachines(t.Context(), lostHosts, true))
+	for index, host := range started.ListHosts("5 6 7") {
+		ids, err := started.ResolveNodes(lostHosts[index : index+1])
+		requireNoError(t, errors.Join(err, started.ReplaceNodes(t.Context(), ids, host), started.JoinMachine(t.Context(), host)))
+	}
+	requireNoError(t, started.SynchronizeMachines(newWaitContext(t)))
+	requireNoError(t, started.WaitUntilReady(newWaitContext(t)))
+	_, api = connectWhenReady(newWaitContext(t), t, started.GetOperatorDirectory())
+
+	// A majority of the old voters returns, with the authority's key.
+	for _, host := range lostHosts[:2] {
+		requireNoError(t, started.StartMachine(host))
+	}
+	for _, host := range lostHosts[:2] {
+		requireFileCount(t, started.GetMachinePath(host, "etc", "nodes", "*"), 0)
+		requireFileCount(t, started.GetMachinePath(host, "etc", "credentials", "*"), 1)
+	}
+	if balance := depositOnFirstLedger(t, api, "second").GetAccount().GetBalance(); balance != 200 {
+		t.Errorf("balance = %d, expected 200", balance)
+	}
+}

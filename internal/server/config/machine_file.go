@@ -1,0 +1,35 @@
+package config
+
+import "fmt"
+
+// MachineReportFileName is the file beside a machine's cluster file that holds a pb.MachineReport as JSON.
+const MachineReportFileName = "machines.json"
+
+// MachineFile is the content of a machine file, which "cervane machine join" writes.
+type MachineFile struct {
+	Version   int    `toml:"version"`
+	ClusterID string `toml:"cluster_id"`
+	Host      string `toml:"host"`
+	Port      uint16 `toml:"port"`
+	// DataDirectory gets one subdirectory for each node.
+	DataDirectory string `toml:"data_directory"`
+	// BindHost is that of the machine's own services, and of each node file that it writes.
+	BindHost string `toml:"bind_host,omitempty"`
+}
+
+// LoadMachineFile reads and validates a machine file.
+func LoadMachineFile(path string) (file MachineFile, err error) {
+	if err := decodeFile(path, &file); err != nil {
+		return file, err
+	}
+	if file.ClusterID == "" || file.Host == "" || file.Port == 0 || file.DataDirectory == "" {
+		return file, fmt.Errorf("%s: expected cluster_id, host, port and data_directory", path)
+	}
+	return file, nil
+}
+
+// Save replaces the file at path.
+func (f MachineFile) Save(path string) error {
+	f.Version = formatVersion
+	return encodeFile(path, f)
+}

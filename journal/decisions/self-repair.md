@@ -1,0 +1,64 @@
+# Joining, self-repair and draining
+
+## The problem
+
+A review in three sites counted 23 manual steps for a deployment and 11 for a replacement. The operator's directory held every node's private key, and
+each change of a setting, a certificate or an address meant copying `hosts/HOST/` to every machine. A dead machine left 15 groups at two of three
+replicas until somebody acted, and a reboot in that period stops a group.
+
+## Who decides the cluster file
+
+Two successors of one replica with one generation could both vote, and two replacements in one group retire its majority. So changes need an order.
+
+| Option | Verdict |
+|---|---|
+| A register in shard 1's state machine | The first proposal. The register would say where its own group runs, so it cannot decide the replacement of a shard that has lost its disks, or of one that awaits a replica. An accepted loss or a restore would roll it back, and a replaced machine would be current again. It also needs a new version of the rules |
+| Merge by the highest generation, without consensus | Orders two successors of one replica, but lets two controllers replace two replicas of one group at once |
+| A second Raft group in the daemons | Needs membership changes and a log, for a value that changes a few times a year |
+| **One Paxos instance for each version, among the daemons** | Chosen. The voters of version N decide N+1, so a change of the voters needs no rule of its own. A rebuild or an accepted loss does not touch it, and a restore starts a new state from the backup's cluster file |
+
+The voters are the machines of shard 1's replicas, because the placement already spreads those over the sites. A majority of all machines was the first idea, but a site
+with a replica, the log archive and a spare is three of five.
+
+Paxos assumes disks that are never rolled back, and a majority that survives. For the rest, the merge remains: each state lists its last 256 changes, a machine refuses a
+state that does not descend from its own, and a client that sees two histories joins them without lowering any generation. `machine remove --force` uses the same path.
+
+## Who signs
+
+| Option | Verdict |
+|---|---|
+| Each machine gets an intermediate authority | Every existing root has a path length of 0, and any machine could then impersonate a gateway to clients |
+| The operator signs every node name for every machine in advance, and peers check the host | No key online, but the handshake and the generations change, and renewals stay manual. A moved gateway or archive still needs the token key or the backup's key from a surviving machine |
+| **A majority of the voters holds the keys** | Chosen. It is the smallest set of which every majority includes one: two machines, or three with five replicas |
+
+The price is that the authority's key is now on two machines, and on a dead controller's disk. Nothing in the nodes had to change, so nodes of 0.4.0 keep running while their machine joins.
+
+The signer calls the machine, and never the reverse. The first machines then join when no cluster exists, by the same code: `cluster bootstrap` is the signer.
+A token holds a private key whose public half is in the state, and the digest of the authority's key. Both ends pin keys instead of verifying chains, so the channel
+still works when every certificate has expired.
+
+## When a machine is dead
+
+A controller needs all of these, for the whole of `repair_delay` on its own monotonic clock: a majority of the voters answers it, the machine's daemon does not, no other
+machine completes a handshake with that daemon, and none of its nodes answers. It then takes one spare of the same site. That single rule covers a lost site, a partition and
+the placement, because a site's spares are silent with it, and no site's share changes. Spreading the nodes over the site's other machines was dropped: it doubles a machine's load
+unasked, and puts replicas beside the log archive.
+
+A replica is replaced only while a majority of its group is ready and none awaits a peer, and a log archive only while that holds for all its groups. A replaced node's data is
+moved aside and never deleted, because it can still become the last copy.
+
+## Draining
+
+| Option | Verdict |
+|---|---|
+| Stop the node, and let an empty successor catch up | Two copies for the whole transfer, which is an estimated 8 minutes for 400 days |
+| A Raft learner, then a membership change | The usual answer. Member IDs index the survey, the voting records, the witnesses and every client, so a fourth member changes the fence and its model |
+| **Copy the data directory while the node runs, stop it, copy the rest, and start it on the target** | Chosen. The group never has fewer copies, and sees one reboot. It also moves a log archive and a gateway's quotas, and uploads a restore |
+
+The node stops only while all its peers are ready. If a peer or the target fails before the switch, the move is abandoned and the node resumes from its voting record.
+A file counts as unchanged by its size and modification time, unless that time is under 2 s old.
+
+## Wrong guesses
+
+- Before any voter has joined, the operator's directory decides alone. Five concurrent `machine add` commands, as a provisioning tool runs them, then refused each other. They now retry on the stored state.
+- Moved nodes first took the lowest free ports, which changed a gateway's port for no reason.
