@@ -18,6 +18,8 @@ const (
 	minHeadroomBytes, maxHeadroomBytes = 4 << 20, 96 << 20
 	// A costly collection raises the upper limit. A busy shard leader or gateway scans 40 to 80 MiB.
 	headroomPerScannedByte, maxScannedHeadroomBytes = 6, 384 << 20
+	// A process that allocates little, such as a gateway of idle members, collects this often instead of doubling its heap.
+	idleCollectionInterval = 30 * time.Second
 	// peakDecay applies at each sample. A target that followed every dip of the rate
 	// would return memory to the kernel and fault it in again.
 	peakDecay = 0.96
@@ -81,12 +83,12 @@ func (p *Pacer) Adjust() {
 	}
 }
 
-// computeGrowthPercent allows at least one byte of growth for each byte that a collection
+// computeGrowthPercent allows a busy process at least one byte of growth for each byte that a collection
 // scans, which is Go's default for a heap in which every object has pointers.
 func computeGrowthPercent(liveBytes, scannedBytes, allocatedBytesPerSecond float64) int {
 	scannedBytes = min(scannedBytes, liveBytes)
 	limitBytes := max(maxHeadroomBytes, min(headroomPerScannedByte*scannedBytes, maxScannedHeadroomBytes))
 	headroomBytes := min(max(allocatedBytesPerSecond*collectionInterval.Seconds(), minHeadroomBytes), limitBytes)
-	headroomBytes = max(headroomBytes, scannedBytes)
+	headroomBytes = max(headroomBytes, min(scannedBytes, allocatedBytesPerSecond*idleCollectionInterval.Seconds()))
 	return max(int(100*headroomBytes/max(liveBytes, minBaseBytes)), limitedGrowthPercent)
 }

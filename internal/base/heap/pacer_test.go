@@ -23,7 +23,11 @@ func TestGrowthFollowsCollectionCost(t *testing.T) {
 			expectedPercent: 300,
 		},
 		{name: "large heap without pointers", liveBytes: 2000 * mib, bytesPerSecond: 900 * mib, expectedPercent: 20},
-		{name: "large heap of pointers", liveBytes: 2000 * mib, scannedBytes: 2100 * mib, expectedPercent: 100},
+		{
+			name: "large heap of pointers", liveBytes: 2000 * mib, scannedBytes: 2100 * mib, bytesPerSecond: 100 * mib,
+			expectedPercent: 100,
+		},
+		{name: "idle heap of pointers", liveBytes: 2000 * mib, scannedBytes: 2100 * mib, bytesPerSecond: mib, expectedPercent: 20},
 	}
 	for _, testCase := range testCases {
 		percent := computeGrowthPercent(testCase.liveBytes, testCase.scannedBytes, testCase.bytesPerSecond)

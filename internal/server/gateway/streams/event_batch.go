@@ -18,6 +18,8 @@ type eventBatch struct {
 	events []byte
 	// presenceDelay is not 0 if the participant has missed a lock; see presence.GetReportDelay.
 	presenceDelay time.Duration
+	// awaitsLock is true if a leg awaits the participant's own lock.
+	awaitsLock bool
 }
 
 // addEvent modifies event.
@@ -25,6 +27,8 @@ func (b *eventBatch) addEvent(event *pb.LedgerEvent, participant string) {
 	redactEvent(event, participant)
 	b.events, _ = pb.AppendField(b.events, eventsField, event)
 	b.timeMS, b.presenceDelay = event.TimeMs, max(b.presenceDelay, presence.GetReportDelay(event))
+	leg := event.GetLeg()
+	b.awaitsLock = b.awaitsLock || leg.GetStatus().GetAwaitsPayer() && leg.Leg.Payer == participant
 }
 
 // eventRenderer turns the records of a ledger's journal into participants' batches. It is not safe for concurrent use.

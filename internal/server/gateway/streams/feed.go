@@ -29,9 +29,9 @@ var errCursorsSkipped = errors.New("the ledger has skipped cursors")
 // eventFeed shares one subscription to a ledger among all participants' streams, and holds it only while there is one.
 // See journal/decisions/connected-members.md.
 type eventFeed struct {
-	ledger  *groupclient.Ledger
-	tips    tipReader
-	metrics feedMetrics
+	ledger *groupclient.Ledger
+	tips   tipReader
+	shared *eventFeeds
 	// heldPages has maxHeldPages slots for each caller and participant.
 	heldPages *concurrent.KeyedSemaphore
 	// historyReads has an element for each read of a page of history that is running.
@@ -43,24 +43,25 @@ type eventFeed struct {
 	current *feedSubscription
 }
 
-// eventFeeds holds the eventFeed of each ledger.
+// eventFeeds holds the eventFeed of each ledger, and what they share.
 type eventFeeds struct {
 	byLedger sync.Map
 	metrics  feedMetrics
+	pacer    flushPacer
 }
 
 func (f *eventFeeds) getFeed(ledger *groupclient.Ledger) *eventFeed {
 	feed, found := f.byLedger.Load(ledger.Number)
 	if !found {
-		feed, _ = f.byLedger.LoadOrStore(ledger.Number, newEventFeed(ledger, f.metrics))
+		feed, _ = f.byLedger.LoadOrStore(ledger.Number, newEventFeed(ledger, f))
 	}
 	return feed.(*eventFeed)
 }
 
-func newEventFeed(ledger *groupclient.Ledger, metrics feedMetrics) *eventFeed {
+func newEventFeed(ledger *groupclient.Ledger, shared *eventFeeds) *eventFeed {
 	return &eventFeed{
 		ledger: ledger, tips: tipReader{ledger: ledger}, heldPages: concurrent.NewKeyedSemaphore(maxHeldPages),
-		historyReads: make(chan struct{}, maxHistoryReads), metrics: metrics,
+		historyReads: make(chan struct{}, maxHistoryReads), shared: shared,
 	}
 }
 
@@ -80,7 +81,7 @@ func (f *eventFeed) addFollowers(count int) int {
 func (f *eventFeed) getSubscription(ctx context.Context) (*feedSubscription, error) {
 	f.mutex.Lock()
 	if f.current == nil || f.current.ctx.Err() != nil {
-		f.current = newSubscription(f.ledger)
+		f.current = newSubscription(f.ledger, &f.shared.pacer)
 		go f.current.receiveRecords()
 	}
 	subscription := f.current
@@ -91,6 +92,7 @@ func (f *eventFeed) getSubscription(ctx context.Context) (*feedSubscription, err
 
 // feedSubscription passes each record of a ledger to the listeners of its parties, and keeps the latest in a window.
 type feedSubscription struct {
+	pacer  *flushPacer
 	ledger *groupclient.Ledger
 	// ctx is done once the subscription has ended.
 	ctx    context.Context
@@ -109,8 +111,8 @@ type feedSubscription struct {
 	advanced chan struct{}
 }
 
-func newSubscription(ledger *groupclient.Ledger) *feedSubscription {
-	s := &feedSubscription{ledger: ledger, window: &recordWindow{}, listeners: map[string][]*ledgerFollower{}}
+func newSubscription(ledger *groupclient.Ledger, pacer *flushPacer) *feedSubscription {
+	s := &feedSubscription{ledger: ledger, pacer: pacer, window: &recordWindow{}, listeners: map[string][]*ledgerFollower{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.backfill.slot = make(chan struct{}, 1)
 	return s
@@ -175,12 +177,14 @@ func (s *feedSubscription) distributeEventsLocked(cursor uint64, record []byte) 
 	if err != nil {
 		return err
 	}
+	now := time.Now()
+	deadline := now.Add(s.pacer.addBatches(len(batches)))
 	for participant, batch := range batches {
 		if len(batch.events) == 0 {
 			continue
 		}
 		for _, listener := range s.listeners[participant] {
-			listener.enqueueBatch(batch)
+			listener.enqueueBatch(batch, now, deadline)
 		}
 	}
 	return nil

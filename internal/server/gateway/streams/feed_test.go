@@ -4,16 +4,19 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/cervane/cervane/internal/base/threads"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/groupclient"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 func TestOneCallerEncodesFewLargeBatchesAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const streamCount = 5 * maxHeldPages
 		ctx := access.WithCaller(t.Context(), &access.Caller{})
-		feed, finish := newEventFeed(groupclient.NewLedger(0, nil, "USD"), newFeedMetrics(nil)), make(chan struct{})
+		feed, finish := newEventFeed(groupclient.NewLedger(0, nil, "USD"), &eventFeeds{}), make(chan struct{})
 		var startedCount atomic.Int64
 		for range streamCount {
 			follower := &newEventStream("alice", 1, watchSink(func(*eventBatch) error {
@@ -31,6 +34,35 @@ func TestOneCallerEncodesFewLargeBatchesAtOnce(t *testing.T) {
 		if concurrentCount != maxHeldPages || startedCount.Load() != streamCount {
 			t.Errorf("%d streams encoded at once and %d in all, expected %d and %d",
 				concurrentCount, startedCount.Load(), maxHeldPages, streamCount)
+		}
+	})
+}
+
+func TestBatchesWaitOnlyOnABusyGatewayAndNeverForAnAgent(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var pacer flushPacer
+		getDelay := func(batchRate int) time.Duration {
+			pacer.addBatches(batchRate * threads.GetLimit())
+			time.Sleep(time.Second)
+			return pacer.addBatches(0)
+		}
+		if quiet, busy := getDelay(minDelayedBatchRate), getDelay(2*maxDelayedBatchRate); quiet != 0 || busy != maxFlushDelay {
+			t.Errorf("the delays are %s and %s, expected 0 and %s", quiet, busy, maxFlushDelay)
+		}
+
+		stream := newEventStream("alice", 1, nil)
+		measureWait := func(payer string) time.Duration {
+			batch, now := &eventBatch{}, time.Now()
+			leg := &pb.LegEvent{Leg: &pb.Leg{Payer: payer}, Status: &pb.LegStatus{AwaitsPayer: true}}
+			batch.addEvent(&pb.LedgerEvent{Kind: &pb.LedgerEvent_Leg{Leg: leg}}, "alice")
+			stream.resetTimer(now, now.Add(progressInterval))
+			stream.followers[0].enqueueBatch(batch, now, now.Add(maxFlushDelay))
+			return (<-stream.timer.C).Sub(now)
+		}
+		actual := [...]time.Duration{measureWait("bob"), measureWait("alice"), measureWait("bob")}
+		if expected := [...]time.Duration{maxFlushDelay, 0, 0}; actual != expected {
+			t.Errorf("batches before, with and after a leg that awaits alice waited %v, expected %v", actual, expected)
 		}
 	})
 }

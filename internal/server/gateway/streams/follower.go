@@ -49,7 +49,8 @@ type ledgerFollower struct {
 	queue       []*eventBatch
 	queuedBytes int
 	isDropped   bool
-	isLive      bool
+	// isLive is changed only by the goroutine that delivers, which may therefore read it without the mutex.
+	isLive bool
 }
 
 func (f *ledgerFollower) resetQueue() {
@@ -58,21 +59,28 @@ func (f *ledgerFollower) resetQueue() {
 	f.queue, f.queuedBytes, f.isDropped = nil, 0, false
 }
 
-func (f *ledgerFollower) enqueueBatch(batch *eventBatch) {
+// enqueueBatch lets batch wait from now until deadline, unless the queue is large or the participant is an agent.
+func (f *ledgerFollower) enqueueBatch(batch *eventBatch, now, deadline time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.queue, f.queuedBytes = append(f.queue, batch), f.queuedBytes+queuedBatchBytes+len(batch.events)
 	if f.isDropped = f.isDropped || f.queuedBytes > maxQueuedBytes; f.isDropped {
 		f.queue = nil
 	}
-	wait.NotifyWaiter(f.stream.changed)
+	if batch.awaitsLock {
+		f.stream.isAgent.Store(true)
+	}
+	if f.queuedBytes > maxUnslottedBytes || f.stream.isAgent.Load() {
+		deadline = now
+	}
+	f.stream.wakeBy(deadline)
 }
 
 func (f *ledgerFollower) dropQueue() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.queue, f.isDropped = nil, true
-	wait.NotifyWaiter(f.stream.changed)
+	f.stream.wakeBy(time.Now())
 }
 
 // markLive passes the follower to the stream's goroutine, and reports whether that has work for it already.
@@ -105,7 +113,7 @@ func (f *ledgerFollower) deliverQueue(ctx context.Context, isProgressDue bool) e
 		err = f.deliverBatch(ctx, progress)
 	}
 	if isDropped {
-		f.feed.metrics.droppedQueues.Inc()
+		f.feed.shared.metrics.droppedQueues.Inc()
 	}
 	if err != nil {
 		f.mutex.Lock()
@@ -314,7 +322,7 @@ func (f *ledgerFollower) deliverBatch(ctx context.Context, batch *eventBatch) er
 	if batch.presenceDelay != 0 {
 		f.schedulePresenceReport(ctx, batch.presenceDelay)
 	}
-	if err := f.stream.handleBatch(f.feed.ledger.Number, f.cursor, batch); err != nil {
+	if err := f.stream.sendBatch(f.feed.ledger.Number, f.cursor, batch, f.isLive); err != nil {
 		return err
 	}
 	f.cursor = batch.cursor

@@ -29,7 +29,7 @@ func (f *eventFeed) readHistoryPage(
 	case <-ctx.Done():
 		return nil, false, ctx.Err()
 	}
-	f.metrics.historyPages.Inc()
+	f.shared.metrics.historyPages.Inc()
 	query := &pb.ParticipantEventsQuery{Participant: participant, AfterCursor: cursor, Limit: historyPageBatchCount}
 	result, err := f.ledger.ExecuteQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_ParticipantEvents{ParticipantEvents: query}})
 	if err != nil {
