@@ -246,6 +246,13 @@ groups:
         annotations:
           summary: "The latest closed business date began {{ $value | humanizeDuration }} ago."
           runbook: runbook.md#daynotclosed
+      - alert: GatewayOverloaded
+        expr: rate(cervane_gateway_overload_refusals_total[1m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has no capacity for another {{ $labels.kind }}."
+          runbook: runbook.md#gatewayoverloaded
       - alert: CloseFailed
         expr: cervane_gateway_close_failures_total > 0
         labels: {severity: critical}
