@@ -114,6 +114,7 @@ func (o benchOutput) writeText(writer io.Writer) {
 		fmt.Fprintf(writer, "\nRun\t%s, seed %d, set-up %.1f s\n", run.Name, o.Seed, run.Report.SetUpSeconds)
 		replay.WriteFigures(writer, run.Report)
 		replay.WriteFootprints(writer, run.Report)
+		replay.WriteStages(writer, run.Report)
 		verdict := "passed"
 		if !run.Report.Audit.Passed {
 			verdict = "FAILED"

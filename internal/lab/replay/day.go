@@ -42,6 +42,9 @@ type Day struct {
 	// CPU and half of the gateway's. It is off because the cluster then serves no ledger's events while it
 	// is measured. Turn it on if the runner competes for cores; see journal/decisions/deferred-audit.md.
 	DeferAudit bool
+	// DropsRefusedWrites counts a row that is refused as OVERLOADED as rejected, instead of sending it again. The
+	// latency is then that of the admitted work.
+	DropsRefusedWrites bool
 	// HasAuditWindows is audit.Config.HasWindows.
 	HasAuditWindows bool
 

@@ -19,6 +19,7 @@ import (
 func (r *run) playAndSample(
 	ctx context.Context, meter *usage.Meter,
 ) (samples []usageSample, footprints []Footprint, err error) {
+	meter.ResetStages()
 	samples = []usageSample{takeUsageSample(ctx, meter)}
 	// The runners' clocks then start within the network's delay of each other.
 	if err := r.exchange.WaitForParts(ctx); err != nil {
@@ -30,7 +31,7 @@ func (r *run) playAndSample(
 	var samplers sync.WaitGroup
 	samplers.Go(func() { samples = append(samples, r.sampleEachSecond(sampling, meter)...) })
 	samplers.Go(func() { footprints = r.sampleFootprints(sampling) })
-	err = r.playDay(ctx)
+	err = r.playDay(ctx, meter)
 	stopSampling()
 	samplers.Wait()
 	return append(samples, takeUsageSample(ctx, meter)), footprints, err
@@ -49,9 +50,11 @@ func (r *run) sampleEachSecond(ctx context.Context, meter *usage.Meter) (samples
 }
 
 // playDay sends the day's traffic and waits for quiescence.
-func (r *run) playDay(ctx context.Context) error {
+func (r *run) playDay(ctx context.Context, meter *usage.Meter) error {
+	sendErr := r.sendTraffic(ctx)
+	r.stages = meter.GetStages()
 	// The audit follows a failure too, so every runner must reach the same exchanges.
-	if err := errors.Join(r.sendTraffic(ctx), r.exchange.WaitForParts(ctx)); err != nil {
+	if err := errors.Join(sendErr, r.exchange.WaitForParts(ctx)); err != nil {
 		return err
 	}
 	if err := r.waitForQuiescence(ctx); err != nil {

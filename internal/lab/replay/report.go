@@ -4,6 +4,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/operator/dayfile"
+	"github.com/cervane/cervane/internal/operator/usage"
 )
 
 // Report is the content of report.json. docs/guides/replay.md describes its main fields.
@@ -51,6 +52,8 @@ type Report struct {
 	PeakMemoryBytesByRole map[string]int64 `json:"peak_memory_bytes_by_role"`
 	// HistoryBytes is the growth of all replicas' history during the day, on a cluster that the run started.
 	HistoryBytes int64 `json:"history_bytes,omitempty"`
+	// Stages covers the traffic, and starts with the busiest stage.
+	Stages []usage.Stage `json:"stages,omitempty"`
 	// StartedAtMS is the Unix time of at_ms = 0.
 	StartedAtMS int64          `json:"started_at_ms"`
 	Faults      []fault.Record `json:"faults"`

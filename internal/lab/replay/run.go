@@ -88,6 +88,7 @@ type run struct {
 	// funding is nil unless the day's funding is scarce.
 	funding   *fundingTracker
 	startTime time.Time
+	stages    []usage.Stage
 }
 
 // Run plays day against a running cluster and audits the result. A report is
@@ -168,6 +169,9 @@ func (r *run) playAndAudit(ctx context.Context) (_ *Report, _ []*pb.Account, err
 	if err := r.setUp(ctx); err != nil {
 		return nil, nil, fmt.Errorf("set up: %w", err)
 	}
+	if r.day.DropsRefusedWrites {
+		r.writer.openPipelines(true)
+	}
 	initialHistoryBytes := sumHistoryBytes(r.options.clusterDirectory)
 	samples, footprints, playErr := r.playAndSample(ctx, meter)
 	historyBytes := sumHistoryBytes(r.options.clusterDirectory) - initialHistoryBytes
@@ -185,6 +189,7 @@ func (r *run) playAndAudit(ctx context.Context) (_ *Report, _ []*pb.Account, err
 	if err != nil {
 		return nil, nil, errors.Join(playErr, err)
 	}
+	report.Stages = r.stages
 	report.HistoryBytes, report.IsAuditDeferred = historyBytes, r.day.DeferAudit
 	report.SetUpSeconds = roundToHundredths(r.startTime.Sub(setUpStart).Seconds())
 	report.SkippedRows, report.UnusedColumns = r.day.skippedRows, r.day.unusedColumns

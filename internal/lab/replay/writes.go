@@ -40,11 +40,18 @@ type writer struct {
 
 func newWriter(r *run) *writer {
 	w := &writer{run: r, unresolved: make([]sync.WaitGroup, r.settings.LedgerCount)}
-	for index := range r.settings.LedgerCount {
-		options := client.PipelineOptions{MaxInFlight: maxUnansweredWrites}
-		w.pipelines = append(w.pipelines, r.loadClients[index%len(r.loadClients)].NewWriter(options))
-	}
+	w.openPipelines(false)
 	return w
+}
+
+// openPipelines replaces the pipelines, which must be idle.
+func (w *writer) openPipelines(reportsOverload bool) {
+	w.close()
+	w.pipelines = nil
+	for index := range w.run.settings.LedgerCount {
+		options := client.PipelineOptions{MaxInFlight: maxUnansweredWrites, ReportOverload: reportsOverload}
+		w.pipelines = append(w.pipelines, w.run.loadClients[index%len(w.run.loadClients)].NewWriter(options))
+	}
 }
 
 // createRequestID differs between runs, which may share a cluster.

@@ -42,6 +42,7 @@ type Meter struct {
 	lastSamples map[config.NodeID]cpuSample
 	total       Usage
 	byRole      map[config.Role]Usage
+	stages      *stageTracker
 }
 
 type cpuSample struct {
@@ -56,6 +57,7 @@ func StartMeter(ctx context.Context, access *cluster.Access) *Meter {
 		startTime:   time.Now(),
 		lastSamples: map[config.NodeID]cpuSample{},
 		byRole:      map[config.Role]Usage{},
+		stages:      newStageTracker(),
 	}
 	ctx, meter.cancel = context.WithCancel(ctx)
 	meter.takeSample(ctx)
@@ -90,6 +92,7 @@ func (m *Meter) takeSample(ctx context.Context) {
 	bytesByRole := map[config.Role]int64{}
 	for id, status := range statuses {
 		cpuSeconds := m.advanceCPUSample(id, cpuSample{startedAtMS: status.StartedAtMs, cpuSeconds: status.CpuSeconds})
+		m.stages.addStatus(time.Now(), id, status)
 		totalBytes += status.ResidentBytes
 		bytesByRole[id.Role] += status.ResidentBytes
 		m.total = m.total.addSample(cpuSeconds, totalBytes)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -15,10 +16,28 @@ const (
 	sharedLogFactor         = 8
 )
 
+// A snapshot that only shortens a replay waits while the disk is busy: during another upload, and for busyDiskDuration
+// after a write of slowWriteDuration. The wait ends at busyDiskFactor times the usual size of the log.
+// See journal/decisions/disk-bandwidth.md.
+const (
+	slowWriteDuration = 50 * time.Millisecond
+	busyDiskDuration  = 10 * time.Second
+	busyDiskFactor    = 3
+)
+
+// getSnapshotInterval requires mutex. It returns the size of the entries after origin at which a snapshot is needed.
+func (s *Store) getSnapshotInterval(origin *pb.StoredChainOrigin) int64 {
+	intervalBytes := max(s.options.SnapshotLogBytes, origin.Size)
+	if s.activeUploadCount > 0 || s.options.Now().Sub(s.slowWriteAt) < busyDiskDuration {
+		return busyDiskFactor * intervalBytes
+	}
+	return intervalBytes
+}
+
 // needsSnapshot requires mutex. A group sends about one byte of snapshot for each byte of its log at most.
 func (s *Store) needsSnapshot(chain *pb.StoredChain) bool {
 	origin := chain.Origin
-	if origin == nil || chain.EntryBytes-origin.EntryBytes >= max(s.options.SnapshotLogBytes, origin.Size) {
+	if origin == nil || chain.EntryBytes-origin.EntryBytes >= s.getSnapshotInterval(origin) {
 		return true
 	}
 	if origin.FirstSegment <= s.damagedSequence {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -32,7 +33,9 @@ func (s *Store) SaveSnapshot(group string, stream io.Reader) error {
 	origin := &pb.StoredChainOrigin{Group: group, ChainNumber: findGroup(s.catalog, group).GetChain().GetNumber()}
 	s.uploadCount++
 	uploadName := fmt.Sprintf("%d.upload", s.uploadCount)
+	s.activeUploadCount++
 	s.mutex.Unlock()
+	defer s.finishUpload(time.Now())
 
 	err := s.receiveSnapshot(uploadName, origin, stream)
 	if err == nil {
@@ -44,6 +47,13 @@ func (s *Store) SaveSnapshot(group string, stream io.Reader) error {
 		return fmt.Errorf("save snapshot of group=%s: %w", group, err)
 	}
 	return nil
+}
+
+func (s *Store) finishUpload(startedAt time.Time) {
+	s.snapshotMeter.FinishStep(startedAt)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.activeUploadCount--
 }
 
 // receiveSnapshot writes the file called name, and sets the index, size and hash in origin.
@@ -77,6 +87,7 @@ func (s *Store) receiveSnapshot(name string, origin *pb.StoredChainOrigin, strea
 	if err := output.Flush(); err != nil {
 		return err
 	}
+	s.snapshotMeter.AddWrittenBytes(origin.Size)
 	origin.Sha256 = hex.EncodeToString(hash.Sum(nil))
 	return file.Sync()
 }

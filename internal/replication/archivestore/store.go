@@ -2,7 +2,7 @@
 // snapshots from which the chains are replayed, and the marks of attached groups.
 //
 // All groups share one segmented log. Its order is the arrival order, so one sync serves every group, and each
-// position at which all groups are attached is a consistent cut. The package starts no goroutine and reads no clock.
+// position at which all groups are attached is a consistent cut. The package starts no goroutine and decides nothing by the system's clock.
 //
 // Invariant: after a crash or a power loss, Open returns a prefix of the arrival order that includes every record
 // before the last successful Sync.
@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cervane/cervane/internal/base/stage"
 	"github.com/cervane/cervane/internal/replication/storage/disk"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -59,6 +60,8 @@ type Store struct {
 	lock      io.Closer
 	directory disk.Directory
 
+	logMeter, snapshotMeter stage.Meter
+
 	// filesMutex serializes the publication and the removal of files. It is taken before writeMutex.
 	filesMutex sync.Mutex
 
@@ -66,6 +69,7 @@ type Store struct {
 	writeMutex  sync.Mutex
 	file        vfs.File
 	spareBuffer []byte
+	// syncedCount is changed with mutex held too.
 	syncedCount uint64
 
 	mutex sync.Mutex
@@ -76,6 +80,10 @@ type Store struct {
 	buffer      []byte
 	recordCount uint64
 	uploadCount uint64
+	// activeUploadCount calls of SaveSnapshot are running.
+	activeUploadCount int
+	// slowWriteAt is the end of the last write that took slowWriteDuration.
+	slowWriteAt time.Time
 	checkpoints map[*Checkpoint]struct{}
 	barriers    map[*Barrier]struct{}
 	// damagedSequence is the last segment that precedes ReportDamage, or 0.
@@ -181,6 +189,13 @@ func (s *Store) addRecord(record *pb.StoredArchiveRecord) error {
 }
 
 func (s *Store) getLastSegment() *segment { return s.segments[len(s.segments)-1] }
+
+// ListStages returns the load of the writes of the log and of snapshots.
+func (s *Store) ListStages() []stage.Load {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return []stage.Load{s.logMeter.GetLoad("log", int(s.recordCount-s.syncedCount)), s.snapshotMeter.GetLoad("snapshot", s.activeUploadCount)}
+}
 
 // GroupState describes a group, including the records that are not yet durable.
 type GroupState struct {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -48,7 +49,9 @@ func (s *Store) flushBuffer(mustSeal bool, capture func(written *segment, size i
 	}
 	s.mutex.Unlock()
 
+	startedAt := s.options.Now()
 	err := s.writeBuffer(buffer, offset)
+	finishedAt := s.options.Now()
 	if cap(buffer) <= maxSpareBufferBytes {
 		s.spareBuffer = buffer
 	}
@@ -58,10 +61,12 @@ func (s *Store) flushBuffer(mustSeal bool, capture func(written *segment, size i
 	if err != nil {
 		return s.setError(fmt.Errorf("write log archive %s: %w", s.options.Directory, disk.ConvertWriteError(err)))
 	}
-	s.syncedCount = recordCount
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	written.size = size
+	s.syncedCount, written.size = recordCount, size
+	if finishedAt.Sub(startedAt) >= slowWriteDuration {
+		s.slowWriteAt = finishedAt
+	}
 	return nil
 }
 
@@ -69,6 +74,8 @@ func (s *Store) writeBuffer(buffer []byte, offset int64) error {
 	if len(buffer) == 0 {
 		return nil
 	}
+	defer s.logMeter.FinishStep(time.Now())
+	s.logMeter.AddWrittenBytes(int64(len(buffer)))
 	if _, err := s.file.WriteAt(buffer, offset); err != nil {
 		return err
 	}

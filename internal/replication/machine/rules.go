@@ -164,6 +164,10 @@ const (
 )
 
 // Log archive and backups.
+const (
+	// VersionCompressedRequests: an entry may hold its requests in pb.LogEntry.CompressedRequests.
+	VersionCompressedRequests = 7
+)
 
 // Obligations and the close of day.
 const (

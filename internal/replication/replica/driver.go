@@ -27,6 +27,7 @@ func (n *Node) driveCore(input func(now core.Instant)) bool {
 		return false
 	}
 	now := n.readClocks()
+	defer n.stages.raft.FinishStep(n.startedAt.Add(now.Monotonic))
 	input(now)
 	output, err := n.core.Advance(now)
 	if err != nil {
@@ -119,6 +120,7 @@ func (n *Node) persistWrites(writes []core.Write) error {
 	if err := core.Persist(n.store, writes); err != nil {
 		return fmt.Errorf("write Raft log: %w", err)
 	}
+	n.stages.log.FinishStep(startedAt)
 	n.metrics.writeSeconds.Observe(time.Since(startedAt).Seconds())
 	return nil
 }
@@ -145,11 +147,14 @@ func (n *Node) runTasks() {
 	pacer := &snapshotPacer{deferralBytes: deferralFactor * n.config.SnapshotBytes, periodStart: time.Now()}
 	for backlog := n.tasks.waitForItems(n.ctx); backlog != nil; backlog = n.tasks.waitForItems(n.ctx) {
 		for len(backlog) > 0 {
+			n.stages.takenTaskCount.Store(int64(len(backlog)))
 			startedAt, count := time.Now(), 0
 			var position core.Position
 			for ; count < len(backlog) && (count == 0 || time.Since(startedAt) < reportInterval); count++ {
 				position = n.runTask(backlog[count], pacer)
 			}
+			n.stages.takenTaskCount.Add(int64(-count))
+			n.stages.apply.FinishStep(startedAt)
 			applyTime := time.Since(startedAt)
 			pacer.applyTime += applyTime
 			n.metrics.applySeconds.Add(applyTime.Seconds())
@@ -213,6 +218,7 @@ func (n *Node) takeSnapshot(isForced bool) {
 	if commit == nil {
 		return
 	}
+	defer n.stages.snapshot.FinishStep(time.Now())
 	if err := commit(); err != nil {
 		n.cancel(fmt.Errorf("write snapshot: %w", err))
 		return

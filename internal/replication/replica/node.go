@@ -31,6 +31,7 @@ type Node struct {
 	config    Config
 	store     *storage.Store
 	metrics   *metrics
+	stages    stageMeters
 	startedAt time.Time
 	// machineStart is the reading of the machine's clocks at startedAt.
 	machineStart machineClocks

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"crypto/rand"
 	"fmt"
 	"runtime/debug"
 	"strings"
@@ -35,8 +36,10 @@ func TestLeaderReadsAFollowersBacklogOutsideItsCore(t *testing.T) {
 	})
 	leader, followers := g.waitForLeader()
 	g.killMember(followers[0])
+	incompressible := make([]byte, 1<<20)
+	_, _ = rand.Read(incompressible)
 	for index := range entryCount {
-		g.addKey(fmt.Sprint(index, strings.Repeat("x", 1<<20)))
+		g.addKey(fmt.Sprint(index, string(incompressible)))
 	}
 	g.startMember(followers[0])
 	g.waitUntilCaughtUp()

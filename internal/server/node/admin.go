@@ -84,6 +84,7 @@ func (s *adminServer) GetNodeStatus(ctx context.Context, _ *pb.GetNodeStatusRequ
 		ResidentBytes:          getResidentBytes(),
 		CredentialsFingerprint: e.Credentials.GetFingerprint(),
 		SupportedVersion:       machine.NewestVersion,
+		Stages:                 e.listStages(),
 		FileSettings:           e.settings.listFileValues(),
 	}
 	if err := e.getReadiness(); err != nil {

@@ -41,6 +41,7 @@ func startArchive(e *Environment) error {
 	})
 	pb.RegisterLogArchiveServiceServer(e.Server, service)
 	e.startBackup(store)
+	e.addStages(store.ListStages)
 	e.OnShutdown(func() error {
 		service.RevokeLeases()
 		e.Server.Stop()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/cervane/cervane/internal/base/stage"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
@@ -30,7 +31,8 @@ type coordinatorRole struct {
 	// standby is for the next term. The state lock guards it.
 	standby driver.Standby
 	// wake has capacity 1, and says that the driver has new input.
-	wake chan struct{}
+	wake        chan struct{}
+	driverMeter stage.Meter
 }
 
 func startCoordinator(environment *Environment) error {
@@ -47,6 +49,7 @@ func startCoordinator(environment *Environment) error {
 	if err != nil {
 		return err
 	}
+	environment.addStages(func() []stage.Load { return []stage.Load{role.driverMeter.GetLoad("driver", 0)} })
 	environment.Go("driver", role.runDriver)
 	return environment.Metrics.Register(coordinatorCollector{role})
 }
@@ -97,6 +100,7 @@ func (r *coordinatorRole) runDriver(ctx context.Context) error {
 		}
 		stepTime := time.Now()
 		term := r.stepDriver()
+		r.driverMeter.FinishStep(stepTime)
 		ticks = nil
 		if term != nil {
 			ticks = leaderTicks

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
+	"github.com/cervane/cervane/internal/base/stage"
 	"github.com/cervane/cervane/internal/base/threads"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
@@ -55,6 +56,7 @@ type Environment struct {
 	replica        *replica.Node
 	checkReadiness func() error
 	isActive       func() bool
+	stageSources   []func() []stage.Load
 	isStarted      atomic.Bool
 
 	mutex         sync.Mutex

@@ -25,6 +25,7 @@ func startFinder(e *Environment) error {
 		Registerer:   e.Metrics,
 	})
 	pb.RegisterFinderServiceServer(e.Server, role)
+	e.addStages(role.ListStages)
 	e.SetActiveCheck(role.IsActive)
 	e.SetReadinessCheck(role.CheckReadiness)
 	return nil

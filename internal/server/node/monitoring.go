@@ -43,6 +43,7 @@ func (e *Environment) serveMonitoring(listener net.Listener) {
 
 func (e *Environment) registerProcessMetrics() {
 	e.Metrics.MustRegister(
+		stageCollector{e},
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{

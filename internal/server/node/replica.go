@@ -65,6 +65,7 @@ func (e *Environment) StartReplica(
 		}
 	}
 	member.Register(e.Server)
+	e.addStages(member.ListStages)
 	e.OnShutdown(member.Stop)
 	e.Go("replica", func(ctx context.Context) error {
 		select {

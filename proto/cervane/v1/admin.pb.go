@@ -406,6 +406,7 @@ type NodeStatus struct {
 	AppliedVersion uint32 `protobuf:"varint,71,opt,name=applied_version,json=appliedVersion" json:"applied_version,omitempty"`
 	// Set by the leader of a group that has a log archive.
 	Archive       *ArchiveStatus `protobuf:"bytes,80,opt,name=archive" json:"archive,omitempty"`
+	Stages        []*StageLoad   `protobuf:"bytes,81,rep,name=stages" json:"stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,6 +581,90 @@ func (x *NodeStatus) GetArchive() *ArchiveStatus {
 	return nil
 }
 
+func (x *NodeStatus) GetStages() []*StageLoad {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+// StageLoad has the totals of one stage of a node since its start, and the present length of its queue.
+type StageLoad struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
+	BusySeconds   float64                `protobuf:"fixed64,2,opt,name=busy_seconds,json=busySeconds" json:"busy_seconds,omitempty"`
+	StepCount     int64                  `protobuf:"varint,3,opt,name=step_count,json=stepCount" json:"step_count,omitempty"`
+	WrittenBytes  int64                  `protobuf:"varint,4,opt,name=written_bytes,json=writtenBytes" json:"written_bytes,omitempty"`
+	QueueLength   int64                  `protobuf:"varint,5,opt,name=queue_length,json=queueLength" json:"queue_length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageLoad) Reset() {
+	*x = StageLoad{}
+	mi := &file_cervane_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageLoad) ProtoMessage() {}
+
+func (x *StageLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageLoad.ProtoReflect.Descriptor instead.
+func (*StageLoad) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StageLoad) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StageLoad) GetBusySeconds() float64 {
+	if x != nil {
+		return x.BusySeconds
+	}
+	return 0
+}
+
+func (x *StageLoad) GetStepCount() int64 {
+	if x != nil {
+		return x.StepCount
+	}
+	return 0
+}
+
+func (x *StageLoad) GetWrittenBytes() int64 {
+	if x != nil {
+		return x.WrittenBytes
+	}
+	return 0
+}
+
+func (x *StageLoad) GetQueueLength() int64 {
+	if x != nil {
+		return x.QueueLength
+	}
+	return 0
+}
+
 // FaultState is the combined effect of the faults that are injected into one node.
 type FaultState struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -599,7 +684,7 @@ type FaultState struct {
 
 func (x *FaultState) Reset() {
 	*x = FaultState{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[10]
+	mi := &file_cervane_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +696,7 @@ func (x *FaultState) String() string {
 func (*FaultState) ProtoMessage() {}
 
 func (x *FaultState) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[10]
+	mi := &file_cervane_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +709,7 @@ func (x *FaultState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultState.ProtoReflect.Descriptor instead.
 func (*FaultState) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FaultState) GetLinkBlocks() []*LinkBlock {
@@ -695,7 +780,7 @@ type LinkBlock struct {
 
 func (x *LinkBlock) Reset() {
 	*x = LinkBlock{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[11]
+	mi := &file_cervane_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +792,7 @@ func (x *LinkBlock) String() string {
 func (*LinkBlock) ProtoMessage() {}
 
 func (x *LinkBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[11]
+	mi := &file_cervane_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +805,7 @@ func (x *LinkBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkBlock.ProtoReflect.Descriptor instead.
 func (*LinkBlock) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LinkBlock) GetInbound() bool {
@@ -752,7 +837,7 @@ type SetFaultStateResponse struct {
 
 func (x *SetFaultStateResponse) Reset() {
 	*x = SetFaultStateResponse{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[12]
+	mi := &file_cervane_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +849,7 @@ func (x *SetFaultStateResponse) String() string {
 func (*SetFaultStateResponse) ProtoMessage() {}
 
 func (x *SetFaultStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[12]
+	mi := &file_cervane_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +862,7 @@ func (x *SetFaultStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultStateResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultStateResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 // StartFaultRequest has the fields of an element of faults.json.
@@ -797,7 +882,7 @@ type StartFaultRequest struct {
 
 func (x *StartFaultRequest) Reset() {
 	*x = StartFaultRequest{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[13]
+	mi := &file_cervane_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +894,7 @@ func (x *StartFaultRequest) String() string {
 func (*StartFaultRequest) ProtoMessage() {}
 
 func (x *StartFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[13]
+	mi := &file_cervane_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +907,7 @@ func (x *StartFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartFaultRequest.ProtoReflect.Descriptor instead.
 func (*StartFaultRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StartFaultRequest) GetAction() string {
@@ -878,7 +963,7 @@ type StartFaultResponse struct {
 
 func (x *StartFaultResponse) Reset() {
 	*x = StartFaultResponse{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[14]
+	mi := &file_cervane_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +975,7 @@ func (x *StartFaultResponse) String() string {
 func (*StartFaultResponse) ProtoMessage() {}
 
 func (x *StartFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[14]
+	mi := &file_cervane_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +988,7 @@ func (x *StartFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartFaultResponse.ProtoReflect.Descriptor instead.
 func (*StartFaultResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StartFaultResponse) GetFaultId() uint64 {
@@ -929,7 +1014,7 @@ type EndFaultRequest struct {
 
 func (x *EndFaultRequest) Reset() {
 	*x = EndFaultRequest{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[15]
+	mi := &file_cervane_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1026,7 @@ func (x *EndFaultRequest) String() string {
 func (*EndFaultRequest) ProtoMessage() {}
 
 func (x *EndFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[15]
+	mi := &file_cervane_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1039,7 @@ func (x *EndFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndFaultRequest.ProtoReflect.Descriptor instead.
 func (*EndFaultRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EndFaultRequest) GetFaultId() uint64 {
@@ -972,7 +1057,7 @@ type EndFaultResponse struct {
 
 func (x *EndFaultResponse) Reset() {
 	*x = EndFaultResponse{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[16]
+	mi := &file_cervane_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1069,7 @@ func (x *EndFaultResponse) String() string {
 func (*EndFaultResponse) ProtoMessage() {}
 
 func (x *EndFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[16]
+	mi := &file_cervane_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1082,7 @@ func (x *EndFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndFaultResponse.ProtoReflect.Descriptor instead.
 func (*EndFaultResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 var File_cervane_v1_admin_proto protoreflect.FileDescriptor
@@ -1018,7 +1103,7 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\x06values\x18\x02 \x03(\tR\x06values\"\x19\n" +
 	"\x17ProposeSettingsResponse\"\x15\n" +
 	"\x13RaiseVersionRequest\"\x16\n" +
-	"\x14RaiseVersionResponse\"\x9a\x06\n" +
+	"\x14RaiseVersionResponse\"\xc9\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1043,7 +1128,15 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\rfile_settings\x18\x14 \x03(\tR\ffileSettings\x12+\n" +
 	"\x11supported_version\x18F \x01(\rR\x10supportedVersion\x12'\n" +
 	"\x0fapplied_version\x18G \x01(\rR\x0eappliedVersion\x123\n" +
-	"\aarchive\x18P \x01(\v2\x19.cervane.v1.ArchiveStatusR\aarchiveJ\x04\b\x11\x10\x12\"\xbb\x02\n" +
+	"\aarchive\x18P \x01(\v2\x19.cervane.v1.ArchiveStatusR\aarchive\x12-\n" +
+	"\x06stages\x18Q \x03(\v2\x15.cervane.v1.StageLoadR\x06stagesJ\x04\b\x11\x10\x12\"\xa9\x01\n" +
+	"\tStageLoad\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\fbusy_seconds\x18\x02 \x01(\x01R\vbusySeconds\x12\x1d\n" +
+	"\n" +
+	"step_count\x18\x03 \x01(\x03R\tstepCount\x12#\n" +
+	"\rwritten_bytes\x18\x04 \x01(\x03R\fwrittenBytes\x12!\n" +
+	"\fqueue_length\x18\x05 \x01(\x03R\vqueueLength\"\xbb\x02\n" +
 	"\n" +
 	"FaultState\x126\n" +
 	"\vlink_blocks\x18\x01 \x03(\v2\x15.cervane.v1.LinkBlockR\n" +
@@ -1104,7 +1197,7 @@ func file_cervane_v1_admin_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_admin_proto_rawDescData
 }
 
-var file_cervane_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_cervane_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_cervane_v1_admin_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),    // 0: cervane.v1.GetNodeStatusRequest
 	(*StopNodeRequest)(nil),         // 1: cervane.v1.StopNodeRequest
@@ -1116,41 +1209,43 @@ var file_cervane_v1_admin_proto_goTypes = []any{
 	(*RaiseVersionRequest)(nil),     // 7: cervane.v1.RaiseVersionRequest
 	(*RaiseVersionResponse)(nil),    // 8: cervane.v1.RaiseVersionResponse
 	(*NodeStatus)(nil),              // 9: cervane.v1.NodeStatus
-	(*FaultState)(nil),              // 10: cervane.v1.FaultState
-	(*LinkBlock)(nil),               // 11: cervane.v1.LinkBlock
-	(*SetFaultStateResponse)(nil),   // 12: cervane.v1.SetFaultStateResponse
-	(*StartFaultRequest)(nil),       // 13: cervane.v1.StartFaultRequest
-	(*StartFaultResponse)(nil),      // 14: cervane.v1.StartFaultResponse
-	(*EndFaultRequest)(nil),         // 15: cervane.v1.EndFaultRequest
-	(*EndFaultResponse)(nil),        // 16: cervane.v1.EndFaultResponse
-	(*AcceptedLoss)(nil),            // 17: cervane.v1.AcceptedLoss
-	(*ArchiveStatus)(nil),           // 18: cervane.v1.ArchiveStatus
+	(*StageLoad)(nil),               // 10: cervane.v1.StageLoad
+	(*FaultState)(nil),              // 11: cervane.v1.FaultState
+	(*LinkBlock)(nil),               // 12: cervane.v1.LinkBlock
+	(*SetFaultStateResponse)(nil),   // 13: cervane.v1.SetFaultStateResponse
+	(*StartFaultRequest)(nil),       // 14: cervane.v1.StartFaultRequest
+	(*StartFaultResponse)(nil),      // 15: cervane.v1.StartFaultResponse
+	(*EndFaultRequest)(nil),         // 16: cervane.v1.EndFaultRequest
+	(*EndFaultResponse)(nil),        // 17: cervane.v1.EndFaultResponse
+	(*AcceptedLoss)(nil),            // 18: cervane.v1.AcceptedLoss
+	(*ArchiveStatus)(nil),           // 19: cervane.v1.ArchiveStatus
 }
 var file_cervane_v1_admin_proto_depIdxs = []int32{
-	17, // 0: cervane.v1.NodeStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
-	18, // 1: cervane.v1.NodeStatus.archive:type_name -> cervane.v1.ArchiveStatus
-	11, // 2: cervane.v1.FaultState.link_blocks:type_name -> cervane.v1.LinkBlock
-	0,  // 3: cervane.v1.AdminService.GetNodeStatus:input_type -> cervane.v1.GetNodeStatusRequest
-	1,  // 4: cervane.v1.AdminService.StopNode:input_type -> cervane.v1.StopNodeRequest
-	3,  // 5: cervane.v1.AdminService.Bootstrap:input_type -> cervane.v1.BootstrapRequest
-	5,  // 6: cervane.v1.AdminService.ProposeSettings:input_type -> cervane.v1.ProposeSettingsRequest
-	7,  // 7: cervane.v1.AdminService.RaiseVersion:input_type -> cervane.v1.RaiseVersionRequest
-	10, // 8: cervane.v1.FaultService.SetFaultState:input_type -> cervane.v1.FaultState
-	13, // 9: cervane.v1.SupervisorService.StartFault:input_type -> cervane.v1.StartFaultRequest
-	15, // 10: cervane.v1.SupervisorService.EndFault:input_type -> cervane.v1.EndFaultRequest
-	9,  // 11: cervane.v1.AdminService.GetNodeStatus:output_type -> cervane.v1.NodeStatus
-	2,  // 12: cervane.v1.AdminService.StopNode:output_type -> cervane.v1.StopNodeResponse
-	4,  // 13: cervane.v1.AdminService.Bootstrap:output_type -> cervane.v1.BootstrapResponse
-	6,  // 14: cervane.v1.AdminService.ProposeSettings:output_type -> cervane.v1.ProposeSettingsResponse
-	8,  // 15: cervane.v1.AdminService.RaiseVersion:output_type -> cervane.v1.RaiseVersionResponse
-	12, // 16: cervane.v1.FaultService.SetFaultState:output_type -> cervane.v1.SetFaultStateResponse
-	14, // 17: cervane.v1.SupervisorService.StartFault:output_type -> cervane.v1.StartFaultResponse
-	16, // 18: cervane.v1.SupervisorService.EndFault:output_type -> cervane.v1.EndFaultResponse
-	11, // [11:19] is the sub-list for method output_type
-	3,  // [3:11] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	18, // 0: cervane.v1.NodeStatus.accepted_losses:type_name -> cervane.v1.AcceptedLoss
+	19, // 1: cervane.v1.NodeStatus.archive:type_name -> cervane.v1.ArchiveStatus
+	10, // 2: cervane.v1.NodeStatus.stages:type_name -> cervane.v1.StageLoad
+	12, // 3: cervane.v1.FaultState.link_blocks:type_name -> cervane.v1.LinkBlock
+	0,  // 4: cervane.v1.AdminService.GetNodeStatus:input_type -> cervane.v1.GetNodeStatusRequest
+	1,  // 5: cervane.v1.AdminService.StopNode:input_type -> cervane.v1.StopNodeRequest
+	3,  // 6: cervane.v1.AdminService.Bootstrap:input_type -> cervane.v1.BootstrapRequest
+	5,  // 7: cervane.v1.AdminService.ProposeSettings:input_type -> cervane.v1.ProposeSettingsRequest
+	7,  // 8: cervane.v1.AdminService.RaiseVersion:input_type -> cervane.v1.RaiseVersionRequest
+	11, // 9: cervane.v1.FaultService.SetFaultState:input_type -> cervane.v1.FaultState
+	14, // 10: cervane.v1.SupervisorService.StartFault:input_type -> cervane.v1.StartFaultRequest
+	16, // 11: cervane.v1.SupervisorService.EndFault:input_type -> cervane.v1.EndFaultRequest
+	9,  // 12: cervane.v1.AdminService.GetNodeStatus:output_type -> cervane.v1.NodeStatus
+	2,  // 13: cervane.v1.AdminService.StopNode:output_type -> cervane.v1.StopNodeResponse
+	4,  // 14: cervane.v1.AdminService.Bootstrap:output_type -> cervane.v1.BootstrapResponse
+	6,  // 15: cervane.v1.AdminService.ProposeSettings:output_type -> cervane.v1.ProposeSettingsResponse
+	8,  // 16: cervane.v1.AdminService.RaiseVersion:output_type -> cervane.v1.RaiseVersionResponse
+	13, // 17: cervane.v1.FaultService.SetFaultState:output_type -> cervane.v1.SetFaultStateResponse
+	15, // 18: cervane.v1.SupervisorService.StartFault:output_type -> cervane.v1.StartFaultResponse
+	17, // 19: cervane.v1.SupervisorService.EndFault:output_type -> cervane.v1.EndFaultResponse
+	12, // [12:20] is the sub-list for method output_type
+	4,  // [4:12] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_admin_proto_init() }
@@ -1166,7 +1261,7 @@ func file_cervane_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_admin_proto_rawDesc), len(file_cervane_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

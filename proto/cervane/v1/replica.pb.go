@@ -2722,6 +2722,8 @@ type LogEntry struct {
 	Settings *GroupSettings `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
 	// For one lease from the append of this entry, a replica applies only entries that the log archive has.
 	RenewsArchiveLease bool `protobuf:"varint,11,opt,name=renews_archive_lease,json=renewsArchiveLease,proto3" json:"renews_archive_lease,omitempty"`
+	// From version 7 it may replace requests: an S2 block of a LogEntry that has only those.
+	CompressedRequests []byte `protobuf:"bytes,12,opt,name=compressed_requests,json=compressedRequests,proto3" json:"compressed_requests,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -2796,6 +2798,13 @@ func (x *LogEntry) GetRenewsArchiveLease() bool {
 		return x.RenewsArchiveLease
 	}
 	return false
+}
+
+func (x *LogEntry) GetCompressedRequests() []byte {
+	if x != nil {
+		return x.CompressedRequests
+	}
+	return nil
 }
 
 // GroupSettings is the part of a group's replicated state that only an operator changes.
@@ -3173,7 +3182,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"A\n" +
 	"\rLoggedRequest\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\rR\x06caller\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"\xfc\x01\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\xad\x02\n" +
 	"\bLogEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +
@@ -3182,7 +3191,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\brequests\x18\x04 \x03(\v2\x19.cervane.v1.LoggedRequestR\brequests\x125\n" +
 	"\bsettings\x18\n" +
 	" \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\x120\n" +
-	"\x14renews_archive_lease\x18\v \x01(\bR\x12renewsArchiveLease\"\xf5\x03\n" +
+	"\x14renews_archive_lease\x18\v \x01(\bR\x12renewsArchiveLease\x12/\n" +
+	"\x13compressed_requests\x18\f \x01(\fR\x12compressedRequests\"\xf5\x03\n" +
 	"\rGroupSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\tR\x06values\x12&\n" +

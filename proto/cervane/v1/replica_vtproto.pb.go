@@ -2269,6 +2269,13 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CompressedRequests) > 0 {
+		i -= len(m.CompressedRequests)
+		copy(dAtA[i:], m.CompressedRequests)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CompressedRequests)))
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.RenewsArchiveLease {
 		i--
 		if m.RenewsArchiveLease {
@@ -3325,6 +3332,10 @@ func (m *LogEntry) SizeVT() (n int) {
 	}
 	if m.RenewsArchiveLease {
 		n += 2
+	}
+	l = len(m.CompressedRequests)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8853,6 +8864,40 @@ func (m *LogEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RenewsArchiveLease = bool(v != 0)
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompressedRequests", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CompressedRequests = append(m.CompressedRequests[:0], dAtA[iNdEx:postIndex]...)
+			if m.CompressedRequests == nil {
+				m.CompressedRequests = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

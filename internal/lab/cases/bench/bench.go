@@ -29,6 +29,8 @@ type Load struct {
 	PoolSize int
 	// DeferAudit is replay.Day.DeferAudit.
 	DeferAudit bool
+	// dropsRefusedWrites is replay.Day.DropsRefusedWrites.
+	dropsRefusedWrites bool
 	// ReadsPerSecond is the rate of each of readKinds during the traffic.
 	ReadsPerSecond float64
 	// TreasuryReadsPerSecond is the rate of each of treasuryReadKinds.
@@ -94,7 +96,7 @@ func (l Load) createDay(settings config.Settings) (*replay.Day, error) {
 	}
 	if !l.Submit {
 		day := replay.NewGeneratedDay(generator)
-		day.DeferAudit, day.HasAuditWindows = l.DeferAudit, true
+		day.DeferAudit, day.HasAuditWindows, day.DropsRefusedWrites = l.DeferAudit, true, l.dropsRefusedWrites
 		return day, nil
 	}
 	if l.PoolSize < 1 || l.Concurrency < 0 {

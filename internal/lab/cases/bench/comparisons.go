@@ -24,7 +24,7 @@ func executePostingOverload(ctx context.Context, s *session) error {
 	}
 	overloadLength := load.Duration - time.Duration(halfSeconds)*time.Second
 	overload := workload.NewBursts(postingOverloadFactor, overloadLength, load.Duration)
-	load.Variations = append(slices.Clip(load.Variations), overload)
+	load.Variations, load.dropsRefusedWrites = append(slices.Clip(load.Variations), overload), true
 	report, err := s.replayLoad(ctx, s.name, load)
 	if err != nil {
 		return err
@@ -33,6 +33,8 @@ func executePostingOverload(ctx context.Context, s *session) error {
 	s.AddFigure("at --rate: worst p99 of one second", float64(getWorstLatency(normal).P99), "ms")
 	s.AddFigure("at --rate: discharged", getMeanDischarged(normal), "obligations/s")
 	s.AddFigure("at twice that: discharged", getMeanDischarged(overloaded), "obligations/s")
+	s.AddFigure("at twice that: worst p99 of one second", float64(getWorstLatency(overloaded).P99), "ms")
+	s.AddFigure("refused for overload", float64(report.Rejections["OVERLOADED"]), "rows")
 	s.AddFigure("discharged, relative to --rate", 100*getMeanDischarged(overloaded)/getMeanDischarged(normal), "%")
 	return nil
 }

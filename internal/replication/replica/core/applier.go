@@ -123,7 +123,7 @@ func (t Task) Fail() {
 
 func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]byte, error) {
 	a.position.Index, a.position.Term = raftEntry.GetIndex(), raftEntry.GetTerm()
-	a.bytesSinceSnapshot += int64(len(raftEntry.GetData())) + entryOverheadBytes
+	a.bytesSinceSnapshot += int64(countEntryBytes(raftEntry))
 	history := a.store.History
 	exclusion, isExclusion := decodeExclusion(raftEntry.GetData())
 	if isExclusion {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/field"
@@ -100,27 +99,13 @@ func (l *archiveLease) markEntry(logEntry *pb.LogEntry) {
 // observeEntries takes the entries that the replica appends to its log.
 func (l *archiveLease) observeEntries(now time.Duration, entries []*raftpb.Entry) {
 	for _, entry := range entries {
-		if !renewsArchiveLease(entry.GetData()) {
+		if findEntryField(entry.GetData(), field.LogEntryRenewsArchiveLease) == nil {
 			continue
 		}
 		l.endsAt = now + ArchiveLeaseDuration
 		if l.markedToken != nil {
 			l.renewals, l.markedToken = append(l.renewals, leaseRenewal{entry.GetIndex(), l.markedToken}), nil
 		}
-	}
-}
-
-// renewsArchiveLease reads one field of the output of encodeEntry, without decoding the requests.
-func renewsArchiveLease(data []byte) bool {
-	if decodeEntryTimeMS(data) == 0 {
-		return false
-	}
-	for fields := data[1:]; ; {
-		number, _, length := protowire.ConsumeField(fields)
-		if length < 0 || number == field.LogEntryRenewsArchiveLease {
-			return length > 0
-		}
-		fields = fields[length:]
 	}
 }
 

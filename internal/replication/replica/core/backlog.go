@@ -47,9 +47,10 @@ type backlog struct {
 	requestsThrottling bool
 }
 
+// countEntryBytes measures the work of applying entries, which compression does not reduce.
 func countEntryBytes(entries ...*raftpb.Entry) (bytes int) {
 	for _, entry := range entries {
-		bytes += len(entry.GetData()) + entryOverheadBytes
+		bytes += getDecompressedSize(entry.GetData()) + entryOverheadBytes
 	}
 	return bytes
 }

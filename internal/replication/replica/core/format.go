@@ -16,7 +16,13 @@ import (
 const entropyBytes = len(machine.Entry{}.Entropy)
 
 // encodeEntry returns the state-machine version, followed by logEntry.
+// It may replace logEntry.Requests with their compressed form.
 func encodeEntry(version uint8, logEntry *pb.LogEntry) []byte {
+	if version >= machine.VersionCompressedRequests {
+		buffers := compressionPool.Get().(*compressionBuffers)
+		defer compressionPool.Put(buffers)
+		buffers.compressRequests(logEntry)
+	}
 	data := make([]byte, 1+logEntry.SizeVT())
 	data[0] = version
 	// The generated encoder has no failing path.
@@ -24,10 +30,13 @@ func encodeEntry(version uint8, logEntry *pb.LogEntry) []byte {
 	return data
 }
 
-// decodeEntry takes data of a known version. The payloads of the result refer to data.
+// decodeEntry takes data of a known version. The payloads of the result may refer to data.
 func decodeEntry(data []byte) (*pb.LogEntry, error) {
 	logEntry := &pb.LogEntry{}
 	if err := logEntry.UnmarshalVTUnsafe(data[1:]); err != nil {
+		return nil, err
+	}
+	if err := decompressRequests(logEntry); err != nil {
 		return nil, err
 	}
 	// The settings outlast the entry, and must not keep it in memory.
@@ -50,6 +59,22 @@ func decodeEntryTimeMS(data []byte) int64 {
 	}
 	timeMS, _ := protowire.ConsumeVarint(data[2:])
 	return int64(timeMS)
+}
+
+// findEntryField returns the encoded value of one field of the output of encodeEntry, or nil, without decoding the others.
+func findEntryField(data []byte, expected protowire.Number) []byte {
+	if decodeEntryTimeMS(data) == 0 {
+		return nil
+	}
+	for fields := data[1:]; ; {
+		number, _, length := protowire.ConsumeField(fields)
+		if length < 0 {
+			return nil
+		} else if number == expected {
+			return fields[protowire.SizeTag(number):length]
+		}
+		fields = fields[length:]
+	}
 }
 
 // snapshotHeader precedes the state machine's bytes in a snapshot. After version 1,

@@ -6,7 +6,9 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/cervane/cervane/internal/base/stage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -20,6 +22,8 @@ type File struct {
 	handle         vfs.File
 	size           atomic.Int64
 	referenceCount atomic.Int32
+	// meter is nil in a file that is only read.
+	meter *stage.Meter
 
 	// syncMutex serializes writebacks and syncs, and guards the fields below. The kernel reports a failed
 	// writeback to one call only and marks the pages clean, so syncError must fail every later sync.
@@ -87,6 +91,8 @@ func ReleaseAll(files []*File) {
 
 // Append writes frames at the end of the file, and may modify them.
 func (f *File) Append(frames []byte) error {
+	defer f.meter.FinishStep(time.Now())
+	f.meter.AddWrittenBytes(int64(len(frames)))
 	if _, err := f.handle.Write(frames); err != nil {
 		return fmt.Errorf("append to %s: %w", f.GetPath(), err)
 	}
@@ -114,6 +120,7 @@ func (f *File) WriteBack() error {
 	f.syncMutex.Lock()
 	defer f.syncMutex.Unlock()
 	if f.syncError == nil {
+		defer f.meter.FinishStep(time.Now())
 		_, f.syncError = f.handle.SyncTo(f.GetSize())
 	}
 	return f.WrapError(f.syncError)
@@ -123,6 +130,7 @@ func (f *File) syncData() error {
 	f.syncMutex.Lock()
 	defer f.syncMutex.Unlock()
 	if size := f.GetSize(); f.syncError == nil && f.syncedSize != size {
+		defer f.meter.FinishStep(time.Now())
 		f.syncedSize, f.syncError = size, f.handle.Sync()
 	}
 	return f.WrapError(f.syncError)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 	"sync/atomic"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -17,6 +18,8 @@ type FileSet struct {
 	writebackBytes    int64
 	lastNumber        atomic.Uint64
 	isRemovalDisabled atomic.Bool
+	// meters maps the name of a stage to its *stage.Meter.
+	meters sync.Map
 }
 
 func formatFileName(number uint64) string {
@@ -54,7 +57,7 @@ func (s *FileSet) Sync(files []*File) error {
 // Create returns a new file that starts with the header of format. The caller
 // holds its only reference.
 func (s *FileSet) Create(format Format) (*File, error) {
-	file, err := s.createEmpty()
+	file, err := s.createEmpty(format.Name)
 	if err != nil {
 		return nil, err
 	}
@@ -65,13 +68,15 @@ func (s *FileSet) Create(format Format) (*File, error) {
 	return file, nil
 }
 
-func (s *FileSet) createEmpty() (*File, error) {
+func (s *FileSet) createEmpty(formatName string) (*File, error) {
 	number := s.lastNumber.Add(1)
 	handle, err := s.directory.OpenReadWrite(formatFileName(number))
 	if err != nil {
 		return nil, err
 	}
-	return newFile(s, number, handle, 0), nil
+	file := newFile(s, number, handle, 0)
+	file.meter = s.getMeter(formatName)
+	return file, nil
 }
 
 // Open opens a durable file for reading. The caller holds its only reference.

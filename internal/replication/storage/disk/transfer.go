@@ -21,7 +21,7 @@ func CopyFrames(writer io.Writer, reader io.Reader, size int64) error {
 // Import creates a file from the size bytes that Export wrote. The caller holds
 // its only reference.
 func (s *FileSet) Import(reader io.Reader, size int64) (*File, error) {
-	file, err := s.createEmpty()
+	file, err := s.createEmpty(importedStageName)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/cervane/cervane/internal/base/stage"
 )
 
 const (
@@ -38,10 +40,14 @@ func (h *History) runFlush(previous *worker, write func() error) *worker {
 	return h.workers.startWork(func() {
 		previous.waitUntilDone()
 		if h.getFailure() == nil {
+			defer h.flushMeter.FinishStep(time.Now())
 			_ = h.recordFailure(write())
 		}
 	})
 }
+
+// GetFlushLoad describes the encoding and writing of records, keys and used IDs, without merges.
+func (h *History) GetFlushLoad() stage.Load { return h.flushMeter.GetLoad("history", 0) }
 
 func (h *History) flushMemtable(frozen versions, horizonMS int64, checkpoint *Checkpoint) error {
 	var written []*table

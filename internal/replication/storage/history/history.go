@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cervane/cervane/internal/base/stage"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage/disk"
 )
@@ -54,7 +55,8 @@ type History struct {
 	files   *disk.FileSet
 	// failure holds the first I/O error or corruption. Nothing is stored or
 	// answered after it, because Apply may have acted on a wrong value.
-	failure atomic.Pointer[error]
+	failure    atomic.Pointer[error]
+	flushMeter stage.Meter
 
 	// These fields belong to the applying goroutine.
 	entry     position

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cervane/cervane/internal/replication/storage/disk"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -24,6 +25,7 @@ const minSpareLimit = 8
 type Log struct {
 	directory    disk.Directory
 	segmentBytes int64
+	writtenBytes atomic.Int64
 
 	// writeMutex serializes writers and guards the next group of fields.
 	writeMutex    sync.Mutex
@@ -113,6 +115,7 @@ func (l *Log) writeBatch(batch *pb.StoredLogBatch) (extent, error) {
 	// The batch is encoded at its position in the frame, so AppendFrame moves nothing.
 	const payloadOffset = saltBytes + disk.FrameOverhead
 	bufferBytes := payloadOffset + batchBytes
+	active.batchCount++
 	bufferBytes += int(active.getGrowthBytes(bufferBytes))
 	buffer := append(slices.Grow(l.writeBuffer[:0], bufferBytes), active.salt...)
 	payload := buffer[payloadOffset : payloadOffset+batchBytes]
@@ -121,9 +124,12 @@ func (l *Log) writeBatch(batch *pb.StoredLogBatch) (extent, error) {
 	}
 	l.writeBuffer = disk.AppendFrame(buffer, payload)
 	written := extent{segment: active, offset: active.size + saltBytes, size: int64(len(l.writeBuffer) - saltBytes)}
-	active.batchCount++
+	l.writtenBytes.Add(disk.RoundUpToBlock(active.size%disk.BlockBytes + int64(bufferBytes)))
 	return written, active.writeDurably(l.writeBuffer)
 }
+
+// GetWrittenBytes returns the size of the blocks that Save has written since Open, including zeros and repeated blocks.
+func (l *Log) GetWrittenBytes() int64 { return l.writtenBytes.Load() }
 
 // startSegment adds a segment. A previousSize of 0 makes it supersede all others.
 func (l *Log) startSegment(previousSize int64) error {

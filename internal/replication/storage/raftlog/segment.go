@@ -17,8 +17,9 @@ const (
 	// and an idle replica's log stays small.
 	minGrowthBytes = 64 << 10
 	maxGrowthBytes = 1 << 20
-	// No zeros follow a batch of largeBatchBytes: writing every byte twice would cost more than the new size.
-	largeBatchBytes = 128 << 10
+	// No zeros follow while the batches of a segment have a mean of largeBatchBytes: writing every byte twice would
+	// cost more than the new sizes (journal/decisions/disk-bandwidth.md).
+	largeBatchBytes = 16 << 10
 	// A segment uses direct I/O if the batches of its predecessor had a mean of minDirectBatchBytes. The kernel then
 	// need not allocate, clear and fill a page for each block. A lighter log stays cached for followers that catch up.
 	minDirectBatchBytes = 64 << 10
@@ -100,7 +101,7 @@ func (s *segment) finishWriting() {
 
 // getGrowthBytes returns the number of zeros that follow the next write, which has byteCount bytes.
 func (s *segment) getGrowthBytes(byteCount int) int64 {
-	if s.size+int64(byteCount) <= s.allocatedSize || byteCount >= largeBatchBytes {
+	if end := s.size + int64(byteCount); end <= s.allocatedSize || end >= largeBatchBytes*max(s.batchCount, 1) {
 		return 0
 	}
 	return min(max(s.allocatedSize, minGrowthBytes), maxGrowthBytes)

@@ -26,7 +26,7 @@ func requireStoredData(t *testing.T, log *Log, firstIndex uint64, saved []*raftp
 
 // The operating system's file system refuses a direct read or write that is not aligned.
 func TestDirectSegmentsAreReadRecycledAndRecovered(t *testing.T) {
-	const segmentBytes, entryCount, retainedCount = 8 * largeBatchBytes, 80, 25
+	const segmentBytes, entryCount, retainedCount = 16 * minDirectBatchBytes, 80, 25
 	directory, err := disk.CreateDirectory(vfs.Default, t.TempDir())
 	requireNoError(t, err)
 	log, err := Open(directory, segmentBytes, 0, 0)
@@ -35,7 +35,7 @@ func TestDirectSegmentsAreReadRecycledAndRecovered(t *testing.T) {
 	var saved []*raftpb.Entry
 	firstIndex, directCount := uint64(1), 0
 	for index := uint64(1); index <= entryCount; index++ {
-		limit := []int{100, 2 * disk.BlockBytes, 6 * largeBatchBytes}[index%3]
+		limit := []int{100, 2 * disk.BlockBytes, 12 * minDirectBatchBytes}[index%3]
 		entries := createEntries(index, 1, 1, random.IntN(limit))
 		requireNoError(t, log.Save(createHardState(1, 1, index), entries))
 		saved = append(saved, entries...)
@@ -59,4 +59,32 @@ func TestDirectSegmentsAreReadRecycledAndRecovered(t *testing.T) {
 	requireNoError(t, err)
 	requireStoredData(t, log, firstIndex, saved)
 	requireNoError(t, log.Close())
+}
+
+func TestOnlyALogOfSmallBatchesIsZeroFilled(t *testing.T) {
+	t.Parallel()
+	testCases := []struct {
+		name         string
+		batchSizes   []int
+		isZeroFilled bool
+	}{
+		{name: "small", batchSizes: []int{100, 2000}, isZeroFilled: true},
+		{name: "large between small", batchSizes: []int{4 * largeBatchBytes, 100}},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			directory, err := disk.CreateDirectory(vfs.NewMem(), "log")
+			requireNoError(t, err)
+			log, err := Open(directory, 1<<30, 0, 0)
+			requireNoError(t, err)
+			for index := range 100 {
+				entries := createEntries(uint64(index+1), 1, 1, testCase.batchSizes[index%2])
+				requireNoError(t, log.Save(createHardState(1, 1, 0), entries))
+			}
+			if active := log.getActiveSegment(); active.allocatedSize > active.size != testCase.isZeroFilled {
+				t.Errorf("size=%d and allocated_size=%d, expected is_zero_filled=%t", active.size, active.allocatedSize, testCase.isZeroFilled)
+			}
+			requireNoError(t, log.Close())
+		})
+	}
 }

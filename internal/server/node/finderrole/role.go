@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cervane/cervane/internal/base/fairshare"
+	"github.com/cervane/cervane/internal/base/stage"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/replication/replica"
@@ -69,6 +70,7 @@ type Role struct {
 	candidacy atomic.Pointer[pb.Candidacy]
 	// explainSlots admits explanations.
 	explainSlots *fairshare.Queue
+	planMeter    stage.Meter
 }
 
 // Start starts the role's tasks. The caller registers the result as its pb.FinderServiceServer.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/base/fairshare"
+	"github.com/cervane/cervane/internal/base/stage"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -82,6 +83,12 @@ func (r *Role) ExplainObligation(
 			request.Id, request.Debtor, request.Ledger)
 	}
 	return result, nil
+}
+
+// ListStages describes the goroutine that applies events and plans cycles. It includes its waits for the searches.
+func (r *Role) ListStages() []stage.Load {
+	view := r.view.Load()
+	return []stage.Load{r.planMeter.GetLoad("plan", len(view.batches)+len(view.inputs))}
 }
 
 func (r *Role) registerMetrics() {

@@ -289,6 +289,7 @@ const (
 	LogEntryRequests           = 4
 	LogEntrySettings           = 10
 	LogEntryRenewsArchiveLease = 11
+	LogEntryCompressedRequests = 12
 )
 
 // The fields of RegistrySnapshot.
