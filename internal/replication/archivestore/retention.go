@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -16,20 +15,15 @@ const (
 	sharedLogFactor         = 8
 )
 
-// A snapshot that only shortens a replay waits while the disk is busy: during another upload, and for busyDiskDuration
-// after a write of slowWriteDuration. The wait ends at busyDiskFactor times the usual size of the log.
-// See journal/decisions/disk-bandwidth.md.
-const (
-	slowWriteDuration = 50 * time.Millisecond
-	busyDiskDuration  = 10 * time.Second
-	busyDiskFactor    = 3
-)
+// A snapshot that only shortens a replay waits for another group's upload, until the log has deferredSnapshotFactor
+// times its usual size. See journal/decisions/disk-bandwidth.md.
+const deferredSnapshotFactor = 3
 
 // getSnapshotInterval requires mutex. It returns the size of the entries after origin at which a snapshot is needed.
 func (s *Store) getSnapshotInterval(origin *pb.StoredChainOrigin) int64 {
 	intervalBytes := max(s.options.SnapshotLogBytes, origin.Size)
-	if s.activeUploadCount > 0 || s.options.Now().Sub(s.slowWriteAt) < busyDiskDuration {
-		return busyDiskFactor * intervalBytes
+	if s.activeUploadCount > 0 {
+		return deferredSnapshotFactor * intervalBytes
 	}
 	return intervalBytes
 }

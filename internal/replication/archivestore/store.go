@@ -82,10 +82,8 @@ type Store struct {
 	uploadCount uint64
 	// activeUploadCount calls of SaveSnapshot are running.
 	activeUploadCount int
-	// slowWriteAt is the end of the last write that took slowWriteDuration.
-	slowWriteAt time.Time
-	checkpoints map[*Checkpoint]struct{}
-	barriers    map[*Barrier]struct{}
+	checkpoints       map[*Checkpoint]struct{}
+	barriers          map[*Barrier]struct{}
 	// damagedSequence is the last segment that precedes ReportDamage, or 0.
 	damagedSequence uint64
 	// err fails every later write, because the kernel reports a failed writeback only once.

@@ -49,9 +49,7 @@ func (s *Store) flushBuffer(mustSeal bool, capture func(written *segment, size i
 	}
 	s.mutex.Unlock()
 
-	startedAt := s.options.Now()
 	err := s.writeBuffer(buffer, offset)
-	finishedAt := s.options.Now()
 	if cap(buffer) <= maxSpareBufferBytes {
 		s.spareBuffer = buffer
 	}
@@ -64,9 +62,6 @@ func (s *Store) flushBuffer(mustSeal bool, capture func(written *segment, size i
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.syncedCount, written.size = recordCount, size
-	if finishedAt.Sub(startedAt) >= slowWriteDuration {
-		s.slowWriteAt = finishedAt
-	}
 	return nil
 }
 

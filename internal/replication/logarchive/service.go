@@ -15,6 +15,7 @@ import (
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/archivestore"
 	"github.com/cervane/cervane/internal/replication/replica/core"
+	"github.com/cervane/cervane/internal/replication/storage/disk"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -49,6 +50,7 @@ type Service struct {
 	// stopped is closed after Archive.Stop.
 	stopped         chan struct{}
 	openStreamCount atomic.Int32
+	congestion      disk.Congestion
 	// callsMutex is held for reading by each call that uses the store's files.
 	callsMutex sync.RWMutex
 }
@@ -164,9 +166,12 @@ func (s *Service) receiveRequests(
 }
 
 func (s *Service) sendResponse(stream pb.LogArchiveService_AppendServer, response *pb.ArchiveResponse) error {
+	startedAt := time.Now()
 	if err := s.config.Store.Sync(); err != nil {
 		return s.reportFailure(err)
 	}
+	// A call may wait for another's write before its own.
+	s.congestion.ObserveLogWrite(time.Since(startedAt) / 2)
 	return stream.Send(response)
 }
 
@@ -178,7 +183,12 @@ func (s *Service) reportFailure(err error) error {
 // SaveSnapshot implements the log archive service.
 func (s *Service) SaveSnapshot(stream pb.LogArchiveService_SaveSnapshotServer) error {
 	return s.serveCall(stream.Context(), func(group string) error {
+		// A group with an incomplete chain is unprotected until its snapshot has arrived.
+		pause, mayPause := s.congestion.NewPacer(), s.config.Store.GetGroup(group).IsComplete
 		err := s.config.Store.SaveSnapshot(group, &chunks.Reader{Receive: func() ([]byte, error) {
+			if mayPause {
+				pause()
+			}
 			chunk, err := stream.Recv()
 			return chunk.GetData(), err
 		}})

@@ -121,6 +121,7 @@ func (n *Node) persistWrites(writes []core.Write) error {
 		return fmt.Errorf("write Raft log: %w", err)
 	}
 	n.stages.log.FinishStep(startedAt)
+	n.store.ObserveLogWrite(time.Since(startedAt))
 	n.metrics.writeSeconds.Observe(time.Since(startedAt).Seconds())
 	return nil
 }

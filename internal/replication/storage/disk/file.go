@@ -22,6 +22,8 @@ type File struct {
 	handle         vfs.File
 	size           atomic.Int64
 	referenceCount atomic.Int32
+	// writtenBackSize is the end of the last writeback. Changing it takes syncMutex.
+	writtenBackSize atomic.Int64
 	// meter is nil in a file that is only read.
 	meter *stage.Meter
 
@@ -35,6 +37,7 @@ type File struct {
 func newFile(set *FileSet, number uint64, handle vfs.File, size int64) *File {
 	file := &File{set: set, number: number, handle: handle, syncedSize: size}
 	file.size.Store(size)
+	file.writtenBackSize.Store(size)
 	file.referenceCount.Store(1)
 	return file
 }
@@ -115,15 +118,35 @@ func (f *File) IsWritebackDue(previousSize int64) bool {
 	return previousSize/f.set.writebackBytes != f.GetSize()/f.set.writebackBytes
 }
 
-// WriteBack waits for the earlier writebacks, and starts one of the file's other dirty pages. It gives no durability.
+// WriteBack waits for the earlier writebacks, and starts one of further dirty pages. It gives no durability.
+// It does nothing while the device is congested, and later catches up by one interval in each call.
 func (f *File) WriteBack() error {
+	if f.set.Congestion.isActive() {
+		return nil
+	}
+	return f.writeBackBytes(2 * f.set.writebackBytes)
+}
+
+func (f *File) writeBackBytes(byteCount int64) error {
 	f.syncMutex.Lock()
 	defer f.syncMutex.Unlock()
 	if f.syncError == nil {
 		defer f.meter.FinishStep(time.Now())
-		_, f.syncError = f.handle.SyncTo(f.GetSize())
+		end := min(f.writtenBackSize.Load()+byteCount, f.GetSize())
+		_, f.syncError = f.handle.SyncTo(end)
+		f.writtenBackSize.Store(end)
 	}
 	return f.WrapError(f.syncError)
+}
+
+// writeBackDeferred writes in steps what WriteBack has left of the present contents, so that a sync has little to do.
+func (f *File) writeBackDeferred(pause func()) error {
+	for size := f.GetSize(); size-f.writtenBackSize.Load() > f.set.writebackBytes; pause() {
+		if err := f.writeBackBytes(max(f.set.writebackBytes/2, 1)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (f *File) syncData() error {
@@ -132,6 +155,7 @@ func (f *File) syncData() error {
 	if size := f.GetSize(); f.syncError == nil && f.syncedSize != size {
 		defer f.meter.FinishStep(time.Now())
 		f.syncedSize, f.syncError = size, f.handle.Sync()
+		f.writtenBackSize.Store(size)
 	}
 	return f.WrapError(f.syncError)
 }

@@ -14,6 +14,9 @@ import (
 // snapshots and readers share them by reference, so that a snapshot copies
 // nothing. A file is removed when its last reference is released.
 type FileSet struct {
+	// Congestion defers the writebacks of the files.
+	Congestion Congestion
+
 	directory         Directory
 	writebackBytes    int64
 	lastNumber        atomic.Uint64
@@ -46,7 +49,11 @@ func (s *FileSet) DisableRemoval() {
 
 // Sync makes files and their names durable.
 func (s *FileSet) Sync(files []*File) error {
+	pause := s.Congestion.NewPacer()
 	for _, file := range files {
+		if err := file.writeBackDeferred(pause); err != nil {
+			return err
+		}
 		if err := file.syncData(); err != nil {
 			return err
 		}
