@@ -81,7 +81,12 @@ func TestRollingUpgradeFromThePreviousRelease(t *testing.T) {
 	require.NoError(t, f.FinishUpgrade(ctx))
 	f.requireService("finished-")
 	f.requireEqualDigests(machine.NewestVersion)
+	f.requireCompleteHistory()
+}
 
+// requireCompleteHistory ends the load, repeats every script, and audits.
+func (f *upgradeFixture) requireCompleteHistory() {
+	t, ctx := f.t, f.t.Context()
 	f.stopLoad()
 	for _, prefix := range f.prefixes {
 		repeatScript(t, f.operator, prefix)
@@ -116,6 +121,12 @@ func startUpgradeFixture(t *testing.T, previousBinary string) *upgradeFixture {
 	requireValue(output.Read(make([]byte, 1)))(t)
 	f.Access = requireValue(cluster.Open(directory))(t)
 	t.Cleanup(f.Close)
+	f.connectAndStartLoad()
+	return f
+}
+
+func (f *upgradeFixture) connectAndStartLoad() {
+	t := f.t
 	f.operator = requireValue(client.New(requireValue(f.NewClientConfig())(t)))(t)
 	t.Cleanup(f.operator.Close)
 	for number := range loadMemberCount * loadLedgerCount {
@@ -125,7 +136,6 @@ func startUpgradeFixture(t *testing.T, previousBinary string) *upgradeFixture {
 		}))(t)
 	}
 	f.startLoad()
-	return f
 }
 
 func (f *upgradeFixture) startLoad() {

@@ -59,6 +59,10 @@ type Access struct {
 // also name the directory of the cluster file.
 func Open(path string) (*Access, error) {
 	layout := locateLayout(path)
+	if isRegularFile(filepath.Join(layout.getDirectory(), config.MachineFileName)) {
+		return nil, fmt.Errorf("%s belongs to a machine; if the operator's directory is lost, copy %s, %s and %s/ from a controller into a new one",
+			layout.getDirectory(), config.ClusterFileName, machines.StateFileName, credentialsDirectoryName)
+	}
 	// LoadCluster explains a file that cannot be read.
 	content, _ := os.ReadFile(layout.clusterFile)
 	cluster, err := config.LoadCluster(layout.clusterFile)

@@ -16,6 +16,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/deployment"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/operator/machines"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -263,6 +264,49 @@ func TestClusterStateSurvivesTheLossOfEveryVoter(t *testing.T) {
 		requireFileCount(t, started.GetMachinePath(host, "etc", "nodes", "*"), 0)
 		requireFileCount(t, started.GetMachinePath(host, "etc", "credentials", "*"), 1)
 	}
+	if balance := depositOnFirstLedger(t, api, "second").GetAccount().GetBalance(); balance != 200 {
+		t.Errorf("balance = %d, expected 200", balance)
+	}
+}
+
+func TestMachinesRenewExpiredCertificates(t *testing.T) {
+	t.Parallel()
+	started, api := startDeployment(t, "1 2 3", "", "", "ledger_count=1")
+	hosts, directory := started.ListHosts("1 2 3"), started.GetOperatorDirectory()
+	restartMachines := func(change func()) {
+		started.KillMachine(hosts...)
+		change()
+		for _, host := range hosts {
+			requireNoError(t, started.StartMachine(host))
+		}
+	}
+	restartMachines(func() {
+		setCertificateExpiry(t, directory, "../*/etc/nodes/*/credentials/identity.pem", time.Now().Add(-time.Minute))
+	})
+	requireNoError(t, started.WaitUntilReady(newWaitContext(t)))
+	depositOnFirstLedger(t, api, "first")
+
+	// The machines trust only the expired authority until they have its successor.
+	restartMachines(func() {
+		setAuthorityExpiry(t, directory, time.Now().Add(-time.Minute))
+		for _, path := range append(hosts, "operator") {
+			stateDirectory := started.GetMachinePath(path, "etc")
+			if path == "operator" {
+				stateDirectory = directory
+			}
+			state, err := machines.LoadState(stateDirectory)
+			requireNoError(t, errors.Join(err, state.PublishCredentials(started.GetCredentialsDirectory())))
+			requireNoError(t, machines.WriteMessage(filepath.Join(stateDirectory, machines.StateFileName), state.ClusterState))
+		}
+	})
+	if isReplaced, err := cluster.ReplaceExpiredAuthority(directory); err != nil || !isReplaced {
+		t.Fatalf("ReplaceExpiredAuthority = %t, %v; expected true", isReplaced, err)
+	}
+	access, err := cluster.Open(directory)
+	requireNoError(t, err)
+	defer access.Close()
+	clustertest.WaitUntil(t, func() error { return access.RotateCredentials(t.Context(), cluster.AuthorityKeep, false) })
+	requireNoError(t, access.WaitUntilReady(newWaitContext(t)))
 	if balance := depositOnFirstLedger(t, api, "second").GetAccount().GetBalance(); balance != 200 {
 		t.Errorf("balance = %d, expected 200", balance)
 	}

@@ -48,12 +48,12 @@ func describeCopiedDeployment(layout layout) (*machines.State, error) {
 	first := cluster.Nodes[0]
 	hostLayout := newLayout(filepath.Join(layout.getDirectory(), copiedHostsDirectoryName, first.GetHost()))
 	file, err := config.LoadNodeFile(hostLayout.getNodePath(first.ID, nodeFileName))
-	if err != nil {
-		return nil, err
-	}
 	stored := &pb.ClusterState{
-		MachinePort: uint32(findMachinePort(cluster)), DataDirectory: filepath.Dir(file.DataDirectory), BindHost: file.BindHost,
-		Machines: map[string]*pb.MachineRecord{},
+		MachinePort: uint32(findMachinePort(cluster)), DataDirectory: DefaultDataDirectory, Machines: map[string]*pb.MachineRecord{},
+	}
+	// The operator may have moved the directories to the machines, where each node keeps its own file.
+	if err == nil {
+		stored.DataDirectory, stored.BindHost = filepath.Dir(file.DataDirectory), file.BindHost
 	}
 	for _, node := range cluster.Nodes {
 		stored.Machines[node.GetHost()] = &pb.MachineRecord{HasCopiedFiles: true}

@@ -2,8 +2,12 @@ package config
 
 import "fmt"
 
-// MachineReportFileName is the file beside a machine's cluster file that holds a pb.MachineReport as JSON.
-const MachineReportFileName = "machines.json"
+// These files are beside the cluster file of a machine.
+const (
+	MachineFileName = "machine.toml"
+	// MachineReportFileName holds a pb.MachineReport as JSON.
+	MachineReportFileName = "machines.json"
+)
 
 // MachineFile is the content of a machine file, which "cervane machine join" writes.
 type MachineFile struct {

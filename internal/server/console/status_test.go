@@ -25,7 +25,8 @@ func TestConsoleWithShortRetention(t *testing.T) {
 		t.Run("failed call at load", test.checkFailedSessionCall)
 }
 
-// checkFirstScreen alters a status response for the conservation gap, which no fault can cause.
+// checkFirstScreen alters a status response for the conservation gap, which no fault can cause, and for the machines,
+// which a local cluster lacks.
 func (c *consoleTest) checkFirstScreen(t *testing.T) {
 	requireSuccess(t)(c.api.PauseLedger(t.Context(),
 		&pb.PauseLedgerRequest{RequestId: "pause", Ledger: 3, Paused: true}))
@@ -34,10 +35,15 @@ func (c *consoleTest) checkFirstScreen(t *testing.T) {
 			const response = await originalFetch(url, options);
 			const body = await response.json();
 			if (url.endsWith('GetClusterStatus') && body.ledgers[1].status) body.ledgers[1].status.escrowTotal = '7';
+			if (url.endsWith('GetClusterStatus')) body.machines = {timeMs: body.timeMs, repairDelayMs: '600000',
+				machines: [{host: 'c1', site: 'oslo', condition: 'MACHINE_CONDITION_UNREACHABLE', nodeCount: 17, voter: true,
+					controller: false, silentMs: '90000', blockedReason: '', failure: ''}],
+				changes: [{actions: [{kind: 'ACTION_KIND_REPAIR', timeMs: body.timeMs, details: 'replaced finder-1 on a2'}]}]};
 			return Response.json(body, {status: response.status});
 		}; true`)
 	c.runSteps(t, chromedp.EmulateViewport(1280, 800))
 	c.waitForText(t, `differ from the supply by 0\.07 \w+ on ledger 2`, `off by 0\.07`, `paused on ledger 3`)
+	c.waitForText(t, `Machine c1 has been dead for .* A spare replaces it after`, `replaced finder-1 on a2`, `c1\s+oslo\s+unreachable\s+voter\s+17`)
 	c.requireNoOverflow(t)
 	c.saveScreenshot(t, "overview-conservation-gap")
 }

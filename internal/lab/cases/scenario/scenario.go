@@ -1,6 +1,6 @@
 // Package scenario reproduces, on a real local cluster, the three failures that
 // the system is designed against: contention, watcher lag and a stale graph.
-// It also disrupts sites and the links between them.
+// It also disrupts sites and the links between them, and loses a machine.
 // Each run is a replay with its audit, followed by the scenario's own checks.
 //
 // The package's tests cover the cases that need exact timing; see sim.Cluster.
@@ -46,7 +46,7 @@ type session struct {
 // List returns every scenario.
 func List() []Scenario {
 	return slices.Concat(listContentionScenarios(), listWatcherLagScenarios(), listStaleGraphScenarios(),
-		listSiteScenarios())
+		listSiteScenarios(), listMachineScenarios())
 }
 
 // BuildCase returns the case that runs the scenario with options.

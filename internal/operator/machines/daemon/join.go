@@ -21,9 +21,8 @@ import (
 const DefaultDirectory = "/etc/cervane"
 
 const (
-	machineFileName = "machine.toml"
-	keyFileName     = "machine.key"
-	tokenFileName   = "join.token"
+	keyFileName   = "machine.key"
+	tokenFileName = "join.token"
 )
 
 // JoinOptions describes a machine that joins a cluster.
@@ -71,7 +70,7 @@ func Join(options JoinOptions) (config.MachineFile, error) {
 	if err := machines.WriteMessage(filepath.Join(options.Directory, tokenFileName), token); err != nil {
 		return file, err
 	}
-	return file, file.Save(filepath.Join(options.Directory, machineFileName))
+	return file, file.Save(filepath.Join(options.Directory, config.MachineFileName))
 }
 
 // checkOwner refuses the directory of another machine or cluster, and that of an operator.
@@ -95,7 +94,7 @@ func checkOwner(directory string, previous, next config.MachineFile) error {
 
 // LoadMachineFile reads the machine file that Join has written into directory.
 func LoadMachineFile(directory string) (config.MachineFile, error) {
-	file, err := config.LoadMachineFile(filepath.Join(directory, machineFileName))
+	file, err := config.LoadMachineFile(filepath.Join(directory, config.MachineFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf(`%w; run "cervane machine join" first`, err)
 	}

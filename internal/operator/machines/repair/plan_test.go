@@ -1,0 +1,192 @@
+package repair
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/operator/machines"
+	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/placement"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// createObservation returns a healthy cluster of two ledgers. a1, b1 and c1 have its replicas, b2 its log archive, and a2
+// and c2 are spares. Replica M of each group is in site M.
+func createObservation(t *testing.T) observation {
+	settings, err := config.NewSettings("ledger_count=2", "finder_count=0", "repair_delay=1m")
+	require.NoError(t, err)
+	cluster := &config.Cluster{ID: "test", Settings: settings}
+	cluster.Machines, err = config.ParseMachines(strings.Fields("a1@a b1@b c1@c a2@a b2@b c2@c"))
+	require.NoError(t, err)
+	o := observation{
+		View:  &machines.View{Statuses: map[string]*pb.MachineStatus{}},
+		nodes: map[config.NodeID]*pb.NodeStatus{}, silenceByHost: map[string]time.Duration{},
+	}
+	for _, id := range settings.ListNodeIDs() {
+		node, host := config.Node{ID: id}, cluster.Machines[id.Member-1].Host
+		if id.Role == config.RoleArchive {
+			host = "b2"
+		}
+		require.NoError(t, placement.AssignAddresses(cluster, &node, host, 7402))
+		cluster.Nodes, o.nodes[id] = append(cluster.Nodes, node), &pb.NodeStatus{}
+	}
+	o.State = (&machines.State{ClusterState: &pb.ClusterState{MachinePort: 7400}, Cluster: cluster}).Clone()
+	for _, machine := range cluster.Machines {
+		o.State.Machines[machine.Host], o.Statuses[machine.Host] = &pb.MachineRecord{PublicKey: []byte{1}}, &pb.MachineStatus{}
+	}
+	return o
+}
+
+func (o observation) killMachine(host string, silence time.Duration) {
+	delete(o.Statuses, host)
+	o.silenceByHost[host] = silence
+	for _, node := range o.State.Cluster.ListNodesOn(host) {
+		delete(o.nodes, node.ID)
+	}
+}
+
+func parseID(name string) config.NodeID {
+	id, _ := config.ParseNodeID(name)
+	return id
+}
+
+func listNodeNames(state *machines.State, host string) string {
+	var names []string
+	for _, node := range state.Cluster.ListNodesOn(host) {
+		names = append(names, node.ID.String())
+	}
+	return strings.Join(names, " ")
+}
+
+func TestRepairOfADeadMachine(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		name                           string
+		change                         func(o observation)
+		expectedOnSpare, expectedBlock string
+	}{
+		{name: "due", change: func(observation) {}, expectedOnSpare: "ledger-1-3 ledger-2-3 coordinator-1-3"},
+		{name: "before the delay", change: func(o observation) { o.silenceByHost["c1"]-- }},
+		{name: "disabled", change: func(o observation) { o.State.Cluster.Settings.RepairDelay = 0 }},
+		{name: "reached by another machine", change: func(o observation) { delete(o.silenceByHost, "c1") }},
+		{name: "lost site", change: func(o observation) { o.killMachine("c2", time.Minute) }, expectedBlock: "no spare machine in site c"},
+		{name: "failing spare", change: func(o observation) { o.Statuses["c2"].Failure = "disk full" }, expectedBlock: "no spare machine"},
+		{
+			name: "drained spare", expectedBlock: "no spare machine",
+			change: func(o observation) {
+				o.State.Cluster.SetMachine(config.Machine{Host: "c2", Site: "c", IsDrained: true})
+			},
+		},
+		{name: "machine with copied files", change: func(o observation) { o.State.Machines["b2"].HasCopiedFiles = true }, expectedBlock: "copied files"},
+		{
+			name: "group without a majority", change: func(o observation) { o.nodes[parseID("ledger-1-2")].NotReadyReason = "fenced" },
+			expectedOnSpare: "ledger-2-3 coordinator-1-3", expectedBlock: "1 of the 3 replicas of ledger-1 are ready",
+		},
+		{
+			name: "awaited replica", change: func(o observation) { o.nodes[parseID("ledger-2-1")].AwaitedMemberIds = []uint64{3} },
+			expectedOnSpare: "ledger-1-3 coordinator-1-3", expectedBlock: "ledger-2-3 is not replaced",
+		},
+		{
+			name: "peer that a move has stopped", expectedOnSpare: "ledger-2-3 coordinator-1-3", expectedBlock: "ledger-1-3 is not replaced",
+			change: func(o observation) {
+				o.State.Moves["ledger-1-1"] = &pb.NodeMove{Phase: pb.MovePhase_MOVE_PHASE_STOPPED}
+			},
+		},
+	} {
+		o := createObservation(t)
+		o.killMachine("c1", time.Minute)
+		testCase.change(o)
+		planned := o.buildPlan()
+		actual, reason := listNodeNames(planned.next, "c2"), planned.blockedReasons["c1"]
+		if actual != testCase.expectedOnSpare || listNodeNames(planned.next, "a2") != "" || planned.isRepair != (actual != "") ||
+			!strings.Contains(reason, testCase.expectedBlock) || (reason == "") != (testCase.expectedBlock == "") {
+			t.Errorf("%s: the spare has %q and blocked_reason=%q, expected %q and %q", testCase.name, actual, reason, testCase.expectedOnSpare, testCase.expectedBlock)
+		}
+	}
+}
+
+func TestLogArchiveStaysWhileAGroupMayNeedItsCopy(t *testing.T) {
+	t.Parallel()
+	o := createObservation(t)
+	o.State.Cluster.SetMachine(config.Machine{Host: "c2", Site: "b"})
+	o.killMachine("b2", time.Hour)
+	for _, name := range []string{"ledger-2-1", "ledger-2-2"} {
+		o.nodes[parseID(name)].NotReadyReason = "fenced because the group has lost data"
+	}
+	if planned := o.buildPlan(); planned.isChanged || !strings.Contains(planned.blockedReasons["b2"], "ledger-2") {
+		t.Errorf("change=%q and blocked_reasons=%v, expected no change because of ledger-2", planned.description, planned.blockedReasons)
+	}
+	o.nodes[parseID("ledger-2-2")].NotReadyReason = ""
+	if actual := listNodeNames(o.buildPlan().next, "c2"); actual != "archive-1" {
+		t.Errorf("the spare has %q, expected archive-1", actual)
+	}
+}
+
+func TestMovePhases(t *testing.T) {
+	t.Parallel()
+	const (
+		abandoned = pb.MovePhase_MOVE_PHASE_UNSPECIFIED
+		copying   = pb.MovePhase_MOVE_PHASE_COPYING
+		stopped   = pb.MovePhase_MOVE_PHASE_STOPPED
+		assigned  = pb.MovePhase_MOVE_PHASE_ASSIGNED
+	)
+	replica := parseID("ledger-1-1")
+	for _, testCase := range []struct {
+		name                              string
+		phase, copiedPhase, expectedPhase pb.MovePhase
+		change                            func(o observation)
+	}{
+		{name: "incomplete copy", phase: copying, expectedPhase: copying},
+		{name: "complete copy", phase: copying, copiedPhase: copying, expectedPhase: stopped},
+		{
+			name: "unready peer", phase: copying, copiedPhase: copying, expectedPhase: copying,
+			change: func(o observation) { o.nodes[parseID("ledger-1-2")].NotReadyReason = "fenced" },
+		},
+		{name: "copy from before the stop", phase: stopped, copiedPhase: copying, expectedPhase: stopped},
+		{name: "final copy", phase: stopped, copiedPhase: stopped, expectedPhase: assigned},
+		{name: "dead peer", phase: stopped, copiedPhase: stopped, expectedPhase: abandoned, change: func(o observation) { o.killMachine("c1", 0) }},
+		{name: "dead target", phase: stopped, copiedPhase: stopped, expectedPhase: abandoned, change: func(o observation) { o.killMachine("a2", 0) }},
+		{
+			name: "failed final copy", phase: stopped, expectedPhase: abandoned,
+			change: func(o observation) { o.Statuses["a1"].MoveFailures = map[uint64]string{7: "disk full"} },
+		},
+		{
+			name: "cancelled drain", phase: stopped, copiedPhase: stopped, expectedPhase: abandoned,
+			change: func(o observation) { o.State.Cluster.SetMachine(config.Machine{Host: "a1", Site: "a"}) },
+		},
+		{
+			name: "replaced node", phase: stopped, copiedPhase: stopped, expectedPhase: abandoned,
+			change: func(o observation) { o.State.FindNode(replica).Generation++ },
+		},
+	} {
+		o := createObservation(t)
+		o.State.Cluster.SetMachine(config.Machine{Host: "a1", Site: "a", IsDrained: true})
+		o.State.Moves[replica.String()] = &pb.NodeMove{MoveId: 7, Phase: testCase.phase, TargetHost: "a2", Generation: 1}
+		o.Statuses["a1"].CopiedPhases = map[uint64]pb.MovePhase{7: testCase.copiedPhase}
+		if testCase.change != nil {
+			testCase.change(o)
+		}
+		next := o.buildPlan().next
+		phase, host := next.Moves[replica.String()].GetPhase(), next.FindNode(replica).GetHost()
+		if phase != testCase.expectedPhase || (host == "a2") != (phase == assigned) {
+			t.Errorf("%s: phase=%s and host=%s, expected phase=%s", testCase.name, phase, host, testCase.expectedPhase)
+		}
+	}
+}
+
+func TestTwoDrainsMoveOneReplicaOfAGroupAtATime(t *testing.T) {
+	t.Parallel()
+	o := createObservation(t)
+	o.State.Cluster.SetMachine(config.Machine{Host: "a1", Site: "a", IsDrained: true})
+	o.State.Cluster.SetMachine(config.Machine{Host: "c1", Site: "c", IsDrained: true})
+	var groups []string
+	for name := range o.buildPlan().next.Moves {
+		groups = append(groups, parseID(name).GetGroupName())
+	}
+	if slices.Sort(groups); !slices.Equal(groups, []string{"coordinator-1", "gateway", "ledger-1", "ledger-2"}) {
+		t.Errorf("the groups %v have a move, expected each once", groups)
+	}
+}
