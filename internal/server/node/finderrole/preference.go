@@ -2,10 +2,12 @@ package finderrole
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/replication/succession"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
@@ -14,30 +16,46 @@ import (
 
 const preferenceRoundLength = time.Second
 
-// leaseDelays measures the polls of the lease from their planned time, which covers the finder's CPU and its route to
-// shard 1. The active finder and the standbys poll alike.
-type leaseDelays struct {
-	mutex sync.Mutex
-	sum   time.Duration
-	count int
+// durationSamples collects the durations of one round. It is safe for concurrent use.
+type durationSamples struct {
+	mutex   sync.Mutex
+	samples []time.Duration
 }
 
-func (d *leaseDelays) addDelay(delay time.Duration) {
+func (d *durationSamples) addSample(sample time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.sum, d.count = d.sum+delay, d.count+1
+	d.samples = append(d.samples, sample)
 }
 
-// takeMean returns the mean since its last call, or preferenceRoundLength if no poll has been answered.
-func (d *leaseDelays) takeMean() time.Duration {
+// takeSamples starts a new round. The mean of a round without samples is its length.
+func (d *durationSamples) takeSamples() (mean, minimum time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	sum, count := d.sum, d.count
-	d.sum, d.count = 0, 0
-	if count == 0 {
-		return preferenceRoundLength
+	if len(d.samples) == 0 {
+		return preferenceRoundLength, 0
 	}
-	return sum / time.Duration(count)
+	for _, sample := range d.samples {
+		mean += sample / time.Duration(len(d.samples))
+	}
+	minimum, d.samples = slices.Min(d.samples), d.samples[:0]
+	return mean, minimum
+}
+
+// sleepForRound returns the finder's delay in that round: the lateness of its timers (CPU), and the variation of its
+// polls of the lease (links). The latter counts half, because a slow shard adds to it on every finder.
+func (r *Role) sleepForRound(ctx context.Context) (delay time.Duration, isRunning bool) {
+	var lateness durationSamples
+	for endsAt := time.Now().Add(preferenceRoundLength); time.Now().Before(endsAt); {
+		dueAt := time.Now().Add(finder.LeaseInterval)
+		if !wait.SleepUnlessDone(ctx, finder.LeaseInterval) {
+			return 0, false
+		}
+		lateness.addSample(time.Since(dueAt))
+	}
+	meanLateness, _ := lateness.takeSamples()
+	meanPoll, minPoll := r.leasePolls.takeSamples()
+	return meanLateness + (meanPoll-minPoll)/2, true
 }
 
 // GetCandidacy implements pb.FinderServiceServer.
@@ -56,7 +74,11 @@ func (r *Role) followPreference(ctx context.Context) error {
 		wasActive  bool
 		reason     succession.Reason
 	)
-	for startedAt := time.Now(); wait.SleepUnlessDone(ctx, preferenceRoundLength); {
+	for startedAt := time.Now(); ; {
+		delay, isRunning := r.sleepForRound(ctx)
+		if !isRunning {
+			return nil
+		}
 		now, isActive, preference := time.Since(startedAt), r.holdsLease.Load(), r.config.GetPreference()
 		if isActive && !wasActive {
 			holdDown.ObserveGain(now)
@@ -67,7 +89,7 @@ func (r *Role) followPreference(ctx context.Context) error {
 		view := r.view.Load()
 		own := &pb.Candidacy{
 			IsEligible: view.isStarted.Load() && !holdDown.IsRunning(now), SiteRank: uint32(preference.SiteRank),
-			DelayNs: int64(r.leaseDelays.takeMean()), ReachedCount: uint32(view.heardLedgerCount.Load()),
+			DelayNs: int64(delay), ReachedCount: uint32(view.heardLedgerCount.Load()),
 		}
 		r.candidacy.Store(own)
 		if !preference.IsEnabled || !isActive && !holdDown.IsRunning(now) {
@@ -87,7 +109,6 @@ func (r *Role) followPreference(ctx context.Context) error {
 			candidates = nil
 		}
 	}
-	return nil
 }
 
 // pollCandidates returns an element for each finder. This one, and one that hears fewer ledgers, has no candidacy.

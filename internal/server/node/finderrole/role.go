@@ -63,7 +63,8 @@ type Role struct {
 	// isHandingOver keeps the finder from competing for the lease.
 	isHandingOver atomic.Bool
 	view          atomic.Pointer[graphView]
-	leaseDelays   leaseDelays
+	// leasePolls has the duration of each poll, from its planned time.
+	leasePolls durationSamples
 	// renewal is nil until shard 1 has answered.
 	renewal atomic.Pointer[renewal]
 	// candidacy is that of the last round of followPreference.
@@ -143,7 +144,7 @@ func (r *Role) renewLease(ctx context.Context) error {
 				continue
 			}
 			r.leaseAnswerCount.Add(1)
-			r.leaseDelays.addDelay(time.Since(dueAt))
+			r.leasePolls.addSample(time.Since(dueAt))
 		}
 		r.setActive(holdsLease)
 	}
