@@ -11,6 +11,7 @@ func newClusterCommand(extension Extension) *cobra.Command {
 		newClusterSetCommand(),
 		newClusterSetSitesCommand(),
 		newClusterAddCommand(),
+		newClusterRemoveCommand(),
 		newClusterRestartCommand(),
 		newClusterFinishUpgradeCommand(),
 		newClusterRotateCommand(),

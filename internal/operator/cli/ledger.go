@@ -26,6 +26,8 @@ var ledgerTable = messageTable[*pb.LedgerInfo]{
 		}
 		state := "active"
 		switch {
+		case status.RetiredAtMs != 0:
+			state = "retired"
 		case status.AwaitsCompletion:
 			state = "awaits complete-legs"
 		case status.PaymentsSuspended:
@@ -49,12 +51,13 @@ var ledgerDescriptionTable = messageTable[*pb.LedgerDescription]{
 }
 
 func newLedgerCommand() *cobra.Command {
-	group := newGroupCommand("ledger", "List ledgers, and stop or resume their new cycles")
+	group := newGroupCommand("ledger", "List ledgers, stop or resume their new cycles, or retire one")
 	connection := addConnectionFlags(group)
 	group.AddCommand(
 		newLedgerListCommand(connection),
 		newLedgerPauseCommand(connection, "pause", "Refuse new cycles on ledgers; claims and refunds go on", true),
 		newLedgerPauseCommand(connection, "resume", "Accept new cycles on ledgers again", false),
+		newLedgerRetireCommand(connection),
 	)
 	return group
 }

@@ -261,7 +261,8 @@ func (a *Access) waitForAddedNodes(ctx context.Context, ids []config.NodeID, tim
 // GetSupervisedSettings returns settings whose counts include the nodes that were added since Start.
 func (l *Local) GetSupervisedSettings() config.Settings { return *l.supervisedSettings.Load() }
 
-// superviseAdditions starts the nodes that AddNodes writes into the cluster file, until ctx ends.
+// superviseAdditions starts the nodes that AddNodes writes into the cluster file, and stops those that
+// RemoveNode takes out of it, until ctx ends.
 func (l *Local) superviseAdditions(ctx context.Context) {
 	for wait.SleepUnlessDone(ctx, additionPollInterval) {
 		// The nodes report a file that is invalid.
@@ -269,7 +270,8 @@ func (l *Local) superviseAdditions(ctx context.Context) {
 		if err != nil {
 			continue
 		}
-		isGrown := false
+		l.stopRemovedNodes(cluster)
+		isChanged := cluster.Settings.RemovedNodes != l.GetSupervisedSettings().RemovedNodes
 		for _, node := range cluster.Nodes {
 			if l.getProcess(node.ID) != nil {
 				continue
@@ -282,9 +284,9 @@ func (l *Local) superviseAdditions(ctx context.Context) {
 			}
 			l.network.SetCluster(cluster)
 			l.supervisors.Go(l.addProcess(node.ID).SuperviseChild)
-			isGrown = true
+			isChanged = true
 		}
-		if isGrown {
+		if isChanged {
 			l.supervisedSettings.Store(&cluster.Settings)
 		}
 	}

@@ -225,7 +225,8 @@ var exemptKinds = map[string][]string{
 		"DayCommand.stores_action",
 		"RegistryCommand.record_action_batches", "RegistryCommand.action",
 	},
-	"a restore pauses every ledger": {"PauseLedger", "LedgerCommand.set_paused"},
+	"it has no request ID; the CLI's retirement.txtar repeats and restores it": {"RetireLedger", "LedgerCommand.retire"},
+	"a restore pauses every ledger":                                            {"PauseLedger", "LedgerCommand.set_paused"},
 	"each cluster derives it from its own state": {
 		"RegistryCommand.import_members", "RegistryCommand.finish_import",
 		"LedgerCommand.announce_ledger", "LedgerCommand.inherit_controls", "LedgerCommand.note_members",

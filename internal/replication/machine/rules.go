@@ -207,3 +207,6 @@ const (
 	// VersionLookalikeRules: the registry refuses an addition whose look-alike keys follow older rules than its members'.
 	VersionLookalikeRules = 7
 )
+
+// VersionRetirement: a ledger applies pb.RetireCommand.
+const VersionRetirement = 7

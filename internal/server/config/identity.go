@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -106,5 +107,5 @@ func (s Settings) ListNodeIDs() []NodeID {
 	addGroup(RoleFinder, 0, s.FinderCount)
 	addGroup(RoleGateway, 0, s.GatewayCount)
 	addGroup(RoleArchive, 0, s.ArchiveCount)
-	return ids
+	return slices.DeleteFunc(ids, s.isRemoved)
 }

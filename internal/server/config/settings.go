@@ -28,6 +28,8 @@ type Settings struct {
 	// first shard of a submission depend on the other part only.
 	AddedLedgerCount int `key:"added_ledger_count" default:"0" min:"0" fixed:"true"`
 	AddedShardCount  int `key:"added_shard_count" default:"0" min:"0" fixed:"true"`
+	// RemovedNodes lists the gateways and finders that the counts include, and that Cluster.RemoveNode has removed.
+	RemovedNodes string `key:"removed_nodes" default:"" pattern:"((gateway|finder)-[0-9]+(,|$))*" local:"true" sparse:"true"`
 
 	// The defaults of every ledger. Read them through GetLedger, which spreads
 	// the ranges over the ledgers and applies the "ledger.N." overrides.

@@ -158,7 +158,7 @@ func (e *Environment) SetReadinessCheck(check func() error) { e.checkReadiness =
 // SetActiveCheck tells the operator's tools whether this finder is the active one.
 func (e *Environment) SetActiveCheck(isActive func() bool) { e.isActive = isActive }
 
-// GetFinderConnections returns a connection to each finder; finder M has index M-1.
+// GetFinderConnections returns a connection to each finder, in ascending order.
 func (e *Environment) GetFinderConnections() []grpc.ClientConnInterface {
 	return e.network.GetGroupConnections(config.RoleFinder, 0)
 }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"google.golang.org/grpc"
+
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/node/finderrole"
@@ -16,7 +18,7 @@ func startFinder(e *Environment) error {
 		NewLeaseClient: func() *replica.Client {
 			return e.newClient(config.NodeID{Role: config.RoleCoordinator, Group: 1})
 		},
-		ListFinders:   e.GetFinderConnections,
+		ListFinders:   e.listFindersByNumber,
 		GetPreference: e.getPreference,
 		StartTask:     e.Go,
 		// A standby has few threads, and takes over with a backlog.
@@ -29,4 +31,12 @@ func startFinder(e *Environment) error {
 	e.SetActiveCheck(role.IsActive)
 	e.SetReadinessCheck(role.CheckReadiness)
 	return nil
+}
+
+// listFindersByNumber includes removed finders, to which every call fails; finder M has index M-1.
+func (e *Environment) listFindersByNumber() (connections []grpc.ClientConnInterface) {
+	for index := range uint32(e.network.GetCluster().Settings.FinderCount) {
+		connections = append(connections, e.network.GetConnection(config.NodeID{Role: config.RoleFinder, Member: index + 1}))
+	}
+	return connections
 }

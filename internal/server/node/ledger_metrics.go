@@ -45,6 +45,7 @@ func (c ledgerCollector) Collect(metrics chan<- prometheus.Metric) {
 		paused = 1
 	}
 	sendGauge("paused", "1 while the ledger refuses new cycles.", paused)
+	sendGauge("retired", "1 if an operator has retired the ledger.", float64(min(status.RetiredAtMs, 1)))
 	sendCounter("posted_obligations_total", "Obligations posted since genesis.", status.PostedObligationCount)
 	sendCounter("discharged_obligations_total", "Obligations paid in full since genesis.",
 		status.DischargedObligationCount)

@@ -61,7 +61,7 @@ func (l *Ledger) moveFunds(source transfer) {
 }
 
 func (l *Ledger) transferFunds(command *pb.TransferCommand) *pb.LedgerResult {
-	if rejection := cmp.Or(l.checkPaymentsAllowed(), l.checkCompleted(command.Payer)); rejection != nil {
+	if rejection := cmp.Or(l.checkNotRetired(), l.checkPaymentsAllowed(), l.checkCompleted(command.Payer)); rejection != nil {
 		return rejection
 	}
 	if err := swap.ValidateTransfer(command.Payer, command.Payee, command.Amount); err != nil {

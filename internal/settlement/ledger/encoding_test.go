@@ -30,6 +30,8 @@ func wrapCommand(message any) (*pb.LedgerCommand, machine.Role) {
 	switch typed := message.(type) {
 	case *pb.PostCommand:
 		command.Kind = &pb.LedgerCommand_Post{Post: typed}
+	case *pb.RetireCommand:
+		command.Kind = &pb.LedgerCommand_Retire{Retire: typed}
 	case *pb.AmendCommand:
 		command.Kind = &pb.LedgerCommand_Amend{Amend: typed}
 	case *pb.CancelObligationCommand:

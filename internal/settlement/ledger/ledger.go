@@ -51,7 +51,9 @@ type Ledger struct {
 	paymentsSuspended bool
 	// awaitsCompletion is that of pb.LedgerStatus.
 	awaitsCompletion bool
-	totals           totals
+	// retiredAtMS is that of pb.LedgerStatus.
+	retiredAtMS int64
+	totals      totals
 
 	accounts   accounts.Table
 	debts      *debts.Table
@@ -269,6 +271,8 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 	case *pb.LedgerCommand_SetPaused:
 		return l.applyOnce(swap.Issuer, kind.SetPaused.RequestId, command,
 			func() *pb.LedgerResult { return l.changePause(kind.SetPaused) })
+	case *pb.LedgerCommand_Retire:
+		return l.retireLedger()
 	case *pb.LedgerCommand_RevokeToken:
 		return l.revokeToken(kind.RevokeToken)
 	case *pb.LedgerCommand_NoteMembers:

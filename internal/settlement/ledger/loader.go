@@ -37,7 +37,7 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 	l.version = uint8(header.FormatVersion)
 	l.revocations = revocations.LoadTable(status.RevokedTokens, l.version)
 	l.queueSequence, l.paymentsSuspended = header.QueueSequence, status.PaymentsSuspended
-	l.awaitsCompletion = status.AwaitsCompletion
+	l.awaitsCompletion, l.retiredAtMS = status.AwaitsCompletion, status.RetiredAtMs
 	// A cluster that is restored from a backup stays paused until an operator resumes it.
 	if header.ClusterId == l.config.ClusterID {
 		l.resumeAtMS, l.inheritance.announcedLedgerCount = header.ResumeAtMs, header.AnnouncedLedgerCount

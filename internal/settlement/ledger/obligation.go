@@ -110,6 +110,9 @@ func (l *Ledger) repeatOpenPost(post *wire.Post, existing debts.Ref) *pb.LedgerR
 // debtor is compact.None if it has no account.
 func (l *Ledger) addObligation(write *preparedWrite, debtor int32) (rejection *pb.LedgerResult) {
 	post, creditor := &write.Post, write.Parties[debts.SideCreditor]
+	if l.isRetired() {
+		return l.checkNotRetired()
+	}
 	maxCount := maxOpenObligations
 	if l.version < machine.VersionLargeObligationLimit {
 		maxCount = maxOpenObligationsVersion2

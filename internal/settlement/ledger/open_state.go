@@ -85,7 +85,7 @@ func (s *openState) encodeQueryResult(history machine.HistoryReader) ([]byte, er
 
 // readDebtGraph answers an OpenStateQuery for pairs with one journal batch.
 func (l *Ledger) readDebtGraph(result *pb.LedgerQueryResult) historyStep {
-	state, pairs, isPaused := l.captureOpenState(), l.debts.CapturePairs(), l.paused
+	state, pairs, isPaused := l.captureOpenState(), l.debts.CapturePairs(), l.paused || l.isRetired()
 	accountView := state.accounts
 	header := journal.Header{TimeMS: l.timeMS, OpenObligationCount: uint32(l.debts.GetOpenCount())}
 	return func(history machine.HistoryReader) error {

@@ -196,7 +196,7 @@ func (p *Predictor) predictBatch(batch []byte, history machine.HistoryReader) (d
 func (p *Predictor) isAdmissible(post *wire.Post) bool {
 	l, pendingCount := p.ledger, p.pending.GetLength()
 	freeCount := maxOpenObligations - l.debts.GetMaxOpenCount() - pendingCount
-	if validatePost(post) != nil || freeCount < debtShareDivisor*maxPendingKeyCount || l.isAwaitingControls() ||
+	if validatePost(post) != nil || freeCount < debtShareDivisor*maxPendingKeyCount || l.isAwaitingControls() || l.isRetired() ||
 		l.accounts.GetCount()+pendingCount >= maxAccounts ||
 		p.pendingCounts[writeKey{kind: keyOfAccount, debtor: post.Debtor}] > 0 {
 		return false

@@ -134,6 +134,7 @@ func (l *Ledger) GetStatus() *pb.LedgerStatus {
 		Paused:                    l.paused,
 		PaymentsSuspended:         l.paymentsSuspended,
 		AwaitsCompletion:          l.awaitsCompletion,
+		RetiredAtMs:               l.retiredAtMS,
 		AwaitsControls:            l.isAwaitingControls(),
 		BalanceTotal:              l.accounts.GetTotals().Balance,
 		EscrowTotal:               l.accounts.GetTotals().Escrowed,

@@ -43,7 +43,7 @@ func (l *Ledger) listOperatorActions(
 		}
 		return result.NextPageToken == nil
 	}
-	ledger := l.config.ID
+	ledger, retiredAtMS := l.config.ID, l.retiredAtMS
 	return func(history machine.HistoryReader) error {
 		view.SetHistory(history)
 		afterCursor, err := view.FindCursor(filter.FromMs, filter.UntilMs)
@@ -57,7 +57,7 @@ func (l *Ledger) listOperatorActions(
 			if filter.UntilMs != 0 && event.TimeMs >= filter.UntilMs {
 				return false
 			}
-			if action := buildOperatorAction(ledger, event); filter.MatchesAction(action) {
+			if action := buildOperatorAction(ledger, retiredAtMS, event); filter.MatchesAction(action) {
 				result.OperatorActions = append(result.OperatorActions, action)
 				budget.ChargeItem(action)
 			}
@@ -67,7 +67,7 @@ func (l *Ledger) listOperatorActions(
 }
 
 // buildOperatorAction leaves the kind unspecified if event is no action of its own.
-func buildOperatorAction(ledger uint32, event *pb.LedgerEvent) *pb.OperatorAction {
+func buildOperatorAction(ledger uint32, retiredAtMS int64, event *pb.LedgerEvent) *pb.OperatorAction {
 	action := &pb.OperatorAction{Ledger: ledger, TimeMs: event.TimeMs, Actor: event.Actor}
 	action.Participant, action.Counterparty = event.GetParties()
 	switch kind := event.Kind.(type) {
@@ -85,7 +85,9 @@ func buildOperatorAction(ledger uint32, event *pb.LedgerEvent) *pb.OperatorActio
 		action.Kind, action.Account = pb.ActionKind_ACTION_KIND_CONFIGURE, kind.Account
 	case *pb.LedgerEvent_Paused:
 		action.Kind = pb.ActionKind_ACTION_KIND_RESUME
-		if kind.Paused {
+		if kind.Paused && event.TimeMs == retiredAtMS {
+			action.Kind = pb.ActionKind_ACTION_KIND_RETIRE
+		} else if kind.Paused {
 			action.Kind = pb.ActionKind_ACTION_KIND_PAUSE
 		}
 	}

@@ -119,7 +119,7 @@ func (l *Ledger) checkLeg(state *swaps.Swap, target *swaps.Leg, earmarkedCash in
 	switch {
 	case !l.acceptsBusinessDate(state.BusinessDate):
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
-	case l.paused || l.awaitsCompletion:
+	case l.paused || l.awaitsCompletion || l.isRetired():
 		return pb.RefusalReason_REFUSAL_REASON_LEDGER_PAUSED
 	}
 	return l.checkFundsAndDebts(state, target, earmarkedCash)

@@ -94,7 +94,7 @@ func (l *Ledger) findProbedPair() int32 {
 // changed nothing.
 func (l *Ledger) acceptProbedPost(write *preparedWrite, probe *debts.Probe) bool {
 	postCount := l.debts.GetEntryPostCount()
-	if probe == nil || !probe.IsPassed || l.accounts.GetAccount(probe.Parties[debts.SideDebtor]).IsSuspended() ||
+	if probe == nil || !probe.IsPassed || l.isRetired() || l.accounts.GetAccount(probe.Parties[debts.SideDebtor]).IsSuspended() ||
 		int(probe.Answer)+postCount >= l.getMaxOpenDebts() ||
 		l.debts.GetMaxOpenCount() >= maxOpenObligations || l.invalidatedHashes.MayContain(probe.Hash) {
 		return false

@@ -55,6 +55,8 @@ const (
 	ActionKind_ACTION_KIND_CHANGE_CLUSTER ActionKind = 22
 	// A controller has replaced the nodes of a dead machine.
 	ActionKind_ACTION_KIND_REPAIR ActionKind = 23
+	// This concerns the whole ledger.
+	ActionKind_ACTION_KIND_RETIRE ActionKind = 24
 )
 
 // Enum value maps for ActionKind.
@@ -84,6 +86,7 @@ var (
 		21: "ACTION_KIND_CONFIRM_TIME",
 		22: "ACTION_KIND_CHANGE_CLUSTER",
 		23: "ACTION_KIND_REPAIR",
+		24: "ACTION_KIND_RETIRE",
 	}
 	ActionKind_value = map[string]int32{
 		"ACTION_KIND_UNSPECIFIED":    0,
@@ -110,6 +113,7 @@ var (
 		"ACTION_KIND_CONFIRM_TIME":   21,
 		"ACTION_KIND_CHANGE_CLUSTER": 22,
 		"ACTION_KIND_REPAIR":         23,
+		"ACTION_KIND_RETIRE":         24,
 	}
 )
 
@@ -615,7 +619,7 @@ const file_cervane_v1_actions_proto_rawDesc = "" +
 	"\x14OperatorActionsQuery\x12>\n" +
 	"\x06filter\x18\x01 \x01(\v2&.cervane.v1.ListOperatorActionsRequestR\x06filter\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\fR\tpageToken*\xfd\x04\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken*\x95\x05\n" +
 	"\n" +
 	"ActionKind\x12\x1b\n" +
 	"\x17ACTION_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -642,7 +646,8 @@ const file_cervane_v1_actions_proto_rawDesc = "" +
 	"\x1aACTION_KIND_SCHEDULE_CLOSE\x10\x14\x12\x1c\n" +
 	"\x18ACTION_KIND_CONFIRM_TIME\x10\x15\x12\x1e\n" +
 	"\x1aACTION_KIND_CHANGE_CLUSTER\x10\x16\x12\x16\n" +
-	"\x12ACTION_KIND_REPAIR\x10\x17B\x9e\x01\n" +
+	"\x12ACTION_KIND_REPAIR\x10\x17\x12\x16\n" +
+	"\x12ACTION_KIND_RETIRE\x10\x18B\x9e\x01\n" +
 	"\x0ecom.cervane.v1B\fActionsProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
 	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1b\x06proto3"

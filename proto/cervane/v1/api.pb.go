@@ -5558,6 +5558,86 @@ func (x *PauseLedgerResponse) GetResent() bool {
 	return false
 }
 
+type RetireLedgerRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ledger        uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireLedgerRequest) Reset() {
+	*x = RetireLedgerRequest{}
+	mi := &file_cervane_v1_api_proto_msgTypes[78]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireLedgerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireLedgerRequest) ProtoMessage() {}
+
+func (x *RetireLedgerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[78]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireLedgerRequest.ProtoReflect.Descriptor instead.
+func (*RetireLedgerRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{78}
+}
+
+func (x *RetireLedgerRequest) GetLedger() uint32 {
+	if x != nil {
+		return x.Ledger
+	}
+	return 0
+}
+
+type RetireLedgerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireLedgerResponse) Reset() {
+	*x = RetireLedgerResponse{}
+	mi := &file_cervane_v1_api_proto_msgTypes[79]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireLedgerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireLedgerResponse) ProtoMessage() {}
+
+func (x *RetireLedgerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[79]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireLedgerResponse.ProtoReflect.Descriptor instead.
+func (*RetireLedgerResponse) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{79}
+}
+
 type IssueTokenRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Role  TokenRole              `protobuf:"varint,1,opt,name=role,proto3,enum=cervane.v1.TokenRole" json:"role,omitempty"`
@@ -5574,7 +5654,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[78]
+	mi := &file_cervane_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5586,7 +5666,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[78]
+	mi := &file_cervane_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5599,7 +5679,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{78}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *IssueTokenRequest) GetRole() TokenRole {
@@ -5640,7 +5720,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[79]
+	mi := &file_cervane_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5652,7 +5732,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[79]
+	mi := &file_cervane_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5665,7 +5745,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{79}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *IssueTokenResponse) GetToken() string {
@@ -5690,7 +5770,7 @@ type RenewTokenRequest struct {
 
 func (x *RenewTokenRequest) Reset() {
 	*x = RenewTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[80]
+	mi := &file_cervane_v1_api_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5702,7 +5782,7 @@ func (x *RenewTokenRequest) String() string {
 func (*RenewTokenRequest) ProtoMessage() {}
 
 func (x *RenewTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[80]
+	mi := &file_cervane_v1_api_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5715,7 +5795,7 @@ func (x *RenewTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewTokenRequest.ProtoReflect.Descriptor instead.
 func (*RenewTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{80}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{82}
 }
 
 type ListTokensRequest struct {
@@ -5729,7 +5809,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[81]
+	mi := &file_cervane_v1_api_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5741,7 +5821,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[81]
+	mi := &file_cervane_v1_api_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5754,7 +5834,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{81}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ListTokensRequest) GetSubject() string {
@@ -5789,7 +5869,7 @@ type ListedToken struct {
 
 func (x *ListedToken) Reset() {
 	*x = ListedToken{}
-	mi := &file_cervane_v1_api_proto_msgTypes[82]
+	mi := &file_cervane_v1_api_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5801,7 +5881,7 @@ func (x *ListedToken) String() string {
 func (*ListedToken) ProtoMessage() {}
 
 func (x *ListedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[82]
+	mi := &file_cervane_v1_api_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5814,7 +5894,7 @@ func (x *ListedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedToken.ProtoReflect.Descriptor instead.
 func (*ListedToken) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{82}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ListedToken) GetIdentity() *Identity {
@@ -5841,7 +5921,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[83]
+	mi := &file_cervane_v1_api_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5853,7 +5933,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[83]
+	mi := &file_cervane_v1_api_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5866,7 +5946,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{83}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ListTokensResponse) GetTokens() []*ListedToken {
@@ -5900,7 +5980,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[84]
+	mi := &file_cervane_v1_api_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5912,7 +5992,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[84]
+	mi := &file_cervane_v1_api_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5925,7 +6005,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{84}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *RevokeTokenRequest) GetToken() string {
@@ -5976,7 +6056,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[85]
+	mi := &file_cervane_v1_api_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5988,7 +6068,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[85]
+	mi := &file_cervane_v1_api_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6001,7 +6081,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{85}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *RevokeTokenResponse) GetTokenId() string {
@@ -6064,7 +6144,7 @@ type InjectFaultRequest struct {
 
 func (x *InjectFaultRequest) Reset() {
 	*x = InjectFaultRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[86]
+	mi := &file_cervane_v1_api_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6076,7 +6156,7 @@ func (x *InjectFaultRequest) String() string {
 func (*InjectFaultRequest) ProtoMessage() {}
 
 func (x *InjectFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[86]
+	mi := &file_cervane_v1_api_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6089,7 +6169,7 @@ func (x *InjectFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectFaultRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{86}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *InjectFaultRequest) GetAction() string {
@@ -6142,7 +6222,7 @@ type InjectFaultResponse struct {
 
 func (x *InjectFaultResponse) Reset() {
 	*x = InjectFaultResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[87]
+	mi := &file_cervane_v1_api_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6154,7 +6234,7 @@ func (x *InjectFaultResponse) String() string {
 func (*InjectFaultResponse) ProtoMessage() {}
 
 func (x *InjectFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[87]
+	mi := &file_cervane_v1_api_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6167,7 +6247,7 @@ func (x *InjectFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectFaultResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{87}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{89}
 }
 
 var File_cervane_v1_api_proto protoreflect.FileDescriptor
@@ -6611,7 +6691,10 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\t_lease_msJ\x04\bP\x10Q\"K\n" +
 	"\x13PauseLedgerResponse\x12\x1c\n" +
 	"\tduplicate\x18\x01 \x01(\bR\tduplicate\x12\x16\n" +
-	"\x06resent\x18\x02 \x01(\bR\x06resent\"\xb2\x01\n" +
+	"\x06resent\x18\x02 \x01(\bR\x06resent\"-\n" +
+	"\x13RetireLedgerRequest\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\rR\x06ledger\"\x16\n" +
+	"\x14RetireLedgerResponse\"\xb2\x01\n" +
 	"\x11IssueTokenRequest\x12)\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x15.cervane.v1.TokenRoleR\x04role\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1f\n" +
@@ -6668,7 +6751,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TOKEN_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +
 	"\x13TOKEN_ROLE_OPERATOR\x10\x02\x12\x16\n" +
-	"\x12TOKEN_ROLE_AUDITOR\x10\x032\xc3%\n" +
+	"\x12TOKEN_ROLE_AUDITOR\x10\x032\x9b&\n" +
 	"\x0fClearingService\x12Q\n" +
 	"\x0ePostObligation\x12!.cervane.v1.PostObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Z\n" +
 	"\x0fPostObligations\x12\".cervane.v1.PostObligationsRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12[\n" +
@@ -6727,7 +6810,8 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\fRemoveMember\x12\x1f.cervane.v1.RemoveMemberRequest\x1a .cervane.v1.RemoveMemberResponse\"\x03\x90\x02\x02\x12S\n" +
 	"\vListMembers\x12\x1e.cervane.v1.ListMembersRequest\x1a\x1f.cervane.v1.ListMembersResponse\"\x03\x90\x02\x01\x12n\n" +
 	"\x14ConfigureParticipant\x12'.cervane.v1.ConfigureParticipantRequest\x1a(.cervane.v1.ConfigureParticipantResponse\"\x03\x90\x02\x02\x12S\n" +
-	"\vPauseLedger\x12\x1e.cervane.v1.PauseLedgerRequest\x1a\x1f.cervane.v1.PauseLedgerResponse\"\x03\x90\x02\x02\x12K\n" +
+	"\vPauseLedger\x12\x1e.cervane.v1.PauseLedgerRequest\x1a\x1f.cervane.v1.PauseLedgerResponse\"\x03\x90\x02\x02\x12V\n" +
+	"\fRetireLedger\x12\x1f.cervane.v1.RetireLedgerRequest\x1a .cervane.v1.RetireLedgerResponse\"\x03\x90\x02\x02\x12K\n" +
 	"\n" +
 	"IssueToken\x12\x1d.cervane.v1.IssueTokenRequest\x1a\x1e.cervane.v1.IssueTokenResponse\x12P\n" +
 	"\n" +
@@ -6753,7 +6837,7 @@ func file_cervane_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
+var file_cervane_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
 var file_cervane_v1_api_proto_goTypes = []any{
 	(CycleSelection)(0),                    // 0: cervane.v1.CycleSelection
 	(TokenRole)(0),                         // 1: cervane.v1.TokenRole
@@ -6835,49 +6919,51 @@ var file_cervane_v1_api_proto_goTypes = []any{
 	(*ConfigureParticipantResponse)(nil),   // 77: cervane.v1.ConfigureParticipantResponse
 	(*PauseLedgerRequest)(nil),             // 78: cervane.v1.PauseLedgerRequest
 	(*PauseLedgerResponse)(nil),            // 79: cervane.v1.PauseLedgerResponse
-	(*IssueTokenRequest)(nil),              // 80: cervane.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),             // 81: cervane.v1.IssueTokenResponse
-	(*RenewTokenRequest)(nil),              // 82: cervane.v1.RenewTokenRequest
-	(*ListTokensRequest)(nil),              // 83: cervane.v1.ListTokensRequest
-	(*ListedToken)(nil),                    // 84: cervane.v1.ListedToken
-	(*ListTokensResponse)(nil),             // 85: cervane.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),             // 86: cervane.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),            // 87: cervane.v1.RevokeTokenResponse
-	(*InjectFaultRequest)(nil),             // 88: cervane.v1.InjectFaultRequest
-	(*InjectFaultResponse)(nil),            // 89: cervane.v1.InjectFaultResponse
-	nil,                                    // 90: cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	(*Error)(nil),                          // 91: cervane.v1.Error
-	(*Obligation)(nil),                     // 92: cervane.v1.Obligation
-	(*Account)(nil),                        // 93: cervane.v1.Account
-	(ObligationState)(0),                   // 94: cervane.v1.ObligationState
-	(*CycleSubmission)(nil),                // 95: cervane.v1.CycleSubmission
-	(*Cycle)(nil),                          // 96: cervane.v1.Cycle
-	(CycleStatus)(0),                       // 97: cervane.v1.CycleStatus
-	(ObligationEligibility)(0),             // 98: cervane.v1.ObligationEligibility
-	(*ObligationPayment)(nil),              // 99: cervane.v1.ObligationPayment
-	(*Position)(nil),                       // 100: cervane.v1.Position
-	(*ObligationExplanation)(nil),          // 101: cervane.v1.ObligationExplanation
-	(*Statement)(nil),                      // 102: cervane.v1.Statement
-	(*BusinessDay)(nil),                    // 103: cervane.v1.BusinessDay
-	(*CloseSchedule)(nil),                  // 104: cervane.v1.CloseSchedule
-	(*TimeGap)(nil),                        // 105: cervane.v1.TimeGap
-	(StatementFormat)(0),                   // 106: cervane.v1.StatementFormat
-	(*AccountStatement)(nil),               // 107: cervane.v1.AccountStatement
-	(*SwapTerms)(nil),                      // 108: cervane.v1.SwapTerms
-	(*Leg)(nil),                            // 109: cervane.v1.Leg
-	(*LegStatus)(nil),                      // 110: cervane.v1.LegStatus
-	(*AcceptedLoss)(nil),                   // 111: cervane.v1.AcceptedLoss
-	(*LedgerStatus)(nil),                   // 112: cervane.v1.LedgerStatus
-	(*CoordinatorStatus)(nil),              // 113: cervane.v1.CoordinatorStatus
-	(*FinderStatus)(nil),                   // 114: cervane.v1.FinderStatus
-	(*MachineReport)(nil),                  // 115: cervane.v1.MachineReport
-	(*GetFundingAdviceRequest)(nil),        // 116: cervane.v1.GetFundingAdviceRequest
-	(*ListOperatorActionsRequest)(nil),     // 117: cervane.v1.ListOperatorActionsRequest
-	(*SetCloseScheduleRequest)(nil),        // 118: cervane.v1.SetCloseScheduleRequest
-	(*ConfirmTimeRequest)(nil),             // 119: cervane.v1.ConfirmTimeRequest
-	(*FundingAdvice)(nil),                  // 120: cervane.v1.FundingAdvice
-	(*ListOperatorActionsResponse)(nil),    // 121: cervane.v1.ListOperatorActionsResponse
-	(*LedgerEventBatch)(nil),               // 122: cervane.v1.LedgerEventBatch
+	(*RetireLedgerRequest)(nil),            // 80: cervane.v1.RetireLedgerRequest
+	(*RetireLedgerResponse)(nil),           // 81: cervane.v1.RetireLedgerResponse
+	(*IssueTokenRequest)(nil),              // 82: cervane.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),             // 83: cervane.v1.IssueTokenResponse
+	(*RenewTokenRequest)(nil),              // 84: cervane.v1.RenewTokenRequest
+	(*ListTokensRequest)(nil),              // 85: cervane.v1.ListTokensRequest
+	(*ListedToken)(nil),                    // 86: cervane.v1.ListedToken
+	(*ListTokensResponse)(nil),             // 87: cervane.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),             // 88: cervane.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),            // 89: cervane.v1.RevokeTokenResponse
+	(*InjectFaultRequest)(nil),             // 90: cervane.v1.InjectFaultRequest
+	(*InjectFaultResponse)(nil),            // 91: cervane.v1.InjectFaultResponse
+	nil,                                    // 92: cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	(*Error)(nil),                          // 93: cervane.v1.Error
+	(*Obligation)(nil),                     // 94: cervane.v1.Obligation
+	(*Account)(nil),                        // 95: cervane.v1.Account
+	(ObligationState)(0),                   // 96: cervane.v1.ObligationState
+	(*CycleSubmission)(nil),                // 97: cervane.v1.CycleSubmission
+	(*Cycle)(nil),                          // 98: cervane.v1.Cycle
+	(CycleStatus)(0),                       // 99: cervane.v1.CycleStatus
+	(ObligationEligibility)(0),             // 100: cervane.v1.ObligationEligibility
+	(*ObligationPayment)(nil),              // 101: cervane.v1.ObligationPayment
+	(*Position)(nil),                       // 102: cervane.v1.Position
+	(*ObligationExplanation)(nil),          // 103: cervane.v1.ObligationExplanation
+	(*Statement)(nil),                      // 104: cervane.v1.Statement
+	(*BusinessDay)(nil),                    // 105: cervane.v1.BusinessDay
+	(*CloseSchedule)(nil),                  // 106: cervane.v1.CloseSchedule
+	(*TimeGap)(nil),                        // 107: cervane.v1.TimeGap
+	(StatementFormat)(0),                   // 108: cervane.v1.StatementFormat
+	(*AccountStatement)(nil),               // 109: cervane.v1.AccountStatement
+	(*SwapTerms)(nil),                      // 110: cervane.v1.SwapTerms
+	(*Leg)(nil),                            // 111: cervane.v1.Leg
+	(*LegStatus)(nil),                      // 112: cervane.v1.LegStatus
+	(*AcceptedLoss)(nil),                   // 113: cervane.v1.AcceptedLoss
+	(*LedgerStatus)(nil),                   // 114: cervane.v1.LedgerStatus
+	(*CoordinatorStatus)(nil),              // 115: cervane.v1.CoordinatorStatus
+	(*FinderStatus)(nil),                   // 116: cervane.v1.FinderStatus
+	(*MachineReport)(nil),                  // 117: cervane.v1.MachineReport
+	(*GetFundingAdviceRequest)(nil),        // 118: cervane.v1.GetFundingAdviceRequest
+	(*ListOperatorActionsRequest)(nil),     // 119: cervane.v1.ListOperatorActionsRequest
+	(*SetCloseScheduleRequest)(nil),        // 120: cervane.v1.SetCloseScheduleRequest
+	(*ConfirmTimeRequest)(nil),             // 121: cervane.v1.ConfirmTimeRequest
+	(*FundingAdvice)(nil),                  // 122: cervane.v1.FundingAdvice
+	(*ListOperatorActionsResponse)(nil),    // 123: cervane.v1.ListOperatorActionsResponse
+	(*LedgerEventBatch)(nil),               // 124: cervane.v1.LedgerEventBatch
 }
 var file_cervane_v1_api_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.PostObligationsRequest.obligations:type_name -> cervane.v1.PostObligationRequest
@@ -6889,62 +6975,62 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	9,   // 6: cervane.v1.Write.withdraw:type_name -> cervane.v1.FundsRequest
 	6,   // 7: cervane.v1.Write.pay:type_name -> cervane.v1.PayObligationRequest
 	7,   // 8: cervane.v1.Write.hold:type_name -> cervane.v1.HoldObligationRequest
-	91,  // 9: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
-	92,  // 10: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
-	93,  // 11: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
-	94,  // 12: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
+	93,  // 9: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
+	94,  // 10: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
+	95,  // 11: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
+	96,  // 12: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
 	10,  // 13: cervane.v1.WriteBatchRequest.writes:type_name -> cervane.v1.Write
 	11,  // 14: cervane.v1.WriteBatchResponse.results:type_name -> cervane.v1.WriteResult
-	95,  // 15: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
-	91,  // 16: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
-	96,  // 17: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
+	97,  // 15: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
+	93,  // 16: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
+	98,  // 17: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
 	15,  // 18: cervane.v1.SubmitCyclesResponse.results:type_name -> cervane.v1.SubmitResult
-	97,  // 19: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
+	99,  // 19: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
 	0,   // 20: cervane.v1.ListCyclesRequest.selection:type_name -> cervane.v1.CycleSelection
-	96,  // 21: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
-	94,  // 22: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
-	98,  // 23: cervane.v1.ListObligationsRequest.eligibility:type_name -> cervane.v1.ObligationEligibility
-	92,  // 24: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
-	99,  // 25: cervane.v1.ListPaymentsResponse.payments:type_name -> cervane.v1.ObligationPayment
-	100, // 26: cervane.v1.ListPositionsResponse.positions:type_name -> cervane.v1.Position
-	92,  // 27: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
-	101, // 28: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
-	93,  // 29: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
-	102, // 30: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
-	103, // 31: cervane.v1.ListDaysResponse.days:type_name -> cervane.v1.BusinessDay
-	104, // 32: cervane.v1.ListDaysResponse.schedule:type_name -> cervane.v1.CloseSchedule
-	105, // 33: cervane.v1.ListDaysResponse.unconfirmed_time_gap:type_name -> cervane.v1.TimeGap
-	106, // 34: cervane.v1.GetDayStatementRequest.format:type_name -> cervane.v1.StatementFormat
-	107, // 35: cervane.v1.GetDayStatementResponse.accounts:type_name -> cervane.v1.AccountStatement
-	108, // 36: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
-	109, // 37: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
-	110, // 38: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
+	98,  // 21: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	96,  // 22: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
+	100, // 23: cervane.v1.ListObligationsRequest.eligibility:type_name -> cervane.v1.ObligationEligibility
+	94,  // 24: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
+	101, // 25: cervane.v1.ListPaymentsResponse.payments:type_name -> cervane.v1.ObligationPayment
+	102, // 26: cervane.v1.ListPositionsResponse.positions:type_name -> cervane.v1.Position
+	94,  // 27: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
+	103, // 28: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
+	95,  // 29: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
+	104, // 30: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
+	105, // 31: cervane.v1.ListDaysResponse.days:type_name -> cervane.v1.BusinessDay
+	106, // 32: cervane.v1.ListDaysResponse.schedule:type_name -> cervane.v1.CloseSchedule
+	107, // 33: cervane.v1.ListDaysResponse.unconfirmed_time_gap:type_name -> cervane.v1.TimeGap
+	108, // 34: cervane.v1.GetDayStatementRequest.format:type_name -> cervane.v1.StatementFormat
+	109, // 35: cervane.v1.GetDayStatementResponse.accounts:type_name -> cervane.v1.AccountStatement
+	110, // 36: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
+	111, // 37: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
+	112, // 38: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
 	45,  // 39: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
-	110, // 40: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
-	90,  // 41: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	96,  // 42: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	112, // 40: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
+	92,  // 41: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	98,  // 42: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
 	1,   // 43: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
 	57,  // 44: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
-	111, // 45: cervane.v1.ReplicaInfo.accepted_losses:type_name -> cervane.v1.AcceptedLoss
+	113, // 45: cervane.v1.ReplicaInfo.accepted_losses:type_name -> cervane.v1.AcceptedLoss
 	61,  // 46: cervane.v1.ReplicaInfo.log_archive:type_name -> cervane.v1.LogArchiveInfo
 	57,  // 47: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
 	60,  // 48: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	112, // 49: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
+	114, // 49: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
 	60,  // 50: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	113, // 51: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
-	114, // 52: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
+	115, // 51: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
+	116, // 52: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
 	62,  // 53: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
 	63,  // 54: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
 	64,  // 55: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
-	115, // 56: cervane.v1.ClusterStatus.machines:type_name -> cervane.v1.MachineReport
-	91,  // 57: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
+	117, // 56: cervane.v1.ClusterStatus.machines:type_name -> cervane.v1.MachineReport
+	93,  // 57: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
 	69,  // 58: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
 	74,  // 59: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
-	93,  // 60: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
+	95,  // 60: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
 	1,   // 61: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
 	55,  // 62: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
 	55,  // 63: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
-	84,  // 64: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
+	86,  // 64: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
 	2,   // 65: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
 	3,   // 66: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
 	3,   // 67: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
@@ -6957,7 +7043,7 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	9,   // 74: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
 	12,  // 75: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
 	12,  // 76: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
-	95,  // 77: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
+	97,  // 77: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
 	14,  // 78: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
 	14,  // 79: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
 	17,  // 80: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
@@ -6968,16 +7054,16 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	20,  // 85: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
 	23,  // 86: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
 	25,  // 87: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
-	116, // 88: cervane.v1.ClearingService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
+	118, // 88: cervane.v1.ClearingService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
 	20,  // 89: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
 	28,  // 90: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
 	29,  // 91: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
 	28,  // 92: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
 	31,  // 93: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
-	117, // 94: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
+	119, // 94: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
 	33,  // 95: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
-	118, // 96: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
-	119, // 97: cervane.v1.ClearingService.ConfirmTime:input_type -> cervane.v1.ConfirmTimeRequest
+	120, // 96: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
+	121, // 97: cervane.v1.ClearingService.ConfirmTime:input_type -> cervane.v1.ConfirmTimeRequest
 	36,  // 98: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
 	38,  // 99: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
 	40,  // 100: cervane.v1.ClearingService.GetArchiveSignature:input_type -> cervane.v1.GetArchiveSignatureRequest
@@ -6997,70 +7083,72 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	73,  // 114: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
 	76,  // 115: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
 	78,  // 116: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
-	80,  // 117: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
-	82,  // 118: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
-	83,  // 119: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
-	86,  // 120: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
-	88,  // 121: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
-	11,  // 122: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
-	13,  // 123: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 124: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
-	11,  // 125: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
-	11,  // 126: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
-	11,  // 127: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
-	11,  // 128: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
-	11,  // 129: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
-	11,  // 130: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
-	11,  // 131: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
-	13,  // 132: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 133: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
-	96,  // 134: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
-	16,  // 135: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
-	16,  // 136: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
-	96,  // 137: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
-	19,  // 138: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
-	96,  // 139: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
-	92,  // 140: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
-	22,  // 141: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
-	92,  // 142: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
-	24,  // 143: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
-	26,  // 144: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
-	120, // 145: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
-	27,  // 146: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
-	93,  // 147: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
-	30,  // 148: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
-	93,  // 149: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
-	32,  // 150: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
-	121, // 151: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
-	103, // 152: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
-	34,  // 153: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
-	35,  // 154: cervane.v1.ClearingService.ConfirmTime:output_type -> cervane.v1.ConfirmTimeResponse
-	37,  // 155: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
-	39,  // 156: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
-	41,  // 157: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
-	43,  // 158: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
-	46,  // 159: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
-	49,  // 160: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
-	49,  // 161: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
-	122, // 162: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
-	122, // 163: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
-	53,  // 164: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
-	55,  // 165: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
-	58,  // 166: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
-	65,  // 167: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
-	67,  // 168: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
-	70,  // 169: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
-	72,  // 170: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
-	75,  // 171: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
-	77,  // 172: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
-	79,  // 173: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
-	81,  // 174: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
-	81,  // 175: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
-	85,  // 176: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
-	87,  // 177: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
-	89,  // 178: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
-	122, // [122:179] is the sub-list for method output_type
-	65,  // [65:122] is the sub-list for method input_type
+	80,  // 117: cervane.v1.ClearingService.RetireLedger:input_type -> cervane.v1.RetireLedgerRequest
+	82,  // 118: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
+	84,  // 119: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
+	85,  // 120: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
+	88,  // 121: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
+	90,  // 122: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
+	11,  // 123: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
+	13,  // 124: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 125: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
+	11,  // 126: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
+	11,  // 127: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
+	11,  // 128: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
+	11,  // 129: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
+	11,  // 130: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
+	11,  // 131: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
+	11,  // 132: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
+	13,  // 133: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 134: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
+	98,  // 135: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
+	16,  // 136: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
+	16,  // 137: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
+	98,  // 138: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
+	19,  // 139: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
+	98,  // 140: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
+	94,  // 141: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
+	22,  // 142: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
+	94,  // 143: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
+	24,  // 144: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
+	26,  // 145: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
+	122, // 146: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
+	27,  // 147: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
+	95,  // 148: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
+	30,  // 149: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
+	95,  // 150: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
+	32,  // 151: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
+	123, // 152: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
+	105, // 153: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
+	34,  // 154: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
+	35,  // 155: cervane.v1.ClearingService.ConfirmTime:output_type -> cervane.v1.ConfirmTimeResponse
+	37,  // 156: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
+	39,  // 157: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
+	41,  // 158: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
+	43,  // 159: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
+	46,  // 160: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
+	49,  // 161: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
+	49,  // 162: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
+	124, // 163: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
+	124, // 164: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
+	53,  // 165: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
+	55,  // 166: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
+	58,  // 167: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
+	65,  // 168: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
+	67,  // 169: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
+	70,  // 170: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
+	72,  // 171: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
+	75,  // 172: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
+	77,  // 173: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
+	79,  // 174: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
+	81,  // 175: cervane.v1.ClearingService.RetireLedger:output_type -> cervane.v1.RetireLedgerResponse
+	83,  // 176: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
+	83,  // 177: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
+	87,  // 178: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
+	89,  // 179: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
+	91,  // 180: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
+	123, // [123:181] is the sub-list for method output_type
+	65,  // [65:123] is the sub-list for method input_type
 	65,  // [65:65] is the sub-list for extension type_name
 	65,  // [65:65] is the sub-list for extension extendee
 	0,   // [0:65] is the sub-list for field type_name
@@ -7092,14 +7180,14 @@ func file_cervane_v1_api_proto_init() {
 	file_cervane_v1_api_proto_msgTypes[40].OneofWrappers = []any{}
 	file_cervane_v1_api_proto_msgTypes[74].OneofWrappers = []any{}
 	file_cervane_v1_api_proto_msgTypes[76].OneofWrappers = []any{}
-	file_cervane_v1_api_proto_msgTypes[78].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[80].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_api_proto_rawDesc), len(file_cervane_v1_api_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   89,
+			NumMessages:   91,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

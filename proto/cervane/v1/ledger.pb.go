@@ -155,6 +155,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_Transfer
 	//	*LedgerCommand_ConfigureAccount
 	//	*LedgerCommand_SetPaused
+	//	*LedgerCommand_Retire
 	//	*LedgerCommand_RevokeToken
 	//	*LedgerCommand_Abandon
 	//	*LedgerCommand_PayObligation
@@ -269,6 +270,15 @@ func (x *LedgerCommand) GetSetPaused() *SetPausedCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerCommand_SetPaused); ok {
 			return x.SetPaused
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetRetire() *RetireCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_Retire); ok {
+			return x.Retire
 		}
 	}
 	return nil
@@ -479,6 +489,10 @@ type LedgerCommand_SetPaused struct {
 	SetPaused *SetPausedCommand `protobuf:"bytes,6,opt,name=set_paused,json=setPaused,proto3,oneof"`
 }
 
+type LedgerCommand_Retire struct {
+	Retire *RetireCommand `protobuf:"bytes,210,opt,name=retire,proto3,oneof"`
+}
+
 type LedgerCommand_RevokeToken struct {
 	RevokeToken *RevokedToken `protobuf:"bytes,7,opt,name=revoke_token,json=revokeToken,proto3,oneof"`
 }
@@ -571,6 +585,8 @@ func (*LedgerCommand_Transfer) isLedgerCommand_Kind() {}
 func (*LedgerCommand_ConfigureAccount) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_SetPaused) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_Retire) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_RevokeToken) isLedgerCommand_Kind() {}
 
@@ -1552,6 +1568,42 @@ func (x *MemberNotes) GetNames() []string {
 	return nil
 }
 
+type RetireCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireCommand) Reset() {
+	*x = RetireCommand{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireCommand) ProtoMessage() {}
+
+func (x *RetireCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireCommand.ProtoReflect.Descriptor instead.
+func (*RetireCommand) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{14}
+}
+
 type SetPausedCommand struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1567,7 +1619,7 @@ type SetPausedCommand struct {
 
 func (x *SetPausedCommand) Reset() {
 	*x = SetPausedCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1631,7 @@ func (x *SetPausedCommand) String() string {
 func (*SetPausedCommand) ProtoMessage() {}
 
 func (x *SetPausedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1644,7 @@ func (x *SetPausedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPausedCommand.ProtoReflect.Descriptor instead.
 func (*SetPausedCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetPausedCommand) GetRequestId() string {
@@ -1655,7 +1707,7 @@ type RevokedToken struct {
 
 func (x *RevokedToken) Reset() {
 	*x = RevokedToken{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1719,7 @@ func (x *RevokedToken) String() string {
 func (*RevokedToken) ProtoMessage() {}
 
 func (x *RevokedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1732,7 @@ func (x *RevokedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedToken.ProtoReflect.Descriptor instead.
 func (*RevokedToken) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RevokedToken) GetTokenId() string {
@@ -1766,7 +1818,7 @@ type AbandonCommand struct {
 
 func (x *AbandonCommand) Reset() {
 	*x = AbandonCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1830,7 @@ func (x *AbandonCommand) String() string {
 func (*AbandonCommand) ProtoMessage() {}
 
 func (x *AbandonCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1843,7 @@ func (x *AbandonCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCommand.ProtoReflect.Descriptor instead.
 func (*AbandonCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AbandonCommand) GetSubmissionId() string {
@@ -1851,7 +1903,7 @@ type CompletionCommand struct {
 
 func (x *CompletionCommand) Reset() {
 	*x = CompletionCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1915,7 @@ func (x *CompletionCommand) String() string {
 func (*CompletionCommand) ProtoMessage() {}
 
 func (x *CompletionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1928,7 @@ func (x *CompletionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompletionCommand.ProtoReflect.Descriptor instead.
 func (*CompletionCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CompletionCommand) GetKind() isCompletionCommand_Kind {
@@ -1953,7 +2005,7 @@ type LostLegs struct {
 
 func (x *LostLegs) Reset() {
 	*x = LostLegs{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2017,7 @@ func (x *LostLegs) String() string {
 func (*LostLegs) ProtoMessage() {}
 
 func (x *LostLegs) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2030,7 @@ func (x *LostLegs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostLegs.ProtoReflect.Descriptor instead.
 func (*LostLegs) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LostLegs) GetTerms() *SwapTerms {
@@ -2022,7 +2074,7 @@ type RecordAnswersCommand struct {
 
 func (x *RecordAnswersCommand) Reset() {
 	*x = RecordAnswersCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2086,7 @@ func (x *RecordAnswersCommand) String() string {
 func (*RecordAnswersCommand) ProtoMessage() {}
 
 func (x *RecordAnswersCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2099,7 @@ func (x *RecordAnswersCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordAnswersCommand.ProtoReflect.Descriptor instead.
 func (*RecordAnswersCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecordAnswersCommand) GetSubmissionIds() []string {
@@ -2090,7 +2142,7 @@ type ConflictRecord struct {
 
 func (x *ConflictRecord) Reset() {
 	*x = ConflictRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2154,7 @@ func (x *ConflictRecord) String() string {
 func (*ConflictRecord) ProtoMessage() {}
 
 func (x *ConflictRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2167,7 @@ func (x *ConflictRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictRecord.ProtoReflect.Descriptor instead.
 func (*ConflictRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConflictRecord) GetSubmissionId() string {
@@ -2143,7 +2195,7 @@ type RefundRecord struct {
 
 func (x *RefundRecord) Reset() {
 	*x = RefundRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2207,7 @@ func (x *RefundRecord) String() string {
 func (*RefundRecord) ProtoMessage() {}
 
 func (x *RefundRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2220,7 @@ func (x *RefundRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefundRecord.ProtoReflect.Descriptor instead.
 func (*RefundRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RefundRecord) GetCycleId() string {
@@ -2197,7 +2249,7 @@ type SettlementRecord struct {
 
 func (x *SettlementRecord) Reset() {
 	*x = SettlementRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2261,7 @@ func (x *SettlementRecord) String() string {
 func (*SettlementRecord) ProtoMessage() {}
 
 func (x *SettlementRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2274,7 @@ func (x *SettlementRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlementRecord.ProtoReflect.Descriptor instead.
 func (*SettlementRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SettlementRecord) GetSubmissionId() string {
@@ -2251,7 +2303,7 @@ type RecordDigestsCommand struct {
 
 func (x *RecordDigestsCommand) Reset() {
 	*x = RecordDigestsCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2315,7 @@ func (x *RecordDigestsCommand) String() string {
 func (*RecordDigestsCommand) ProtoMessage() {}
 
 func (x *RecordDigestsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2328,7 @@ func (x *RecordDigestsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordDigestsCommand.ProtoReflect.Descriptor instead.
 func (*RecordDigestsCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecordDigestsCommand) GetSubmissionIds() []string {
@@ -2305,7 +2357,7 @@ type LegacyMarkers struct {
 
 func (x *LegacyMarkers) Reset() {
 	*x = LegacyMarkers{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2369,7 @@ func (x *LegacyMarkers) String() string {
 func (*LegacyMarkers) ProtoMessage() {}
 
 func (x *LegacyMarkers) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2382,7 @@ func (x *LegacyMarkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyMarkers.ProtoReflect.Descriptor instead.
 func (*LegacyMarkers) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LegacyMarkers) GetSubmissionIds() []string {
@@ -2359,7 +2411,7 @@ type RefusalPosition struct {
 
 func (x *RefusalPosition) Reset() {
 	*x = RefusalPosition{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2423,7 @@ func (x *RefusalPosition) String() string {
 func (*RefusalPosition) ProtoMessage() {}
 
 func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2436,7 @@ func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalPosition.ProtoReflect.Descriptor instead.
 func (*RefusalPosition) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RefusalPosition) GetShard() uint32 {
@@ -2412,7 +2464,7 @@ type RefusalQueueRecord struct {
 
 func (x *RefusalQueueRecord) Reset() {
 	*x = RefusalQueueRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2476,7 @@ func (x *RefusalQueueRecord) String() string {
 func (*RefusalQueueRecord) ProtoMessage() {}
 
 func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2489,7 @@ func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalQueueRecord.ProtoReflect.Descriptor instead.
 func (*RefusalQueueRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RefusalQueueRecord) GetAddedCount() uint64 {
@@ -2469,7 +2521,7 @@ type RetainCommand struct {
 
 func (x *RetainCommand) Reset() {
 	*x = RetainCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2533,7 @@ func (x *RetainCommand) String() string {
 func (*RetainCommand) ProtoMessage() {}
 
 func (x *RetainCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2546,7 @@ func (x *RetainCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainCommand.ProtoReflect.Descriptor instead.
 func (*RetainCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RetainCommand) GetShard() uint32 {
@@ -2539,7 +2591,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2603,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2616,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LockCommand) GetHashlock() []byte {
@@ -2611,7 +2663,7 @@ type ClaimCommand struct {
 
 func (x *ClaimCommand) Reset() {
 	*x = ClaimCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2675,7 @@ func (x *ClaimCommand) String() string {
 func (*ClaimCommand) ProtoMessage() {}
 
 func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2688,7 @@ func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommand.ProtoReflect.Descriptor instead.
 func (*ClaimCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ClaimCommand) GetSecret() []byte {
@@ -2686,7 +2738,7 @@ type RelayCommand struct {
 
 func (x *RelayCommand) Reset() {
 	*x = RelayCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2750,7 @@ func (x *RelayCommand) String() string {
 func (*RelayCommand) ProtoMessage() {}
 
 func (x *RelayCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2763,7 @@ func (x *RelayCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCommand.ProtoReflect.Descriptor instead.
 func (*RelayCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RelayCommand) GetSourceLedger() uint32 {
@@ -2779,7 +2831,7 @@ type ReleaseHeldCommand struct {
 
 func (x *ReleaseHeldCommand) Reset() {
 	*x = ReleaseHeldCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2843,7 @@ func (x *ReleaseHeldCommand) String() string {
 func (*ReleaseHeldCommand) ProtoMessage() {}
 
 func (x *ReleaseHeldCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2856,7 @@ func (x *ReleaseHeldCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHeldCommand.ProtoReflect.Descriptor instead.
 func (*ReleaseHeldCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReleaseHeldCommand) GetSecrets() [][]byte {
@@ -2843,7 +2895,7 @@ type LockEvidence struct {
 
 func (x *LockEvidence) Reset() {
 	*x = LockEvidence{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +2907,7 @@ func (x *LockEvidence) String() string {
 func (*LockEvidence) ProtoMessage() {}
 
 func (x *LockEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +2920,7 @@ func (x *LockEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockEvidence.ProtoReflect.Descriptor instead.
 func (*LockEvidence) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LockEvidence) GetLockedLegs() uint32 {
@@ -2928,7 +2980,7 @@ type LedgerQuery struct {
 
 func (x *LedgerQuery) Reset() {
 	*x = LedgerQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2940,7 +2992,7 @@ func (x *LedgerQuery) String() string {
 func (*LedgerQuery) ProtoMessage() {}
 
 func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2953,7 +3005,7 @@ func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQuery.ProtoReflect.Descriptor instead.
 func (*LedgerQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LedgerQuery) GetKind() isLedgerQuery_Kind {
@@ -3378,7 +3430,7 @@ type HeldSwapsQuery struct {
 
 func (x *HeldSwapsQuery) Reset() {
 	*x = HeldSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3390,7 +3442,7 @@ func (x *HeldSwapsQuery) String() string {
 func (*HeldSwapsQuery) ProtoMessage() {}
 
 func (x *HeldSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3403,7 +3455,7 @@ func (x *HeldSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwapsQuery.ProtoReflect.Descriptor instead.
 func (*HeldSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HeldSwapsQuery) GetSwaps() []*HeldSwap {
@@ -3433,7 +3485,7 @@ type HeldSwap struct {
 
 func (x *HeldSwap) Reset() {
 	*x = HeldSwap{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3445,7 +3497,7 @@ func (x *HeldSwap) String() string {
 func (*HeldSwap) ProtoMessage() {}
 
 func (x *HeldSwap) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3458,7 +3510,7 @@ func (x *HeldSwap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwap.ProtoReflect.Descriptor instead.
 func (*HeldSwap) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HeldSwap) GetHashlock() []byte {
@@ -3500,7 +3552,7 @@ type HeldSwapsAnswer struct {
 
 func (x *HeldSwapsAnswer) Reset() {
 	*x = HeldSwapsAnswer{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3512,7 +3564,7 @@ func (x *HeldSwapsAnswer) String() string {
 func (*HeldSwapsAnswer) ProtoMessage() {}
 
 func (x *HeldSwapsAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3525,7 +3577,7 @@ func (x *HeldSwapsAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSwapsAnswer.ProtoReflect.Descriptor instead.
 func (*HeldSwapsAnswer) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HeldSwapsAnswer) GetLedger() uint32 {
@@ -3558,7 +3610,7 @@ type SwapEvidence struct {
 
 func (x *SwapEvidence) Reset() {
 	*x = SwapEvidence{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3570,7 +3622,7 @@ func (x *SwapEvidence) String() string {
 func (*SwapEvidence) ProtoMessage() {}
 
 func (x *SwapEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3583,7 +3635,7 @@ func (x *SwapEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapEvidence.ProtoReflect.Descriptor instead.
 func (*SwapEvidence) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SwapEvidence) GetSecret() []byte {
@@ -3629,7 +3681,7 @@ type ForwardedQuery struct {
 
 func (x *ForwardedQuery) Reset() {
 	*x = ForwardedQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3641,7 +3693,7 @@ func (x *ForwardedQuery) String() string {
 func (*ForwardedQuery) ProtoMessage() {}
 
 func (x *ForwardedQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3654,7 +3706,7 @@ func (x *ForwardedQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedQuery.ProtoReflect.Descriptor instead.
 func (*ForwardedQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ForwardedQuery) GetLedger() uint32 {
@@ -3696,7 +3748,7 @@ type LegProgressQuery struct {
 
 func (x *LegProgressQuery) Reset() {
 	*x = LegProgressQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +3760,7 @@ func (x *LegProgressQuery) String() string {
 func (*LegProgressQuery) ProtoMessage() {}
 
 func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +3773,7 @@ func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegProgressQuery.ProtoReflect.Descriptor instead.
 func (*LegProgressQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LegProgressQuery) GetHashlocks() []byte {
@@ -3741,7 +3793,7 @@ type LedgerStatusQuery struct {
 
 func (x *LedgerStatusQuery) Reset() {
 	*x = LedgerStatusQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3753,7 +3805,7 @@ func (x *LedgerStatusQuery) String() string {
 func (*LedgerStatusQuery) ProtoMessage() {}
 
 func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3766,7 +3818,7 @@ func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatusQuery.ProtoReflect.Descriptor instead.
 func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LedgerStatusQuery) GetAfterRevocationSequence() uint64 {
@@ -3786,7 +3838,7 @@ type PostsQuery struct {
 
 func (x *PostsQuery) Reset() {
 	*x = PostsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3798,7 +3850,7 @@ func (x *PostsQuery) String() string {
 func (*PostsQuery) ProtoMessage() {}
 
 func (x *PostsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3811,7 +3863,7 @@ func (x *PostsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostsQuery.ProtoReflect.Descriptor instead.
 func (*PostsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PostsQuery) GetPosts() []*PostCommand {
@@ -3831,7 +3883,7 @@ type DepositsQuery struct {
 
 func (x *DepositsQuery) Reset() {
 	*x = DepositsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3843,7 +3895,7 @@ func (x *DepositsQuery) String() string {
 func (*DepositsQuery) ProtoMessage() {}
 
 func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3856,7 +3908,7 @@ func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositsQuery.ProtoReflect.Descriptor instead.
 func (*DepositsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DepositsQuery) GetDeposits() []*TransferCommand {
@@ -3876,7 +3928,7 @@ type OpenStateQuery struct {
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3888,7 +3940,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3901,7 +3953,7 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *OpenStateQuery) GetAsDebtGraph() bool {
@@ -3925,7 +3977,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3937,7 +3989,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3950,7 +4002,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -4006,7 +4058,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4018,7 +4070,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4031,7 +4083,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -4121,7 +4173,7 @@ type ObligationKey struct {
 
 func (x *ObligationKey) Reset() {
 	*x = ObligationKey{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4133,7 +4185,7 @@ func (x *ObligationKey) String() string {
 func (*ObligationKey) ProtoMessage() {}
 
 func (x *ObligationKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4146,7 +4198,7 @@ func (x *ObligationKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKey.ProtoReflect.Descriptor instead.
 func (*ObligationKey) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ObligationKey) GetDebtor() string {
@@ -4174,7 +4226,7 @@ type ObligationKeysQuery struct {
 
 func (x *ObligationKeysQuery) Reset() {
 	*x = ObligationKeysQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4186,7 +4238,7 @@ func (x *ObligationKeysQuery) String() string {
 func (*ObligationKeysQuery) ProtoMessage() {}
 
 func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4199,7 +4251,7 @@ func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKeysQuery.ProtoReflect.Descriptor instead.
 func (*ObligationKeysQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ObligationKeysQuery) GetKeys() []*ObligationKey {
@@ -4235,7 +4287,7 @@ type SubmissionsQuery struct {
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4247,7 +4299,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4260,7 +4312,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -4318,7 +4370,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4330,7 +4382,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4343,7 +4395,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -4388,7 +4440,7 @@ type ClaimedSwapsQuery struct {
 
 func (x *ClaimedSwapsQuery) Reset() {
 	*x = ClaimedSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4400,7 +4452,7 @@ func (x *ClaimedSwapsQuery) String() string {
 func (*ClaimedSwapsQuery) ProtoMessage() {}
 
 func (x *ClaimedSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4413,7 +4465,7 @@ func (x *ClaimedSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimedSwapsQuery.ProtoReflect.Descriptor instead.
 func (*ClaimedSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ClaimedSwapsQuery) GetOtherLedger() uint32 {
@@ -4456,7 +4508,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4468,7 +4520,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4481,7 +4533,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -4519,7 +4571,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4531,7 +4583,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4544,7 +4596,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -4585,7 +4637,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4597,7 +4649,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4610,7 +4662,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -4658,7 +4710,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4670,7 +4722,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4683,7 +4735,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -4707,7 +4759,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4719,7 +4771,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4732,7 +4784,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -4777,7 +4829,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4789,7 +4841,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4802,7 +4854,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -4886,7 +4938,7 @@ type LedgerQueryResult struct {
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4898,7 +4950,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4911,7 +4963,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -5181,6 +5233,8 @@ type LedgerStatus struct {
 	// True from an accepted loss of the ledger's data until its lost legs are completed, or an operator resumes it.
 	// Meanwhile it moves no money and closes no day.
 	AwaitsCompletion bool `protobuf:"varint,190,opt,name=awaits_completion,json=awaitsCompletion,proto3" json:"awaits_completion,omitempty"`
+	// The time at which an operator has retired the ledger, or 0.
+	RetiredAtMs int64 `protobuf:"varint,210,opt,name=retired_at_ms,json=retiredAtMs,proto3" json:"retired_at_ms,omitempty"`
 	// The business days retain history from this time on. -1 before the first close, and absent from an earlier release.
 	DayRetentionFromMs *int64 `protobuf:"varint,95,opt,name=day_retention_from_ms,json=dayRetentionFromMs,proto3,oneof" json:"day_retention_from_ms,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -5189,7 +5243,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5201,7 +5255,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5214,7 +5268,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -5385,6 +5439,13 @@ func (x *LedgerStatus) GetAwaitsCompletion() bool {
 	return false
 }
 
+func (x *LedgerStatus) GetRetiredAtMs() int64 {
+	if x != nil {
+		return x.RetiredAtMs
+	}
+	return 0
+}
+
 func (x *LedgerStatus) GetDayRetentionFromMs() int64 {
 	if x != nil && x.DayRetentionFromMs != nil {
 		return *x.DayRetentionFromMs
@@ -5424,7 +5485,7 @@ type SubmissionRecord struct {
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5436,7 +5497,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5449,7 +5510,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -5552,7 +5613,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[60]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5564,7 +5625,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[60]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5577,7 +5638,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -5631,7 +5692,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[61]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5643,7 +5704,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[61]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5656,7 +5717,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -5715,7 +5776,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\x85\r\n" +
+	"writeCount\"\xbb\r\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -5723,7 +5784,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\btransfer\x18\x04 \x01(\v2\x1b.cervane.v1.TransferCommandH\x00R\btransfer\x12R\n" +
 	"\x11configure_account\x18\x05 \x01(\v2#.cervane.v1.ConfigureAccountCommandH\x00R\x10configureAccount\x12=\n" +
 	"\n" +
-	"set_paused\x18\x06 \x01(\v2\x1c.cervane.v1.SetPausedCommandH\x00R\tsetPaused\x12=\n" +
+	"set_paused\x18\x06 \x01(\v2\x1c.cervane.v1.SetPausedCommandH\x00R\tsetPaused\x124\n" +
+	"\x06retire\x18\xd2\x01 \x01(\v2\x19.cervane.v1.RetireCommandH\x00R\x06retire\x12=\n" +
 	"\frevoke_token\x18\a \x01(\v2\x18.cervane.v1.RevokedTokenH\x00R\vrevokeToken\x126\n" +
 	"\aabandon\x18\b \x01(\v2\x1a.cervane.v1.AbandonCommandH\x00R\aabandon\x12I\n" +
 	"\x0epay_obligation\x18\x0e \x01(\v2 .cervane.v1.PayObligationCommandH\x00R\rpayObligation\x12L\n" +
@@ -5839,7 +5901,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12)\n" +
 	"\x10removal_sequence\x18\x02 \x01(\x04R\x0fremovalSequence\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05names\"\xbe\x01\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\"\x0f\n" +
+	"\rRetireCommand\"\xbe\x01\n" +
 	"\x10SetPausedCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
@@ -6117,7 +6180,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x17loss_accepted_before_ms\x18\x83\x01 \x01(\x03R\x14lossAcceptedBeforeMs\x123\n" +
 	"\arefunds\x18\xb4\x01 \x03(\v2\x18.cervane.v1.RefundRecordR\arefunds\x12\x19\n" +
 	"\aversion\x18\xb5\x01 \x01(\rR\aversion\x12;\n" +
-	"\rclaimed_swaps\x18\xbe\x01 \x03(\v2\x15.cervane.v1.SwapTermsR\fclaimedSwaps\"\xb6\t\n" +
+	"\rclaimed_swaps\x18\xbe\x01 \x03(\v2\x15.cervane.v1.SwapTermsR\fclaimedSwaps\"\xdb\t\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -6143,7 +6206,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\fevent_cursor\x18\x14 \x01(\x04R\veventCursor\x12-\n" +
 	"\x12payments_suspended\x18\x1e \x01(\bR\x11paymentsSuspended\x12'\n" +
 	"\x0fawaits_controls\x182 \x01(\bR\x0eawaitsControls\x12,\n" +
-	"\x11awaits_completion\x18\xbe\x01 \x01(\bR\x10awaitsCompletion\x126\n" +
+	"\x11awaits_completion\x18\xbe\x01 \x01(\bR\x10awaitsCompletion\x12#\n" +
+	"\rretired_at_ms\x18\xd2\x01 \x01(\x03R\vretiredAtMs\x126\n" +
 	"\x15day_retention_from_ms\x18_ \x01(\x03H\x00R\x12dayRetentionFromMs\x88\x01\x01\x1a?\n" +
 	"\x11WatermarksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -6194,7 +6258,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -6210,77 +6274,78 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*ConfigureAccountCommand)(nil), // 11: cervane.v1.ConfigureAccountCommand
 	(*InheritControlsCommand)(nil),  // 12: cervane.v1.InheritControlsCommand
 	(*MemberNotes)(nil),             // 13: cervane.v1.MemberNotes
-	(*SetPausedCommand)(nil),        // 14: cervane.v1.SetPausedCommand
-	(*RevokedToken)(nil),            // 15: cervane.v1.RevokedToken
-	(*AbandonCommand)(nil),          // 16: cervane.v1.AbandonCommand
-	(*CompletionCommand)(nil),       // 17: cervane.v1.CompletionCommand
-	(*LostLegs)(nil),                // 18: cervane.v1.LostLegs
-	(*RecordAnswersCommand)(nil),    // 19: cervane.v1.RecordAnswersCommand
-	(*ConflictRecord)(nil),          // 20: cervane.v1.ConflictRecord
-	(*RefundRecord)(nil),            // 21: cervane.v1.RefundRecord
-	(*SettlementRecord)(nil),        // 22: cervane.v1.SettlementRecord
-	(*RecordDigestsCommand)(nil),    // 23: cervane.v1.RecordDigestsCommand
-	(*LegacyMarkers)(nil),           // 24: cervane.v1.LegacyMarkers
-	(*RefusalPosition)(nil),         // 25: cervane.v1.RefusalPosition
-	(*RefusalQueueRecord)(nil),      // 26: cervane.v1.RefusalQueueRecord
-	(*RetainCommand)(nil),           // 27: cervane.v1.RetainCommand
-	(*LockCommand)(nil),             // 28: cervane.v1.LockCommand
-	(*ClaimCommand)(nil),            // 29: cervane.v1.ClaimCommand
-	(*RelayCommand)(nil),            // 30: cervane.v1.RelayCommand
-	(*ReleaseHeldCommand)(nil),      // 31: cervane.v1.ReleaseHeldCommand
-	(*LockEvidence)(nil),            // 32: cervane.v1.LockEvidence
-	(*LedgerQuery)(nil),             // 33: cervane.v1.LedgerQuery
-	(*HeldSwapsQuery)(nil),          // 34: cervane.v1.HeldSwapsQuery
-	(*HeldSwap)(nil),                // 35: cervane.v1.HeldSwap
-	(*HeldSwapsAnswer)(nil),         // 36: cervane.v1.HeldSwapsAnswer
-	(*SwapEvidence)(nil),            // 37: cervane.v1.SwapEvidence
-	(*ForwardedQuery)(nil),          // 38: cervane.v1.ForwardedQuery
-	(*LegProgressQuery)(nil),        // 39: cervane.v1.LegProgressQuery
-	(*LedgerStatusQuery)(nil),       // 40: cervane.v1.LedgerStatusQuery
-	(*PostsQuery)(nil),              // 41: cervane.v1.PostsQuery
-	(*DepositsQuery)(nil),           // 42: cervane.v1.DepositsQuery
-	(*OpenStateQuery)(nil),          // 43: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 44: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 45: cervane.v1.ObligationsQuery
-	(*ObligationKey)(nil),           // 46: cervane.v1.ObligationKey
-	(*ObligationKeysQuery)(nil),     // 47: cervane.v1.ObligationKeysQuery
-	(*SubmissionsQuery)(nil),        // 48: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 49: cervane.v1.OpenSwapsQuery
-	(*ClaimedSwapsQuery)(nil),       // 50: cervane.v1.ClaimedSwapsQuery
-	(*RevealsQuery)(nil),            // 51: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 52: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 53: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 54: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 55: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),          // 56: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),       // 57: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 58: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 59: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 60: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 61: cervane.v1.LegRecord
-	nil,                             // 62: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*DayCommand)(nil),              // 63: cervane.v1.DayCommand
-	(*Error)(nil),                   // 64: cervane.v1.Error
-	(*Actor)(nil),                   // 65: cervane.v1.Actor
-	(*Obligation)(nil),              // 66: cervane.v1.Obligation
-	(*Account)(nil),                 // 67: cervane.v1.Account
-	(*LegStatus)(nil),               // 68: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 69: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 70: cervane.v1.ObligationState
-	(*DayResult)(nil),               // 71: cervane.v1.DayResult
-	(*OperatorAction)(nil),          // 72: cervane.v1.OperatorAction
-	(*CycleSubmission)(nil),         // 73: cervane.v1.CycleSubmission
-	(*SwapTerms)(nil),               // 74: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 75: cervane.v1.Leg
-	(*OperatorActionsQuery)(nil),    // 76: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                // 77: cervane.v1.DayQuery
-	(ObligationEligibility)(0),      // 78: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),        // 79: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 80: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 81: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 82: cervane.v1.Position
-	(*DerivedRefusal)(nil),          // 83: cervane.v1.DerivedRefusal
-	(CycleStatus)(0),                // 84: cervane.v1.CycleStatus
+	(*RetireCommand)(nil),           // 14: cervane.v1.RetireCommand
+	(*SetPausedCommand)(nil),        // 15: cervane.v1.SetPausedCommand
+	(*RevokedToken)(nil),            // 16: cervane.v1.RevokedToken
+	(*AbandonCommand)(nil),          // 17: cervane.v1.AbandonCommand
+	(*CompletionCommand)(nil),       // 18: cervane.v1.CompletionCommand
+	(*LostLegs)(nil),                // 19: cervane.v1.LostLegs
+	(*RecordAnswersCommand)(nil),    // 20: cervane.v1.RecordAnswersCommand
+	(*ConflictRecord)(nil),          // 21: cervane.v1.ConflictRecord
+	(*RefundRecord)(nil),            // 22: cervane.v1.RefundRecord
+	(*SettlementRecord)(nil),        // 23: cervane.v1.SettlementRecord
+	(*RecordDigestsCommand)(nil),    // 24: cervane.v1.RecordDigestsCommand
+	(*LegacyMarkers)(nil),           // 25: cervane.v1.LegacyMarkers
+	(*RefusalPosition)(nil),         // 26: cervane.v1.RefusalPosition
+	(*RefusalQueueRecord)(nil),      // 27: cervane.v1.RefusalQueueRecord
+	(*RetainCommand)(nil),           // 28: cervane.v1.RetainCommand
+	(*LockCommand)(nil),             // 29: cervane.v1.LockCommand
+	(*ClaimCommand)(nil),            // 30: cervane.v1.ClaimCommand
+	(*RelayCommand)(nil),            // 31: cervane.v1.RelayCommand
+	(*ReleaseHeldCommand)(nil),      // 32: cervane.v1.ReleaseHeldCommand
+	(*LockEvidence)(nil),            // 33: cervane.v1.LockEvidence
+	(*LedgerQuery)(nil),             // 34: cervane.v1.LedgerQuery
+	(*HeldSwapsQuery)(nil),          // 35: cervane.v1.HeldSwapsQuery
+	(*HeldSwap)(nil),                // 36: cervane.v1.HeldSwap
+	(*HeldSwapsAnswer)(nil),         // 37: cervane.v1.HeldSwapsAnswer
+	(*SwapEvidence)(nil),            // 38: cervane.v1.SwapEvidence
+	(*ForwardedQuery)(nil),          // 39: cervane.v1.ForwardedQuery
+	(*LegProgressQuery)(nil),        // 40: cervane.v1.LegProgressQuery
+	(*LedgerStatusQuery)(nil),       // 41: cervane.v1.LedgerStatusQuery
+	(*PostsQuery)(nil),              // 42: cervane.v1.PostsQuery
+	(*DepositsQuery)(nil),           // 43: cervane.v1.DepositsQuery
+	(*OpenStateQuery)(nil),          // 44: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),           // 45: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),        // 46: cervane.v1.ObligationsQuery
+	(*ObligationKey)(nil),           // 47: cervane.v1.ObligationKey
+	(*ObligationKeysQuery)(nil),     // 48: cervane.v1.ObligationKeysQuery
+	(*SubmissionsQuery)(nil),        // 49: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 50: cervane.v1.OpenSwapsQuery
+	(*ClaimedSwapsQuery)(nil),       // 51: cervane.v1.ClaimedSwapsQuery
+	(*RevealsQuery)(nil),            // 52: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 53: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 54: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 55: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 56: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),          // 57: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),       // 58: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 59: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 60: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 61: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 62: cervane.v1.LegRecord
+	nil,                             // 63: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*DayCommand)(nil),              // 64: cervane.v1.DayCommand
+	(*Error)(nil),                   // 65: cervane.v1.Error
+	(*Actor)(nil),                   // 66: cervane.v1.Actor
+	(*Obligation)(nil),              // 67: cervane.v1.Obligation
+	(*Account)(nil),                 // 68: cervane.v1.Account
+	(*LegStatus)(nil),               // 69: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 70: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 71: cervane.v1.ObligationState
+	(*DayResult)(nil),               // 72: cervane.v1.DayResult
+	(*OperatorAction)(nil),          // 73: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),         // 74: cervane.v1.CycleSubmission
+	(*SwapTerms)(nil),               // 75: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 76: cervane.v1.Leg
+	(*OperatorActionsQuery)(nil),    // 77: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                // 78: cervane.v1.DayQuery
+	(ObligationEligibility)(0),      // 79: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),        // 80: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 81: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 82: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 83: cervane.v1.Position
+	(*DerivedRefusal)(nil),          // 84: cervane.v1.DerivedRefusal
+	(CycleStatus)(0),                // 85: cervane.v1.CycleStatus
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -6290,115 +6355,116 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	7,   // 4: cervane.v1.LedgerCommand.cancel_obligation:type_name -> cervane.v1.CancelObligationCommand
 	10,  // 5: cervane.v1.LedgerCommand.transfer:type_name -> cervane.v1.TransferCommand
 	11,  // 6: cervane.v1.LedgerCommand.configure_account:type_name -> cervane.v1.ConfigureAccountCommand
-	14,  // 7: cervane.v1.LedgerCommand.set_paused:type_name -> cervane.v1.SetPausedCommand
-	15,  // 8: cervane.v1.LedgerCommand.revoke_token:type_name -> cervane.v1.RevokedToken
-	16,  // 9: cervane.v1.LedgerCommand.abandon:type_name -> cervane.v1.AbandonCommand
-	8,   // 10: cervane.v1.LedgerCommand.pay_obligation:type_name -> cervane.v1.PayObligationCommand
-	9,   // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
-	12,  // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
-	13,  // 13: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
-	63,  // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
-	25,  // 15: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
-	24,  // 16: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
-	19,  // 17: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
-	28,  // 18: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	29,  // 19: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	30,  // 20: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	31,  // 21: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
-	27,  // 22: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	23,  // 23: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
-	17,  // 24: cervane.v1.LedgerCommand.completion:type_name -> cervane.v1.CompletionCommand
-	64,  // 25: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
-	3,   // 26: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
-	65,  // 27: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
-	2,   // 28: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
-	64,  // 29: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	66,  // 30: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	67,  // 31: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	68,  // 32: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	69,  // 33: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	70,  // 34: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	71,  // 35: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	64,  // 36: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	67,  // 37: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	72,  // 38: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
-	69,  // 39: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	73,  // 40: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
-	5,   // 41: cervane.v1.CompletionCommand.restore_debt:type_name -> cervane.v1.PostCommand
-	18,  // 42: cervane.v1.CompletionCommand.complete_legs:type_name -> cervane.v1.LostLegs
-	74,  // 43: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
-	75,  // 44: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
-	22,  // 45: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
-	21,  // 46: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
-	20,  // 47: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
-	32,  // 48: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
-	69,  // 49: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
-	40,  // 50: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	44,  // 51: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	45,  // 52: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	48,  // 53: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	49,  // 54: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	51,  // 55: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	43,  // 56: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	52,  // 57: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	53,  // 58: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	54,  // 59: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	55,  // 60: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	56,  // 61: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	41,  // 62: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	42,  // 63: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	76,  // 64: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	47,  // 65: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	77,  // 66: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	39,  // 67: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	11,  // 68: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
-	13,  // 69: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
-	34,  // 70: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
-	38,  // 71: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
-	50,  // 72: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
-	35,  // 73: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
-	37,  // 74: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
-	32,  // 75: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
-	5,   // 76: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10,  // 77: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	70,  // 78: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	78,  // 79: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	46,  // 80: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	64,  // 81: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	58,  // 82: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	67,  // 83: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	66,  // 84: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	59,  // 85: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	30,  // 86: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	79,  // 87: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	80,  // 88: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	81,  // 89: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	82,  // 90: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	82,  // 91: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,   // 92: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	72,  // 93: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13,  // 94: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	71,  // 95: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	83,  // 96: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	25,  // 97: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	24,  // 98: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
-	36,  // 99: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
-	21,  // 100: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
-	74,  // 101: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
-	62,  // 102: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	15,  // 103: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	60,  // 104: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	69,  // 105: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	84,  // 106: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
-	74,  // 107: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	61,  // 108: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	75,  // 109: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	68,  // 110: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	111, // [111:111] is the sub-list for method output_type
-	111, // [111:111] is the sub-list for method input_type
-	111, // [111:111] is the sub-list for extension type_name
-	111, // [111:111] is the sub-list for extension extendee
-	0,   // [0:111] is the sub-list for field type_name
+	15,  // 7: cervane.v1.LedgerCommand.set_paused:type_name -> cervane.v1.SetPausedCommand
+	14,  // 8: cervane.v1.LedgerCommand.retire:type_name -> cervane.v1.RetireCommand
+	16,  // 9: cervane.v1.LedgerCommand.revoke_token:type_name -> cervane.v1.RevokedToken
+	17,  // 10: cervane.v1.LedgerCommand.abandon:type_name -> cervane.v1.AbandonCommand
+	8,   // 11: cervane.v1.LedgerCommand.pay_obligation:type_name -> cervane.v1.PayObligationCommand
+	9,   // 12: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
+	12,  // 13: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
+	13,  // 14: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
+	64,  // 15: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	26,  // 16: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
+	25,  // 17: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
+	20,  // 18: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
+	29,  // 19: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	30,  // 20: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	31,  // 21: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	32,  // 22: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
+	28,  // 23: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	24,  // 24: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
+	18,  // 25: cervane.v1.LedgerCommand.completion:type_name -> cervane.v1.CompletionCommand
+	65,  // 26: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	3,   // 27: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
+	66,  // 28: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
+	2,   // 29: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
+	65,  // 30: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	67,  // 31: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	68,  // 32: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	69,  // 33: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	70,  // 34: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	71,  // 35: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	72,  // 36: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	65,  // 37: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	68,  // 38: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	73,  // 39: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	70,  // 40: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	74,  // 41: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	5,   // 42: cervane.v1.CompletionCommand.restore_debt:type_name -> cervane.v1.PostCommand
+	19,  // 43: cervane.v1.CompletionCommand.complete_legs:type_name -> cervane.v1.LostLegs
+	75,  // 44: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
+	76,  // 45: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
+	23,  // 46: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
+	22,  // 47: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
+	21,  // 48: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
+	33,  // 49: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
+	70,  // 50: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
+	41,  // 51: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	45,  // 52: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	46,  // 53: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	49,  // 54: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	50,  // 55: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	52,  // 56: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	44,  // 57: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	53,  // 58: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	54,  // 59: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	55,  // 60: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	56,  // 61: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	57,  // 62: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	42,  // 63: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	43,  // 64: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	77,  // 65: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	48,  // 66: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	78,  // 67: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	40,  // 68: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	11,  // 69: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	13,  // 70: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
+	35,  // 71: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
+	39,  // 72: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
+	51,  // 73: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
+	36,  // 74: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
+	38,  // 75: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
+	33,  // 76: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
+	5,   // 77: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10,  // 78: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	71,  // 79: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	79,  // 80: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	47,  // 81: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	65,  // 82: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	59,  // 83: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	68,  // 84: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	67,  // 85: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	60,  // 86: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	31,  // 87: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	80,  // 88: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	81,  // 89: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	82,  // 90: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	83,  // 91: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	83,  // 92: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,   // 93: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	73,  // 94: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13,  // 95: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	72,  // 96: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	84,  // 97: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	26,  // 98: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	25,  // 99: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
+	37,  // 100: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
+	22,  // 101: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
+	75,  // 102: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
+	63,  // 103: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	16,  // 104: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	61,  // 105: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	70,  // 106: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	85,  // 107: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
+	75,  // 108: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	62,  // 109: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	76,  // 110: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	69,  // 111: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	112, // [112:112] is the sub-list for method output_type
+	112, // [112:112] is the sub-list for method input_type
+	112, // [112:112] is the sub-list for extension type_name
+	112, // [112:112] is the sub-list for extension extendee
+	0,   // [0:112] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -6418,6 +6484,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_Transfer)(nil),
 		(*LedgerCommand_ConfigureAccount)(nil),
 		(*LedgerCommand_SetPaused)(nil),
+		(*LedgerCommand_Retire)(nil),
 		(*LedgerCommand_RevokeToken)(nil),
 		(*LedgerCommand_Abandon)(nil),
 		(*LedgerCommand_PayObligation)(nil),
@@ -6438,13 +6505,13 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_Completion)(nil),
 	}
 	file_cervane_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{
+	file_cervane_v1_ledger_proto_msgTypes[15].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{
 		(*CompletionCommand_RestoreDebt)(nil),
 		(*CompletionCommand_CompleteLegs)(nil),
 		(*CompletionCommand_Finish)(nil),
 	}
-	file_cervane_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{
+	file_cervane_v1_ledger_proto_msgTypes[34].OneofWrappers = []any{
 		(*LedgerQuery_Status)(nil),
 		(*LedgerQuery_Accounts)(nil),
 		(*LedgerQuery_Obligations)(nil),
@@ -6471,15 +6538,15 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_Forwarded)(nil),
 		(*LedgerQuery_ClaimedSwaps)(nil),
 	}
-	file_cervane_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[58].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[41].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[59].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   63,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

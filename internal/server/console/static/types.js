@@ -120,6 +120,7 @@
  * @typedef {object} LedgerStatus
  * @property {number} timeMs
  * @property {boolean} paused
+ * @property {number} retiredAtMs
  * @property {string} balanceTotal
  * @property {string} escrowTotal
  * @property {number} openObligationCount

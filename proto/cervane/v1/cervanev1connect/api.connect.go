@@ -190,6 +190,9 @@ const (
 	// ClearingServicePauseLedgerProcedure is the fully-qualified name of the ClearingService's
 	// PauseLedger RPC.
 	ClearingServicePauseLedgerProcedure = "/cervane.v1.ClearingService/PauseLedger"
+	// ClearingServiceRetireLedgerProcedure is the fully-qualified name of the ClearingService's
+	// RetireLedger RPC.
+	ClearingServiceRetireLedgerProcedure = "/cervane.v1.ClearingService/RetireLedger"
 	// ClearingServiceIssueTokenProcedure is the fully-qualified name of the ClearingService's
 	// IssueToken RPC.
 	ClearingServiceIssueTokenProcedure = "/cervane.v1.ClearingService/IssueToken"
@@ -321,6 +324,9 @@ type ClearingServiceClient interface {
 	ConfigureParticipant(context.Context, *v1.ConfigureParticipantRequest) (*v1.ConfigureParticipantResponse, error)
 	// Stops or resumes new cycles on a ledger; claims and refunds go on. Operators only.
 	PauseLedger(context.Context, *v1.PauseLedgerRequest) (*v1.PauseLedgerResponse, error)
+	// Closes a ledger to obligations, transfers and cycles for good. Its history stays. It fails while the ledger has a
+	// balance, an open obligation or an open leg, and lists them. Operators only.
+	RetireLedger(context.Context, *v1.RetireLedgerRequest) (*v1.RetireLedgerResponse, error)
 	// Signs a new token. Operators only.
 	IssueToken(context.Context, *v1.IssueTokenRequest) (*v1.IssueTokenResponse, error)
 	// Returns the caller's token, with the same ID and a later expiry if it is renewable.
@@ -700,6 +706,13 @@ func NewClearingServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
+		retireLedger: connect.NewClient[v1.RetireLedgerRequest, v1.RetireLedgerResponse](
+			httpClient,
+			baseURL+ClearingServiceRetireLedgerProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("RetireLedger")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 		issueToken: connect.NewClient[v1.IssueTokenRequest, v1.IssueTokenResponse](
 			httpClient,
 			baseURL+ClearingServiceIssueTokenProcedure,
@@ -790,6 +803,7 @@ type clearingServiceClient struct {
 	listMembers             *connect.Client[v1.ListMembersRequest, v1.ListMembersResponse]
 	configureParticipant    *connect.Client[v1.ConfigureParticipantRequest, v1.ConfigureParticipantResponse]
 	pauseLedger             *connect.Client[v1.PauseLedgerRequest, v1.PauseLedgerResponse]
+	retireLedger            *connect.Client[v1.RetireLedgerRequest, v1.RetireLedgerResponse]
 	issueToken              *connect.Client[v1.IssueTokenRequest, v1.IssueTokenResponse]
 	renewToken              *connect.Client[v1.RenewTokenRequest, v1.IssueTokenResponse]
 	listTokens              *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
@@ -1233,6 +1247,15 @@ func (c *clearingServiceClient) PauseLedger(ctx context.Context, req *v1.PauseLe
 	return nil, err
 }
 
+// RetireLedger calls cervane.v1.ClearingService.RetireLedger.
+func (c *clearingServiceClient) RetireLedger(ctx context.Context, req *v1.RetireLedgerRequest) (*v1.RetireLedgerResponse, error) {
+	response, err := c.retireLedger.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // IssueToken calls cervane.v1.ClearingService.IssueToken.
 func (c *clearingServiceClient) IssueToken(ctx context.Context, req *v1.IssueTokenRequest) (*v1.IssueTokenResponse, error) {
 	response, err := c.issueToken.CallUnary(ctx, connect.NewRequest(req))
@@ -1392,6 +1415,9 @@ type ClearingServiceHandler interface {
 	ConfigureParticipant(context.Context, *v1.ConfigureParticipantRequest) (*v1.ConfigureParticipantResponse, error)
 	// Stops or resumes new cycles on a ledger; claims and refunds go on. Operators only.
 	PauseLedger(context.Context, *v1.PauseLedgerRequest) (*v1.PauseLedgerResponse, error)
+	// Closes a ledger to obligations, transfers and cycles for good. Its history stays. It fails while the ledger has a
+	// balance, an open obligation or an open leg, and lists them. Operators only.
+	RetireLedger(context.Context, *v1.RetireLedgerRequest) (*v1.RetireLedgerResponse, error)
 	// Signs a new token. Operators only.
 	IssueToken(context.Context, *v1.IssueTokenRequest) (*v1.IssueTokenResponse, error)
 	// Returns the caller's token, with the same ID and a later expiry if it is renewable.
@@ -1767,6 +1793,13 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
+	clearingServiceRetireLedgerHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceRetireLedgerProcedure,
+		svc.RetireLedger,
+		connect.WithSchema(clearingServiceMethods.ByName("RetireLedger")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	clearingServiceIssueTokenHandler := connect.NewUnaryHandlerSimple(
 		ClearingServiceIssueTokenProcedure,
 		svc.IssueToken,
@@ -1906,6 +1939,8 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 			clearingServiceConfigureParticipantHandler.ServeHTTP(w, r)
 		case ClearingServicePauseLedgerProcedure:
 			clearingServicePauseLedgerHandler.ServeHTTP(w, r)
+		case ClearingServiceRetireLedgerProcedure:
+			clearingServiceRetireLedgerHandler.ServeHTTP(w, r)
 		case ClearingServiceIssueTokenProcedure:
 			clearingServiceIssueTokenHandler.ServeHTTP(w, r)
 		case ClearingServiceRenewTokenProcedure:
@@ -2131,6 +2166,10 @@ func (UnimplementedClearingServiceHandler) ConfigureParticipant(context.Context,
 
 func (UnimplementedClearingServiceHandler) PauseLedger(context.Context, *v1.PauseLedgerRequest) (*v1.PauseLedgerResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.PauseLedger is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) RetireLedger(context.Context, *v1.RetireLedgerRequest) (*v1.RetireLedgerResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.RetireLedger is not implemented"))
 }
 
 func (UnimplementedClearingServiceHandler) IssueToken(context.Context, *v1.IssueTokenRequest) (*v1.IssueTokenResponse, error) {

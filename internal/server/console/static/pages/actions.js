@@ -14,7 +14,7 @@ import {
 
 const KINDS = ['post', 'amend', 'cancel', 'pay', 'hold', 'release', 'deposit', 'withdraw', 'transfer', 'configure',
   'lock', 'claim', 'pause', 'resume', 'issue_token', 'revoke_token', 'add_member', 'remove_member',
-  'close_day', 'schedule_close', 'confirm_time', 'change_cluster', 'repair'];
+  'close_day', 'schedule_close', 'confirm_time', 'change_cluster', 'repair', 'retire'];
 
 /** For a change of an obligation, action.amount is the total that remains. @param {OperatorAction} action */
 function getChangedAmount({kind, amount, obligation}) {

@@ -67,7 +67,8 @@ export function createLedgerTable(cluster) {
   return createTable([
     {title: 'Ledger', getCell: ({description}) => [`${description.ledger} `, createMutedText(description.currency)]},
     {title: 'State', getCell: (ledger) =>
-      [createHealthBadge(ledger), ledger.status?.paused && createBadge('warning', 'paused')]},
+      [createHealthBadge(ledger), ledger.status?.paused && createBadge('warning', 'paused'),
+        Boolean(ledger.status?.retiredAtMs) && createBadge('neutral', 'retired')]},
     {title: 'Replicas', getCell: ({replicas}) => replicas.map(createReplicaBadge)},
     {title: 'Log archive', getCell: createArchiveBadges},
     {title: 'Supply', getCell: createSupplyBadge},

@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// A retired ledger has no funds and no debts, and never accepts any again. Its group keeps running, so its history, its
+// statements and its evidence about past cycles stay available. See journal/decisions/retirement.md.
+
+// maxListedBalanceCount bounds the message that refuses a retirement.
+const maxListedBalanceCount = 10
+
+func (l *Ledger) isRetired() bool { return l.retiredAtMS != 0 }
+
+// checkNotRetired returns the rejection of a post or a transfer on a retired ledger.
+func (l *Ledger) checkNotRetired() *pb.LedgerResult {
+	if !l.isRetired() {
+		return nil
+	}
+	return newRejection(pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER, "ledger=%d is retired", l.config.ID)
+}
+
+// retireLedger is idempotent, so it needs no request ID.
+func (l *Ledger) retireLedger() *pb.LedgerResult {
+	switch {
+	case l.version < machine.VersionRetirement:
+		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "command has no known kind")
+	case l.isRetired():
+		return &pb.LedgerResult{Duplicate: true}
+	case l.awaitsCompletion:
+		return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
+			"ledger=%d has lost data, and is not retired until an operator has completed its lost legs", l.config.ID)
+	}
+	if holdings := l.listHoldings(); len(holdings) > 0 {
+		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"ledger=%d is not retired, because it has %s", l.config.ID, strings.Join(holdings, "; "))
+	}
+	l.retiredAtMS = l.timeMS
+	// The event tells the finder and the members that the ledger takes no cycles, and records the actor.
+	l.records.addCall(func(writer *journal.Writer) { writer.AddPaused(true) })
+	return accepted
+}
+
+// listHoldings describes what keeps the ledger from being retired.
+func (l *Ledger) listHoldings() (holdings []string) {
+	var balances []string
+	fundedCount, issuer := 0, l.accounts.FindNumber(swap.Issuer)
+	for number := range int32(l.accounts.GetCount()) {
+		if balance := l.accounts.GetAccount(number).GetBalance(); balance != 0 && number != issuer {
+			if fundedCount++; fundedCount <= maxListedBalanceCount {
+				balances = append(balances, fmt.Sprintf("%q with %d", l.accounts.GetName(number), balance))
+			}
+		}
+	}
+	if fundedCount > len(balances) {
+		balances = append(balances, fmt.Sprintf("%d more", fundedCount-len(balances)))
+	}
+	if fundedCount > 0 {
+		holdings = append(holdings, "balances, in minor units, of "+strings.Join(balances, ", "))
+	}
+	l.finishAllOperations()
+	if openCount := l.debts.GetOpenCount(); openCount > 0 {
+		holdings = append(holdings, fmt.Sprintf("open_obligation_count=%d", openCount))
+	}
+	counts := &l.totals.legCounts
+	if legCount := counts[pb.LegQueued] + counts[pb.LegReserved] + counts[pb.LegLocked]; legCount > 0 {
+		holdings = append(holdings, fmt.Sprintf("open_leg_count=%d with escrow_total=%d", legCount, l.accounts.GetTotals().Escrowed))
+	}
+	return holdings
+}
