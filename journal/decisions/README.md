@@ -44,6 +44,7 @@
 - [A replica is ready only while it applies entries](hung-disk.md)
 - [Controls on an added ledger](inherited-controls.md)
 - [Why a few cycles settle minutes after their last posting](late-cycles.md)
+- [Where leaders run](leader-preference.md)
 - [A ledger's journal](ledger-journal.md)
 - [A ledger's debts in partitions](ledger-partitions.md)
 - [A ledger's apply loop as a pipeline](ledger-pipeline.md)
@@ -70,6 +71,7 @@
 - [Replication: overlapping Raft with the commit delay](replication.md)
 - [Reservation order](reservation-order.md)
 - [The restart fence (S8)](restart-fence.md)
+- [Retiring a ledger, and removing a gateway or a finder](retirement.md)
 - [A backlog of searches on `sparse`](search-backlog.md)
 - [Joining, self-repair and draining](self-repair.md)
 - [A load generator and an audit on several machines](several-runners.md)
@@ -77,6 +79,7 @@
 - [How soon a silent leader is replaced](silent-leader.md)
 - [One simulation engine](simulation-engine.md)
 - [Deterministic simulation](simulation.md)
+- [Sites in the cluster file](site-placement.md)
 - [Outcomes under expiry, partitions and outages](stable-outcomes.md)
 - [State-machine versions, digests and the migration from format 1](state-machine-versions.md)
 - [Settings in the replicated state](stored-settings.md)

@@ -2,13 +2,16 @@ package cluster_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"testing"
 
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/test/longtest"
 )
 
@@ -48,4 +51,31 @@ func TestLeadersFollowTheSitesThatARunningClusterIsGiven(t *testing.T) {
 	waitForLeadersIn(ctx, t, access, "b")
 	require.NoError(t, access.SetSites(ctx, nil, []string{"A"}))
 	waitForLeadersIn(ctx, t, access, "a")
+}
+
+func TestMachineStopsARemovedFinderAndGateway(t *testing.T) {
+	t.Parallel()
+	started, _ := startDeployment(t, "1@a 2@b 3@c", "", "", "finder_count=2", "ledger_count=1")
+	ctx := newWaitContext(t)
+	waitForLeadersIn(ctx, t, started.Access, "a")
+	for _, role := range []config.Role{config.RoleGateway, config.RoleFinder} {
+		id := config.NodeID{Role: role, Member: 1}
+		node, err := started.Config.GetNode(id)
+		require.NoError(t, err)
+		require.NoError(t, started.RemoveNode(ctx, id, clustertest.WaitTimeout, func(config.NodeID) {}))
+		clustertest.WaitUntil(t, func() error {
+			if connection, err := new(net.Dialer).DialContext(ctx, "tcp", node.Address); err == nil {
+				return errors.Join(fmt.Errorf("%s still listens on %s", id, node.Address), connection.Close())
+			}
+			return nil
+		})
+	}
+	require.NoError(t, started.WaitUntilReady(ctx))
+	standby := config.NodeID{Role: config.RoleFinder, Member: 2}
+	clustertest.WaitUntil(t, func() error {
+		if status := started.GetNodeStatuses(ctx, []config.NodeID{standby})[standby]; !status.GetLeader() {
+			return fmt.Errorf("%s has status={%v}, expected it to be active", standby, status)
+		}
+		return nil
+	})
 }

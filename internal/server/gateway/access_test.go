@@ -100,6 +100,7 @@ func makeForbiddenCalls(ctx context.Context, c *client.Client) map[string]error 
 			&pb.ConfigureParticipantRequest{RequestId: "x", EscrowCap: new(int64(0))})),
 		"pause": apitest.GetError(c.PauseLedger(ctx,
 			&pb.PauseLedgerRequest{RequestId: "x", Ledger: 1, Paused: true})),
+		"retire": apitest.GetError(c.RetireLedger(ctx, &pb.RetireLedgerRequest{Ledger: 1})),
 		"issue token": apitest.GetError(c.IssueToken(ctx, &pb.IssueTokenRequest{
 			Role: pb.TokenRole_TOKEN_ROLE_OPERATOR, Subject: "mallory",
 		})),

@@ -1,0 +1,43 @@
+# Where leaders run
+
+## Problem
+
+With round trips of 20, 70 and 80 ms, the p99 from posting to SETTLED was 1.14 s with every leader in the near site, and 1.62 s with
+the shard's leader in the far one. Leaders stayed on a machine that ran for 5% of the time, at a p50 of 2.8 s. The loss of a site stopped
+a ledger for 1.7 to 2.5 s.
+
+Unless stated, figures are from `cervane scenario` with 4 ledgers at 200 cycles/s, one run each, on four cores of a shared machine.
+
+## The rule
+
+Each replica already asked its peers a question every second. The answer now carries the site's rank, the number of peers that it reaches, and a delay: the
+lateness of its timer, plus a quorum's round trip beyond the shortest one seen, plus its last log write. The leader transfers after five rounds.
+
+| Option | Verdict |
+|---|---|
+| Priorities in the election timeout only | Nothing returns after a failover, and nothing leaves a slow machine |
+| The leader's commit latency | Followers have no such figure. A busy leader always looks worse than an idle follower |
+| The quorum's round trip itself | A distant site that the operator prefers would count as slow |
+| **The excess over the shortest round trip, measured alike on every replica** | Chosen. One cut link does not change it, because a quorum still answers |
+| Transfers on one machine | Off. Under overload each leader would look slow in turn |
+| A hold-down of 10 s that doubles | With 40% of the messages stalled, a simulated leadership went back and forth twice in 90 s: most rounds of an idle follower are fast |
+| **The same, restarted by each slow round, and 30 s after slowness** | Chosen. One move in those 90 s |
+
+The finder uses the same rule. Its first delay was the mean duration of its lease polls. A slow shard raises that on every finder, and a
+standby in another site has 80 ms anyway, so in `slow-site-cpu` the leaders left after 6 s and the finder after 14 s. That failed the
+scenario with a p99 of 2,267 ms. It now measures its timers, and half of the variation of its polls.
+
+## The gap after a site's loss
+
+| Cause | Change |
+|---|---|
+| Campaigns were 20 ms apart, and a pre-vote between the surviving sites takes 80 ms, so both can pass and split the votes | Preferred sites go first, and each member that goes first is given one round trip |
+| The standby finder waited for seven answers of the new leader: 910 ms after the election | It probes the holder during the failover. 250 ms in two runs, and 700 to 750 ms in two that shared their cores with tests |
+| The site's return caused a second failover, in four of four runs without commit delays | See below. The return now adds no gap |
+
+The guess for the last was the shared disk, and then a stale `MsgTimeoutNow`. Timing each batch of peer messages showed 114 to 140
+heartbeat responses in one batch, which held the leader's lock for 640 to 910 ms. Raft answers each response of a follower that it
+is probing by reading and sending 1 MiB of log. The leader now passes on one such response in 50 ms. With commit delays the log has
+fewer entries, which had hidden this.
+
+What remains are the log archive's lease of 1 s when its site is lost, and about 1.3 s in which a client leaves a silent gateway.
