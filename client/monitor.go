@@ -33,8 +33,8 @@ const (
 	// For latencyRetention, the timeouts grow by twice the last measured latency, up to maxLatencyAllowance.
 	latencyRetention    = time.Minute
 	maxLatencyAllowance = 5 * time.Second
-	// Silence is counted in ticks, so that a pause of this process does not pass for one of the gateway.
-	silenceTick = 50 * time.Millisecond
+	// Silence is counted in sleeps of at most maxSilenceStep, so that a pause of this process does not pass for one of the gateway.
+	maxSilenceStep = 400 * time.Millisecond
 )
 
 // applyJitter returns a random duration from limit / 2 to limit.
@@ -70,27 +70,29 @@ func (p *gatewayPool) superviseProbe(c *connection) error {
 	searchAfter, abandonAfter := applyJitter(probeTimeout)+allowance, applyJitter(abandonTimeout)+allowance
 	result := make(chan error, 1)
 	go func() { result <- c.sendProbe(c.ctx) }()
-	ticker := time.NewTicker(silenceTick)
-	defer ticker.Stop()
 	var silence time.Duration
 	stopSearch := context.CancelFunc(func() {})
 	defer func() { stopSearch() }()
 	for readAt := c.readAt.Load(); ; {
+		step := maxSilenceStep
+		if silence < searchAfter {
+			step = min(step, searchAfter-silence)
+		}
 		select {
 		case err := <-result:
 			return err
-		case <-ticker.C:
+		case <-time.After(step):
 		}
 		if latest := c.readAt.Load(); latest != readAt {
 			stopSearch()
 			readAt, silence = latest, 0
 			continue
 		}
-		silence += silenceTick
+		silence += step
 		if silence >= abandonAfter {
-			c.closeWithCause(abandonedError{fmt.Errorf("%s has sent nothing for %s", c.address, silence)})
-		} else if silence >= searchAfter && silence-silenceTick < searchAfter {
-			reason := fmt.Errorf("%s has not answered a probe within %s", c.address, silence)
+			c.closeWithCause(abandonedError{fmt.Errorf("%s has sent nothing for %s", c.address, silence.Round(time.Second))})
+		} else if silence == searchAfter {
+			reason := fmt.Errorf("%s has not answered a probe within %s", c.address, silence.Round(time.Millisecond))
 			stopSearch = p.startSearch(c, silentRedialDelay, reason)
 		}
 	}
