@@ -72,6 +72,7 @@
 - [Reservation order](reservation-order.md)
 - [The restart fence (S8)](restart-fence.md)
 - [Retiring a ledger, and removing a gateway or a finder](retirement.md)
+- [How the SDK selects, watches and leaves a gateway](sdk-connections.md)
 - [A backlog of searches on `sparse`](search-backlog.md)
 - [Joining, self-repair and draining](self-repair.md)
 - [A load generator and an audit on several machines](several-runners.md)
@@ -84,6 +85,7 @@
 - [State-machine versions, digests and the migration from format 1](state-machine-versions.md)
 - [Settings in the replicated state](stored-settings.md)
 - [An audit whose memory does not grow with history](streaming-audit.md)
+- [Packet loss between sites: several TCP connections for one](striped-connections.md)
 - [The model of the swap](swap-model.md)
 - [Timeout staggering](timeout-staggering.md)
 - [A member's tokens are revoked by epoch](token-epochs.md) (known issue)

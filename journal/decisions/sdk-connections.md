@@ -53,7 +53,14 @@ client had a message or an answer again; one run each, with the probe of a call 
 
 In three sites at 20/70/80 ms, a stream on the gateway of a partitioned site stalled for 1.8 s, where it had been 12 s.
 
-MEMBERS
+`cervane bench members --participants 10000 --rate 200 --duration 24s` with 3 ledgers of one replica and four gateways, on the same 4 cores, one run: all members were
+connected after 12.5 s, and every stream had caught up 6.5 s after a gateway was killed. Idle, the gateways took 0.25 cores. At 2,500 streams each they get no probes, so that is
+the price of [the streams' progress](connected-members.md). It extrapolates to 1 core for 40,000, which misses the target.
+
+**What failed.** 40,000 clients that began at one instant in five processes on those cores did not connect within two minutes; under 10,000 did, in two runs. The clients took
+over 3 of the 4 cores, so their own handshakes timed out. Three changes followed, whose separate gains were not measured: the delay after a failed handshake doubles up to 4 s for each
+endpoint instead of 1 s, a third parallel dial waits longer, and an unanswered probe wakes its goroutine every 400 ms instead of 50. The second run had the first two.
+A third run, with all three and paced starts, had not ended after 220 s, so no figure for 40,000 comes from these cores.
 
 ## Left
 
