@@ -90,3 +90,25 @@ A statement's page built a message for every event of its account in a batch, at
 events in one entry outlasted the read's minute. It now skips records without decoding them. The last 20,000 of 13 million transfers in one batch of 549 MB took 4.9 s
 from disk, mostly to decode the block. Such a batch is too large for extracts, so each page pays that again unless the block is still in memory. The
 whole statement was not run.
+
+## Results
+
+Three alternating runs of each version on a quiet machine with 32 cores: 4cafe979, and that commit with the cache and the reads on a follower. One ledger of three
+replicas held 1.5 million netted invoices among 150,000 members. Members replayed from genesis through the SDK, 16 at a time, in three consecutive passes, each of which
+includes the members of the one before. CPU is that of all three replicas, with their idle work.
+
+| | Before | After |
+|---|---|---|
+| 200 members, us for each event | 2,240 to 2,470 | 1,960 to 2,180, with the builds |
+| 600 members | 2,110 to 2,370 | 12.3 to 16.2 |
+| 1,000 members | 2,180 to 2,200, stopped after 25 s | 5.8 to 8.8, in 1.5 s |
+| The leader's part of that | 2,140 to 2,170 | 1.2 to 1.4 |
+| `cervane statement` afterwards, 8 lines | 0.04 s | 0.04 s |
+| 2,200 lines | 5.6 to 6.3 s | 0.14 to 0.16 s |
+| 54,000 lines | stopped after 15 s | 2.4 to 2.5 s |
+| `tiered --rate 80000 --duration 20s`, us for each posting | 92.8, 95.0, 97.9 | 90.4, 91.8, 92.9 |
+
+The write path did not change, so I take the last row as no rise, and not as a gain.
+
+With 4 million invoices due at once, on one replica and four busy cores, the first 200 members cost 1,430 us an event, the next 2,000 cost 110, and then 20,000
+cost 10.6. All three passes together cost 38 us an event. The gateway took 12.7 us for each event of the last.
