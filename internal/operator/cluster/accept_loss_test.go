@@ -47,7 +47,8 @@ func createAwaitedHostFixture(t *testing.T, hasArchive bool) *awaitedHostFixture
 	deployment.DataDirectory = f.dataDirectory
 	settings := []string{"finder_count=0", "ledger_count=1", "gateway_count=3"}
 	if hasArchive {
-		deployment.ArchiveHosts = []string{f.network + "5"}
+		// The archive's copy is proven only if every gateway survives.
+		deployment.ArchiveHosts, settings = []string{f.network + "5"}, append(settings, "gateway_count=2")
 	} else {
 		settings = append(settings, "archive_count=0")
 	}
@@ -79,7 +80,9 @@ func createAwaitedHostFixture(t *testing.T, hasArchive bool) *awaitedHostFixture
 	killThird()
 	f.lostIDs = f.listNodeIDs("3")
 	for _, id := range append(f.listNodeIDs("2"), f.lostIDs...) {
-		require.NoError(t, os.RemoveAll(filepath.Join(f.dataDirectory, id.String())))
+		if !hasArchive || id.Role != config.RoleGateway {
+			require.NoError(t, os.RemoveAll(filepath.Join(f.dataDirectory, id.String())))
+		}
 	}
 	require.NoError(t, os.CopyFS(f.dataDirectory, os.DirFS(oldDisks)))
 	removeMemoryFiles(f.access.Config)

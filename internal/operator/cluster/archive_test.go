@@ -106,12 +106,44 @@ func acceptEveryLoss(t *testing.T, started *clustertest.Cluster) {
 	}
 }
 
-func TestEveryGroupIsRebuiltWhileTheArchiveRuns(t *testing.T) {
+func TestEveryGroupIsRebuiltWhileTheArchiveAndTheGatewayRun(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=2", "finder_count=0")
+	requireNextBalance(t, started.NewOperatorClient(), "first", 100)
+	requireAttached(t, started.Access)
+	destroyNodes(t, started, slices.DeleteFunc(listNodesExceptArchive(started), func(id config.NodeID) bool {
+		return id.Role == config.RoleGateway
+	}))()
+	started.RequireReady()
+	requireNextBalance(t, started.NewOperatorClient(), "second", 200)
+}
+
+// acceptUnprovenCopies is the operator's one command after a loss that has included a gateway.
+func acceptUnprovenCopies(t *testing.T, access *cluster.Access) {
+	t.Helper()
+	var groupNames []string
+	for _, group := range access.Config.Settings.ListGroups() {
+		groupNames = append(groupNames, group.GetGroupName())
+	}
+	clustertest.WaitUntil(t, func() error {
+		_, err := access.AcceptLoss(t.Context(), groupNames, nil)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if readinessErr := access.WaitUntilReady(ctx); readinessErr != nil {
+			return errors.Join(err, readinessErr)
+		}
+		return nil
+	})
+}
+
+func TestAcceptedLossKeepsEveryWriteIfOnlyTheAttachedArchiveSurvives(t *testing.T) {
 	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=2", "finder_count=0")
 	requireNextBalance(t, started.NewOperatorClient(), "first", 100)
 	requireAttached(t, started.Access)
 	destroyNodes(t, started, listNodesExceptArchive(started))()
+	waitForDataLoss(t, started.Access, "not every witness confirms its copy")
+	acceptUnprovenCopies(t, started.Access)
 	started.RequireReady()
 	requireNextBalance(t, started.NewOperatorClient(), "second", 200)
 }
@@ -437,7 +469,7 @@ func TestStaleArchiveIsNoticedWithoutAWitness(t *testing.T) {
 	waitForDataLoss(t, started.Access, "not every witness confirms its copy")
 }
 
-func TestKnownIssuePartitionedArchiveIsNoticedWithoutAWitness(t *testing.T) {
+func TestPartitionedArchiveIsNoticedWithoutAWitness(t *testing.T) {
 	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
 	api := started.NewOperatorClient()
@@ -448,6 +480,28 @@ func TestKnownIssuePartitionedArchiveIsNoticedWithoutAWitness(t *testing.T) {
 	release := destroyNodes(t, started, listNodesExceptArchive(started))
 	endPartition()
 	release()
+	waitForDataLoss(t, started.Access, "not every witness confirms its copy")
+}
+
+func TestKnownIssuePartitionedArchiveIsNoticedAfterARollbackOfTheGateways(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
+	gatewayIDs := []config.NodeID{{Role: config.RoleGateway, Member: 1}}
+	gatewayDirectory, oldDisk := filepath.Dir(started.GetDataDirectory(gatewayIDs[0])), t.TempDir()
+	requireNextBalance(t, started.NewOperatorClient(), "archived", 100)
+	// A gateway saves its witnessed commits each second.
+	time.Sleep(2 * time.Second)
+	release := killNodes(started, gatewayIDs)
+	require.NoError(t, os.CopyFS(oldDisk, os.DirFS(gatewayDirectory)))
+	release()
+	started.RequireReady()
+	requireAttached(t, started.Access)
+	_, endPartition := started.InjectFault(fault.Fault{Action: fault.ActionPartition, Target: "archive"})
+	requireNextBalance(t, started.NewOperatorClient(), "lost", 200)
+	release = destroyNodes(t, started, listNodesExceptArchive(started))
+	require.NoError(t, os.CopyFS(gatewayDirectory, os.DirFS(oldDisk)))
+	endPartition()
+	release()
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
 	defer cancel()
 	var failure error
@@ -455,6 +509,19 @@ func TestKnownIssuePartitionedArchiveIsNoticedWithoutAWitness(t *testing.T) {
 		failure = errors.New("the ledger serves without a confirmed deposit")
 	}
 	knownissue.ExpectFailure(t, "serves without a confirmed deposit", failure)
+}
+
+func TestGatewayThatReturnsLateConfirmsTheCopy(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
+	requireNextBalance(t, started.NewOperatorClient(), "first", 100)
+	requireAttached(t, started.Access)
+	startGateway := killNodes(started, []config.NodeID{{Role: config.RoleGateway, Member: 1}})
+	destroyNodes(t, started, firstLedgerIDs)()
+	waitForDataLoss(t, started.Access, "not every witness confirms its copy")
+	startGateway()
+	started.RequireReady()
+	requireNextBalance(t, started.NewOperatorClient(), "second", 200)
 }
 
 func TestSuccessorsOfEveryHostRebuildFromTheArchive(t *testing.T) {
@@ -471,9 +538,7 @@ func TestSuccessorsOfEveryHostRebuildFromTheArchive(t *testing.T) {
 	for _, suffix := range []string{"1", "2", "3"} {
 		f.startHost(suffix)
 	}
-	ctx, cancel := context.WithTimeout(f.ctx, clustertest.WaitTimeout)
-	defer cancel()
-	require.NoError(t, f.access.WaitUntilReady(ctx))
+	acceptUnprovenCopies(t, f.access)
 	if cursor, requestID, err := f.followDeposits(0, 2); err != nil || requestID != "second" || cursor != f.lostCursor {
 		t.Errorf("the second deposit has request_id=%q, cursor=%d and error=%v, expected it at cursor=%d", requestID, cursor, err, f.lostCursor)
 	}

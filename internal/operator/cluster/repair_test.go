@@ -253,7 +253,7 @@ func TestClusterStateSurvivesTheLossOfEveryVoter(t *testing.T) {
 		requireNoError(t, errors.Join(err, started.ReplaceNodes(t.Context(), ids, host), started.JoinMachine(t.Context(), host)))
 	}
 	requireNoError(t, started.SynchronizeMachines(newWaitContext(t)))
-	requireNoError(t, started.WaitUntilReady(newWaitContext(t)))
+	acceptUnprovenCopies(t, started.Access)
 	_, api = connectWhenReady(newWaitContext(t), t, started.GetOperatorDirectory())
 
 	// A majority of the old voters returns, with the authority's key.

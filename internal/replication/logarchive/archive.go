@@ -92,7 +92,7 @@ func (a *Archive) HandleRequest(now time.Duration, group string, request *pb.Arc
 	} else if request.AppliedIndex > leader.leasedIndex {
 		leader.leasedIndex = 0
 	}
-	response.Committed, response.IsCopyProven = getCommittedPosition(state), leader.leasedIndex != 0
+	response.Committed, response.IsAttached = getCommittedPosition(state), leader.leasedIndex != 0
 	response.IsComplete, response.NeedsSnapshot, response.SnapshotIndex = state.IsComplete, state.NeedsSnapshot, state.SnapshotIndex
 	response.LeaseToken = &pb.ArchiveLeaseToken{Incarnation: a.incarnation, IssuedAtNs: int64(now)}
 	return response, nil
@@ -179,9 +179,9 @@ func (a *Archive) detectPause(now time.Duration) {
 	a.observedAt = max(a.observedAt, now)
 }
 
-// isCopyProven reports whether group was attached until its last request, as far as an archive can know: a group that is
+// wasAttached reports whether group was attached until its last request, as far as an archive can know: a group that is
 // cut off from it for its whole detachment sends no request either.
-func (a *Archive) isCopyProven(now time.Duration, group string) bool {
+func (a *Archive) wasAttached(now time.Duration, group string) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.detectPause(now)
@@ -198,7 +198,7 @@ func (a *Archive) Stop() {
 
 // SendCopy passes the parts of the group's copy to send, unless the archive has none that is later than last in Raft's order.
 func (a *Archive) SendCopy(now time.Duration, group string, last *pb.ArchivePosition, send func(*pb.ArchiveCopyPart) error) error {
-	isProven := a.isCopyProven(now, group)
+	wasAttached := a.wasAttached(now, group)
 	stored, err := a.store.OpenCopy(group)
 	if errors.Is(err, archivestore.ErrNoCopy) {
 		return nil
@@ -211,7 +211,7 @@ func (a *Archive) SendCopy(now time.Duration, group string, last *pb.ArchivePosi
 	}
 	err = send(&pb.ArchiveCopyPart{Header: &pb.ArchiveCopyPart_Header{
 		SnapshotIndex: stored.SnapshotIndex, Committed: encodePosition(stored.Committed), Last: encodePosition(stored.Tail.Position),
-		LastAppendTimeMs: stored.LastAppendTime.UnixMilli(), IsProven: isProven,
+		LastAppendTimeMs: stored.LastAppendTime.UnixMilli(), WasAttached: wasAttached,
 	}})
 	if err == nil && stored.SnapshotIndex != 0 {
 		err = sendSnapshot(stored, send)

@@ -127,20 +127,20 @@ func TestLeaseCountsFromTheIssueOfItsToken(t *testing.T) {
 	}
 }
 
-func TestCopyIsProvenOnlyIfTheGroupWasAttachedUntilItsLastRequest(t *testing.T) {
+func TestCopyReportsWhetherTheGroupWasAttachedUntilItsLastRequest(t *testing.T) {
 	t.Parallel()
 	for _, testCase := range []struct {
-		name                           string
-		isNeverAttached, isPaused      bool
-		probedAppliedIndex             uint64
-		isReattached, isExpectedProven bool
+		name                             string
+		isNeverAttached, isPaused        bool
+		probedAppliedIndex               uint64
+		isReattached, isExpectedAttached bool
 	}{
-		{name: "silent group", isExpectedProven: true},
-		{name: "leader without a quorum", probedAppliedIndex: 3, isExpectedProven: true},
+		{name: "silent group", isExpectedAttached: true},
+		{name: "leader without a quorum", probedAppliedIndex: 3, isExpectedAttached: true},
 		{name: "never attached", isNeverAttached: true},
 		{name: "paused archive", isPaused: true},
 		{name: "detached leader", probedAppliedIndex: 4},
-		{name: "attached again", probedAppliedIndex: 4, isReattached: true, isExpectedProven: true},
+		{name: "attached again", probedAppliedIndex: 4, isReattached: true, isExpectedAttached: true},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
@@ -162,13 +162,13 @@ func TestCopyIsProvenOnlyIfTheGroupWasAttachedUntilItsLastRequest(t *testing.T) 
 				renewal.LeaseToken = response.LeaseToken
 				sendRequest(t, archive, endTime, renewal)
 			}
-			isProven := false
+			wasAttached := false
 			require.NoError(t, archive.SendCopy(endTime, testGroup, nil, func(part *pb.ArchiveCopyPart) error {
-				isProven = isProven || part.GetHeader().GetIsProven()
+				wasAttached = wasAttached || part.GetHeader().GetWasAttached()
 				return nil
 			}))
-			if isProven != testCase.isExpectedProven {
-				t.Errorf("is_proven=%t, expected %t", isProven, testCase.isExpectedProven)
+			if wasAttached != testCase.isExpectedAttached {
+				t.Errorf("was_attached=%t, expected %t", wasAttached, testCase.isExpectedAttached)
 			}
 		})
 	}

@@ -45,6 +45,7 @@ func (n *Node) SetArchive(connection grpc.ClientConnInterface) {
 func (n *Node) startArchiveLink(connection grpc.ClientConnInterface) {
 	if n.archive == nil {
 		n.workers.Go(n.runRebuild)
+		n.workers.Go(n.runLateProof)
 	} else {
 		n.archive.cancel()
 	}

@@ -143,6 +143,8 @@ type Config struct {
 	QueryWitnesses func(ctx context.Context) (report *pb.WitnessReport, silent []Witness)
 	// ListWitnesses returns a new list of every witness. It is set if QueryWitnesses is.
 	ListWitnesses func() []Witness
+	// ListGatewayWitnesses returns the gateways among them. It is set if Archive is.
+	ListGatewayWitnesses func() []Witness
 	// Archive is the connection to the group's log archive, or nil. See also Node.SetArchive.
 	Archive grpc.ClientConnInterface
 	// GetPreference, which may be nil, says where the member runs. It must not block.

@@ -302,7 +302,7 @@ func (n *Node) shutDown() {
 	if errors.Is(cause, ErrRebuilt) {
 		// After a failure, the next start repeats the rebuild.
 		n.err = cmp.Or(n.err, n.installStagedCopy(), ErrRebuilt)
-	} else if errors.Is(cause, ErrBootstrapped) {
+	} else if errors.Is(cause, ErrBootstrapped) || errors.Is(cause, ErrCopyProven) {
 		n.err = cmp.Or(n.err, cause)
 	} else if !errors.Is(cause, errStopped) {
 		n.err = fmt.Errorf("member %d of %s failed: %w", n.config.MemberID, n.config.Group, cause)

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -27,9 +25,6 @@ const (
 	copyPollInterval = time.Second
 	// copyHeaderTimeout bounds the wait for the first answer of the archive.
 	copyHeaderTimeout = 5 * time.Second
-	// rebuildWitnessTimeout bounds the wait for silent witnesses, which may know that the group had continued while it
-	// was detached.
-	rebuildWitnessTimeout = 10 * time.Second
 	// archiveStartTimeout bounds the wait of a rebooted group for its archive, from the start of the replica.
 	archiveStartTimeout = 10 * time.Second
 )
@@ -138,13 +133,13 @@ func (n *Node) stageArchiveCopy(last *pb.ArchivePosition) (*pb.ArchiveCopyPart_H
 	} else if err != nil {
 		return nil, err
 	}
-	header, isAccepted, isWitnessed := first.Header, false, false
+	header, isAccepted, isProven := first.Header, false, false
 	if n.driveCore(func(core.Instant) { isAccepted = n.core.AcceptsArchiveCopy(header) }); !isAccepted {
 		return nil, nil
 	}
 	n.setRebuildState(rebuildState{})
 	n.config.Logger.Warn("rebuilding from the log archive", "last", last, "copy", header)
-	witnesses.Go(func() { isWitnessed = n.waitForWitnesses(ctx, header.GetLastAppendTimeMs()) })
+	witnesses.Go(func() { isProven = n.proveCopy(ctx, header) })
 	store, err := storage.OpenReplacement(n.config.getStorageOptions())
 	if err != nil {
 		return nil, err
@@ -159,7 +154,7 @@ func (n *Node) stageArchiveCopy(last *pb.ArchivePosition) (*pb.ArchiveCopyPart_H
 	if err == nil {
 		watchdog.Stop()
 		witnesses.Wait()
-		header.IsProven = header.IsProven || isWitnessed
+		header.IsProven = isProven
 		err = store.RecordArchiveCopy(header)
 	}
 	if err = errors.Join(err, store.Close()); err != nil {
@@ -182,36 +177,6 @@ func (n *Node) waitForArchiveAfterReboot() {
 	if stream, err := link.routes[directRouteIndex].Ping(ctx, &pb.ArchiveEmpty{}, grpc.WaitForReady(true)); err == nil {
 		// The query follows after any result.
 		_, _ = stream.Recv()
-	}
-}
-
-// waitForWitnesses returns once each witness has answered, so that the survey after the rebuild hears it too. It reports
-// whether all have kept their files since before copyTimeMS, so that the survey finds any later confirmed commit.
-func (n *Node) waitForWitnesses(ctx context.Context, copyTimeMS int64) (isWitnessed bool) {
-	if n.config.ListWitnesses == nil {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, rebuildWitnessTimeout)
-	defer cancel()
-	var hasGap atomic.Bool
-	for silent := n.config.ListWitnesses(); ; {
-		var calls sync.WaitGroup
-		for index, witness := range silent {
-			calls.Go(func() {
-				report, err := witness(ctx, &pb.WitnessQuery{})
-				if err != nil {
-					return
-				}
-				if silent[index] = nil; report.RecordingSinceMs == 0 || report.RecordingSinceMs > copyTimeMS {
-					hasGap.Store(true)
-				}
-			})
-		}
-		calls.Wait()
-		silent = slices.DeleteFunc(silent, func(witness Witness) bool { return witness == nil })
-		if len(silent) == 0 || !wait.SleepUnlessDone(ctx, lossPollInterval) {
-			return len(silent) == 0 && !hasGap.Load()
-		}
 	}
 }
 

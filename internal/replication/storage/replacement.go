@@ -28,7 +28,7 @@ func OpenReplacement(options Options) (*Store, error) {
 	return Open(options)
 }
 
-// RecordArchiveCopy records in a result of OpenReplacement which copy it holds, and whether that is proven complete.
+// RecordArchiveCopy records which copy the store holds, and whether that is proven complete. It takes effect at the next Open.
 func (s *Store) RecordArchiveCopy(header *pb.ArchiveCopyPart_Header) error {
 	return s.directory.WriteMessage(replacementName, replacementFormat, header)
 }

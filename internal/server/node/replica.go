@@ -83,7 +83,7 @@ func (e *Environment) StartReplica(
 
 // needsRestart reports whether err has stopped a replica that has replaced its own files.
 func needsRestart(err error) bool {
-	return errors.Is(err, replica.ErrRebuilt) || errors.Is(err, replica.ErrBootstrapped)
+	return errors.Is(err, replica.ErrRebuilt) || errors.Is(err, replica.ErrCopyProven) || errors.Is(err, replica.ErrBootstrapped)
 }
 
 // GetLedgerClient returns the shared client of a ledger, numbered from 1.
@@ -180,12 +180,13 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 		Logger:        e.Logger,
 		Registerer:    e.Metrics,
 
-		Successors:     e.successors,
-		GetPreference:  e.getPreference,
-		RecordPath:     selectRecordPath(GetRecordPath(e.Cluster.ID, e.ID, e.node.Generation), e.Logger),
-		Archive:        e.connectToArchive(e.Cluster.Settings),
-		QueryWitnesses: witnesses.QueryWitnesses,
-		ListWitnesses:  witnesses.ListWitnesses,
+		Successors:           e.successors,
+		GetPreference:        e.getPreference,
+		RecordPath:           selectRecordPath(GetRecordPath(e.Cluster.ID, e.ID, e.node.Generation), e.Logger),
+		Archive:              e.connectToArchive(e.Cluster.Settings),
+		QueryWitnesses:       witnesses.QueryWitnesses,
+		ListWitnesses:        witnesses.ListWitnesses,
+		ListGatewayWitnesses: witnesses.ListGatewayWitnesses,
 		OnSenderTime: func(group string, timeMS int64) {
 			e.witness.ObserveCommit(group, core.CommitBound{TimeMS: timeMS})
 		},

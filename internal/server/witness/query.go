@@ -139,10 +139,21 @@ func (c *Client) queryWitnessGroup(ctx context.Context, ids []config.NodeID, rep
 }
 
 // ListWitnesses implements replica.Config.ListWitnesses.
-func (c *Client) ListWitnesses() (witnesses []replica.Witness) {
+func (c *Client) ListWitnesses() []replica.Witness {
+	return c.selectWitnesses(func(config.NodeID) bool { return true })
+}
+
+// ListGatewayWitnesses implements replica.Config.ListGatewayWitnesses.
+func (c *Client) ListGatewayWitnesses() []replica.Witness {
+	return c.selectWitnesses(func(id config.NodeID) bool { return id.Role == config.RoleGateway })
+}
+
+func (c *Client) selectWitnesses(isSelected func(config.NodeID) bool) (witnesses []replica.Witness) {
 	for _, ids := range listWitnesses(c.Network.GetCluster().Settings, c.ID) {
 		for _, id := range ids {
-			witnesses = append(witnesses, c.newLateWitness(id))
+			if isSelected(id) {
+				witnesses = append(witnesses, c.newLateWitness(id))
+			}
 		}
 	}
 	return witnesses

@@ -408,8 +408,8 @@ type ArchiveResponse struct {
 	LeaseToken    *ArchiveLeaseToken `protobuf:"bytes,8,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
 	// The archive's process appends nothing more, so no group has to wait for the end of its lease. No other field is set.
 	IsStopping bool `protobuf:"varint,9,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
-	// ArchiveCopyPart.Header.is_proven, if the group were lost now.
-	IsCopyProven  bool `protobuf:"varint,10,opt,name=is_copy_proven,json=isCopyProven,proto3" json:"is_copy_proven,omitempty"`
+	// ArchiveCopyPart.Header.was_attached, if the group were lost now.
+	IsAttached    bool `protobuf:"varint,10,opt,name=is_attached,json=isAttached,proto3" json:"is_attached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,9 +507,9 @@ func (x *ArchiveResponse) GetIsStopping() bool {
 	return false
 }
 
-func (x *ArchiveResponse) GetIsCopyProven() bool {
+func (x *ArchiveResponse) GetIsAttached() bool {
 	if x != nil {
-		return x.IsCopyProven
+		return x.IsAttached
 	}
 	return false
 }
@@ -679,7 +679,10 @@ type ArchiveCopyPart_Header struct {
 	Last          *ArchivePosition `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
 	// The archive's wall time at the arrival of last.
 	LastAppendTimeMs int64 `protobuf:"varint,4,opt,name=last_append_time_ms,json=lastAppendTimeMs,proto3" json:"last_append_time_ms,omitempty"`
-	// The archive has run without a gap since the group was last attached, and has seen it apply no later entry.
+	// The archive has run without a gap since the group was last attached, and has seen it apply no later entry. It
+	// would see the same if a partition had separated them.
+	WasAttached bool `protobuf:"varint,6,opt,name=was_attached,json=wasAttached,proto3" json:"was_attached,omitempty"`
+	// The replica sets this once the witnesses have confirmed the copy.
 	IsProven      bool `protobuf:"varint,5,opt,name=is_proven,json=isProven,proto3" json:"is_proven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -743,6 +746,13 @@ func (x *ArchiveCopyPart_Header) GetLastAppendTimeMs() int64 {
 	return 0
 }
 
+func (x *ArchiveCopyPart_Header) GetWasAttached() bool {
+	if x != nil {
+		return x.WasAttached
+	}
+	return false
+}
+
 func (x *ArchiveCopyPart_Header) GetIsProven() bool {
 	if x != nil {
 		return x.IsProven
@@ -785,7 +795,7 @@ const file_cervane_v1_log_archive_proto_rawDesc = "" +
 	"\x11committed_time_ms\x18\x06 \x01(\x03R\x0fcommittedTimeMs\x12>\n" +
 	"\vlease_token\x18\a \x01(\v2\x1d.cervane.v1.ArchiveLeaseTokenR\n" +
 	"leaseToken\x12#\n" +
-	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\"\x93\x03\n" +
+	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\"\x8e\x03\n" +
 	"\x0fArchiveResponse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -799,20 +809,22 @@ const file_cervane_v1_log_archive_proto_rawDesc = "" +
 	"\vlease_token\x18\b \x01(\v2\x1d.cervane.v1.ArchiveLeaseTokenR\n" +
 	"leaseToken\x12\x1f\n" +
 	"\vis_stopping\x18\t \x01(\bR\n" +
-	"isStopping\x12$\n" +
-	"\x0eis_copy_proven\x18\n" +
-	" \x01(\bR\fisCopyProven\"*\n" +
+	"isStopping\x12\x1f\n" +
+	"\vis_attached\x18\n" +
+	" \x01(\bR\n" +
+	"isAttached\"*\n" +
 	"\x14ArchiveSnapshotChunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\x92\x03\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xb5\x03\n" +
 	"\x0fArchiveCopyPart\x12:\n" +
 	"\x06header\x18\x01 \x01(\v2\".cervane.v1.ArchiveCopyPart.HeaderR\x06header\x12#\n" +
 	"\rsnapshot_data\x18\x02 \x01(\fR\fsnapshotData\x124\n" +
-	"\aentries\x18\x03 \x01(\v2\x1a.cervane.v1.ArchiveEntriesR\aentries\x1a\xe7\x01\n" +
+	"\aentries\x18\x03 \x01(\v2\x1a.cervane.v1.ArchiveEntriesR\aentries\x1a\x8a\x02\n" +
 	"\x06Header\x12%\n" +
 	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\x129\n" +
 	"\tcommitted\x18\x02 \x01(\v2\x1b.cervane.v1.ArchivePositionR\tcommitted\x12/\n" +
 	"\x04last\x18\x03 \x01(\v2\x1b.cervane.v1.ArchivePositionR\x04last\x12-\n" +
-	"\x13last_append_time_ms\x18\x04 \x01(\x03R\x10lastAppendTimeMs\x12\x1b\n" +
+	"\x13last_append_time_ms\x18\x04 \x01(\x03R\x10lastAppendTimeMs\x12!\n" +
+	"\fwas_attached\x18\x06 \x01(\bR\vwasAttached\x12\x1b\n" +
 	"\tis_proven\x18\x05 \x01(\bR\bisProven2\xaf\x02\n" +
 	"\x11LogArchiveService\x12<\n" +
 	"\x04Ping\x12\x18.cervane.v1.ArchiveEmpty\x1a\x18.cervane.v1.ArchiveEmpty0\x01\x12E\n" +

@@ -416,9 +416,9 @@ func (m *ArchiveResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsCopyProven {
+	if m.IsAttached {
 		i--
-		if m.IsCopyProven {
+		if m.IsAttached {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -573,6 +573,16 @@ func (m *ArchiveCopyPart_Header) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WasAttached {
+		i--
+		if m.WasAttached {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.IsProven {
 		i--
@@ -849,7 +859,7 @@ func (m *ArchiveResponse) SizeVT() (n int) {
 	if m.IsStopping {
 		n += 2
 	}
-	if m.IsCopyProven {
+	if m.IsAttached {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -891,6 +901,9 @@ func (m *ArchiveCopyPart_Header) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastAppendTimeMs))
 	}
 	if m.IsProven {
+		n += 2
+	}
+	if m.WasAttached {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1991,7 +2004,7 @@ func (m *ArchiveResponse) UnmarshalVT(dAtA []byte) error {
 			m.IsStopping = bool(v != 0)
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsCopyProven", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAttached", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2008,7 +2021,7 @@ func (m *ArchiveResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsCopyProven = bool(v != 0)
+			m.IsAttached = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2275,6 +2288,26 @@ func (m *ArchiveCopyPart_Header) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsProven = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasAttached", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasAttached = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -83,6 +83,14 @@ func (c *Core) hasUnchangedCopy() bool {
 // hasUnprovenCopy reports whether the log is still a copy that may lack confirmed entries.
 func (c *Core) hasUnprovenCopy() bool { return c.hasUnchangedCopy() && !c.store.ArchiveCopy.IsProven }
 
+// GetUnprovenCopy returns the header of the log archive's copy while the log is that copy and is unproven, or nil.
+func (c *Core) GetUnprovenCopy() *pb.ArchiveCopyPart_Header {
+	if c.hasUnprovenCopy() {
+		return c.store.ArchiveCopy
+	}
+	return nil
+}
+
 // hasProvenCopy reports whether the log is still a proven copy, and has every known commit.
 func (c *Core) hasProvenCopy() bool { return c.hasUnchangedCopy() && c.hasCurrentArchiveCopy() }
 
@@ -118,7 +126,7 @@ func (c *Core) describeUnprovenCopies() string {
 	if latestUnproven.term == 0 || 2*missingCount <= c.config.MemberCount && latestOther.coversLog(latestUnproven) {
 		return ""
 	}
-	return fmt.Sprintf("writes after %s may be missing: the archive was stopped or detached, and not every witness confirms its copy",
+	return fmt.Sprintf("writes after %s may be missing: the group may have continued without the archive, and not every witness confirms its copy",
 		FormatTimeMS(c.getSurveyedTimeMS()))
 }
 

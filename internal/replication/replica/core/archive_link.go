@@ -365,7 +365,7 @@ func (c *Core) getArchiveStatus() *pb.ArchiveStatus {
 // isAttached is false as soon as the archive may have failed, although the group waits for the end of the lease.
 func (c *Core) isAttached() bool {
 	a, now := &c.archive, c.now.Monotonic
-	return now < c.lease.attachedUntil && a.response.GetIsCopyProven() && a.acknowledged.last.index >= c.lease.releaseIndex &&
+	return now < c.lease.attachedUntil && a.response.GetIsAttached() && a.acknowledged.last.index >= c.lease.releaseIndex &&
 		now-min(a.waitingSince, now) <= maxArchiveLatency
 }
 
@@ -382,7 +382,7 @@ func (c *Core) describeDetachment() string {
 		return "the archive is catching up"
 	case c.lease.isBackingOff(now):
 		return "the archive has stalled repeatedly, and the group backs off"
-	case now < c.lease.attachedUntil && !a.response.IsCopyProven:
+	case now < c.lease.attachedUntil && !a.response.IsAttached:
 		return "the group is attaching"
 	default:
 		return fmt.Sprintf("the archive has not responded within %s", maxArchiveLatency)

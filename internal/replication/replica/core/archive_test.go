@@ -31,7 +31,7 @@ func (a *testArchive) exchangeMessages(now Instant, m *testMember, requests []*p
 		}
 		a.pending = append(a.pending, delayedResponse{m, now.Monotonic + a.latency, &pb.ArchiveResponse{
 			Term: request.Term, Sequence: request.Sequence, IsAppended: request.Entries != nil, IsComplete: true,
-			IsCopyProven: true, Committed: a.committed, LeaseToken: &pb.ArchiveLeaseToken{IssuedAtNs: int64(now.Monotonic)},
+			IsAttached: true, Committed: a.committed, LeaseToken: &pb.ArchiveLeaseToken{IssuedAtNs: int64(now.Monotonic)},
 		}})
 	}
 	a.pending = slices.DeleteFunc(a.pending, func(delayed delayedResponse) bool {
