@@ -24,6 +24,7 @@ import (
 	"github.com/cervane/cervane/internal/server/gateway/finders"
 	"github.com/cervane/cervane/internal/server/gateway/members"
 	"github.com/cervane/cervane/internal/server/gateway/paging"
+	"github.com/cervane/cervane/internal/server/gateway/postlimit"
 	"github.com/cervane/cervane/internal/server/gateway/queries"
 	"github.com/cervane/cervane/internal/server/gateway/quota"
 	"github.com/cervane/cervane/internal/server/gateway/readiness"
@@ -103,12 +104,13 @@ type Gateway struct {
 	*tokenService
 	*writeService
 
-	config    Config
-	members   *members.Directory
-	quotas    *quota.Table
-	admission *admission.Controller
-	metrics   *metrics
-	readiness *readiness.Monitor
+	config      Config
+	members     *members.Directory
+	quotas      *quota.Table
+	admission   *admission.Controller
+	postLimiter *postlimit.Limiter
+	metrics     *metrics
+	readiness   *readiness.Monitor
 }
 
 // New returns a gateway, which does nothing until Serve is called.
@@ -141,7 +143,8 @@ func New(config Config) (*Gateway, error) {
 	g.readiness = readiness.NewMonitor(g.GetLastAnsweredPoll, config.hasOtherGateway, config.Logger)
 	g.memberService = members.NewService(groups, g.members, g.tokenService, config.Logger)
 	g.controlService = controls.NewService(groups, g.members, g.quotas, config.GetSettings, config.Logger)
-	g.writeService = writes.NewService(groups, g.members, g.quotas, registerer)
+	g.postLimiter = postlimit.NewLimiter(config.Finders, config.GetSettings, registerer)
+	g.writeService = writes.NewService(groups, g.members, g.quotas, g.postLimiter, registerer)
 	g.queryService = queries.NewService(groups, pageTokens)
 	g.streamService = streams.NewService(groups, g.queryService, config.Cluster, config.GetFileSettings, registerer)
 	g.finderService = finders.NewService(config.Finders, groups, g.queryService, config.GetSettings)
@@ -164,6 +167,7 @@ func New(config Config) (*Gateway, error) {
 func (g *Gateway) runBackgroundTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { g.admission.MeasureLag(ctx) })
+	tasks.Go(func() { g.postLimiter.FollowFinder(ctx) })
 	tasks.Go(func() { g.FollowRevocations(ctx) })
 	tasks.Go(func() { g.readiness.WatchLedgers(ctx) })
 	tasks.Go(func() { g.FlushActionsPeriodically(ctx) })

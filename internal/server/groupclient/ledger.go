@@ -49,7 +49,7 @@ func (l *Ledger) RunChecks(ctx context.Context, query *pb.LedgerQuery, checkCoun
 			l.Name, len(answer.PostResults), checkCount)
 	}
 	if err != nil {
-		return newFailedResponse(apierror.EnsureRetryable(err), checkCount).Results
+		return NewFailedResponse(apierror.EnsureRetryable(err), checkCount).Results
 	}
 	return answer.PostResults
 }

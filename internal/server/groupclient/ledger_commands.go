@@ -31,7 +31,7 @@ func (l *Ledger) SubmitBatch(
 			err = apierror.EnsureRetryable(err)
 		}
 		if err != nil {
-			response = newFailedResponse(err, writeCount)
+			response = NewFailedResponse(err, writeCount)
 		} else if isResent {
 			markResent(response.Results)
 		}
@@ -55,7 +55,8 @@ func markResent(results []*pb.LedgerResult) {
 	}
 }
 
-func newFailedResponse(err *pb.Error, writeCount int) *pb.LedgerResponse {
+// NewFailedResponse gives each of writeCount writes the result err.
+func NewFailedResponse(err *pb.Error, writeCount int) *pb.LedgerResponse {
 	return &pb.LedgerResponse{Results: slices.Repeat([]*pb.LedgerResult{{Error: err}}, writeCount)}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/server/gateway/members"
+	"github.com/cervane/cervane/internal/server/gateway/postlimit"
 	"github.com/cervane/cervane/internal/server/gateway/quota"
 	"github.com/cervane/cervane/internal/server/groupclient"
 )
@@ -17,6 +18,7 @@ type Service struct {
 	groups  *groupclient.Cluster
 	members *members.Directory
 	quotas  *quota.Table
+	limiter *postlimit.Limiter
 	metrics *writeMetrics
 }
 
@@ -27,11 +29,12 @@ type writeMetrics struct {
 
 // NewService returns a service without background work.
 func NewService(
-	groups *groupclient.Cluster, directory *members.Directory, quotas *quota.Table, registerer prometheus.Registerer,
+	groups *groupclient.Cluster, directory *members.Directory, quotas *quota.Table, limiter *postlimit.Limiter,
+	registerer prometheus.Registerer,
 ) *Service {
 	writes := promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "writes_total", Help: "Writes that were sent towards a ledger, by error code or OK.",
 	}, []string{"code"})
 	metrics := &writeMetrics{writes: writes, acceptedWrites: writes.WithLabelValues(apierror.FormatCode(nil))}
-	return &Service{groups: groups, members: directory, quotas: quotas, metrics: metrics}
+	return &Service{groups: groups, members: directory, quotas: quotas, limiter: limiter, metrics: metrics}
 }

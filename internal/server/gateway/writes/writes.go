@@ -3,6 +3,7 @@ package writes
 import (
 	"context"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
@@ -158,6 +159,7 @@ type writePart struct {
 	deposits []*pb.TransferCommand
 	// revocationSequence is wire.BatchHeader.RevocationSequence.
 	revocationSequence uint64
+	postCount          int
 	// expectedCount sizes the buffers.
 	expectedCount int
 }
@@ -217,6 +219,7 @@ func (p *writePlan) addCommand(index uint64, routed *routedCommand) {
 	part.indexes = append(part.indexes, index)
 	if routed.command == nil {
 		part.batch = wire.AppendPost(part.batch, &routed.post)
+		part.postCount++
 	} else {
 		part.batch = wire.AppendLedgerCommand(part.batch, routed.command)
 		if transfer := routed.command.GetTransfer(); transfer.GetPayer() == swap.Issuer {
@@ -272,9 +275,17 @@ func classifyID(write *routedCommand) quota.IDClass {
 
 // submitPart sends part to ledger. handle gets one result for each write.
 func (p *writePlan) submitPart(ledger *groupclient.Ledger, part writePart, handle func(*pb.LedgerResponse)) {
+	limiter, admittedAt := p.service.limiter, time.Now()
+	if err := limiter.AdmitPostings(part.postCount); err != nil {
+		handle(groupclient.NewFailedResponse(err, len(part.indexes)))
+		return
+	}
 	settle := p.service.quotas.ChargeBatch(p.usage, part.batch, part.idClasses)
 	ledger.SubmitBatch(part.batch, len(part.indexes), replica.PriorityNormal, func(response *pb.LedgerResponse) {
 		settle(response.Results)
+		if part.postCount > 0 && response.Results[0] == groupclient.EmptyResult {
+			limiter.ObserveConfirmation(ledger.Number, response.Cursor, admittedAt)
+		}
 		handle(response)
 	})
 }
