@@ -20,6 +20,7 @@
 - [Renewing credentials that have expired](credential-renewal.md)
 - [Auditing posted traffic after the run](deferred-audit.md)
 - [Defaults that did not match their sources](deployment-defaults.md)
+- [The disk limits the main job on one machine](disk-bandwidth.md)
 - [Exclusion must not cost a healthy majority its quorum](exclusion-liveness.md)
 - [Restarting while another member is down](exclusion.md)
 - [Every column of an input file is recognised, mapped or ignored](explicit-columns.md) (known issue)

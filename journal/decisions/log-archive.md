@@ -124,10 +124,25 @@ A fenced majority without voting records now waits up to 10 s for its archive. A
 After a longer silence, a replica that has stopped for a lost commit takes the copy if its own log has no later request of a gateway or an
 operator. The group has answered reads from the old log by then, so the operator must still accept the loss. If both histories have such writes, the replicas' log stays.
 
-## Still open
+## A partitioned archive
 
 An archive that is partitioned from a group sees what it would see if the group's machines had lost power: silence after a valid lease.
-If the group continues, then loses a majority of its disks before the partition ends, and each informed witness is lost or silent for 10 s,
-it serves the older copy until one answers. Closed connections would prove more, but a destroyed machine closes none, so the ordinary
-loss of machines would need a command.
-A gateway or finder answers as a witness while it waits for its settings. Before that, a start of the whole cluster met this case in one of four runs.
+With its proof alone, a group that continued and then lost every disk and witness served a balance of 100 where 200 was confirmed, and
+reported nothing. No observation of the archive separates the two cases, so one of them must cost something.
+
+| Option | Result |
+|---|---|
+| Count a closed connection as the end of a replica | A destroyed machine closes none, and a proxy or a firewall that fails closes all. |
+| Rebuild, and report that the copy is unconfirmed | The group still serves the wrong balance. |
+| Need every witness | Tried. Six of the cluster's tests then need a command. So does any loss of two machines in a large cluster, and any destruction of two groups at once. |
+| Need the archive's view and every gateway, or else every witness | Chosen. Each confirmation and event reaches its client through a gateway, which records the commit first. Those six tests also lose a gateway, so they changed. |
+
+A loss that includes a gateway's disk now needs `accept-loss`, which keeps every write if the copy was whole. Three hosts that are lost together are such a case.
+A gateway that is only down would have cost that decision after 10 s, so a replica with an unproven copy keeps asking, and restarts once it has the proof.
+A gateway or finder answers as a witness while it waits for its settings. Before that, a start of the whole cluster missed their answers in one of four runs.
+
+## Still open
+
+The gateways prove nothing if their disks are rolled back too, because an old file looks like a current one. They also miss a ledger's
+commit that a shard alone has seen and reported as SETTLED. That needs a ledger that reaches the shard's leader but no gateway, archive or other ledger,
+and then the loss of that leader's disk and of the ledger's.

@@ -76,3 +76,24 @@ paused shard leader. A floor under the limit was the other option, but it would 
 
 At c5c21ae, on 8 idle cores, one run of 45 s refused nothing for overload and had a p99 of 1,424 ms. Its worst second was 1,220 ms
 after a kill and 1,898 ms after a pause, which waits 0.7 s for an election.
+
+## Postings
+
+A ledger refuses work only when its own commands are overdue. With twice the sustainable rate of `tiered` on a tmpfs, no ledger was late and none refused anything, but
+the finder fell behind: the p99 rose by 0.4 s in each second, to 10 s after 20 s. On a saturated disk, the finder kept its maximum of 375,000 cycles in flight, and the p99 reached 15 s.
+
+| Option | Verdict |
+|---|---|
+| A lower lag limit in the ledgers | The queue is not there. A ledger's refusals also hit reservations, which delays admitted work. |
+| The finder asks the ledgers to throttle | Not built. A refused posting has then already crossed the gateway, and the ledger cannot tell it from a withdrawal without decoding it. |
+| The gateway lowers a rate while a delay is high | Not built. With a dead time of a second, a controller that integrates overshoots or reacts late. |
+| The gateway admits the measured throughput, scaled by the delay | Chosen (`gateway/postlimit`). |
+
+The delay needs no new message and no common clock. The finder's status has its cursors, which the gateway compares with those of its own confirmed postings, and its counts of
+cycles, which give their time in flight by Little's law. The throughput is the rate at which postings were admitted one delay earlier.
+
+Two first versions failed. One measured from the confirmation and rounded to its polls, which a saturated finder answers late. It read 0.6 to 1.8 s while
+the p50 rose to 3.5 s. The other learned a high usual delay gradually, and in a model with distant sites it stayed at 27% of the offered rate. A delay is now adopted at once
+if it persists at the guaranteed 10,000 postings/s. Such a cluster is held at that rate for some seconds, once.
+
+The limit is not fair among members: it refuses whichever batch comes next. A finder that does not answer limits nothing, so its loss refuses no posting.

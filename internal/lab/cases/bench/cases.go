@@ -88,7 +88,7 @@ func listStressCases(tiered, sparse Load) []Benchmark {
 		},
 		{
 			Name: "posting-overload", Summary: "Tiered traffic at the sustainable --rate, then at twice that",
-			Target: "90% of capacity settles, and memory stays bounded", Load: tiered, execute: executePostingOverload,
+			Target: "90% of capacity settles at p99 <= 3 s, and memory stays bounded", Load: tiered, execute: executePostingOverload,
 		},
 		{
 			Name: "dense-import", Summary: "Unrelated pairs of debts while a complete graph of 1,000 firms is imported",

@@ -126,7 +126,7 @@ func (l *Limiter) FollowFinder(ctx context.Context) {
 			l.setLimit(math.Inf(1), 0)
 			continue
 		}
-		limit := state.computeLimit(latest, status, 2*time.Duration(l.getSettings().MaxCommitDelay)+protocolDelay)
+		limit := state.computeLimit(latest, status, 2*l.getSettings().MaxCommitDelay+protocolDelay)
 		l.setLimit(limit, state.delay)
 	}
 }
