@@ -19,7 +19,7 @@ const (
 	// A costly collection raises the upper limit. A busy shard leader or gateway scans 40 to 80 MiB.
 	headroomPerScannedByte, maxScannedHeadroomBytes = 6, 384 << 20
 	// A process that allocates little, such as a gateway of idle members, collects this often instead of doubling its heap.
-	idleCollectionInterval = 30 * time.Second
+	idleCollectionInterval = 10 * time.Second
 	// peakDecay applies at each sample. A target that followed every dip of the rate
 	// would return memory to the kernel and fault it in again.
 	peakDecay = 0.96

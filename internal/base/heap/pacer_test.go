@@ -24,7 +24,7 @@ func TestGrowthFollowsCollectionCost(t *testing.T) {
 		},
 		{name: "large heap without pointers", liveBytes: 2000 * mib, bytesPerSecond: 900 * mib, expectedPercent: 20},
 		{
-			name: "large heap of pointers", liveBytes: 2000 * mib, scannedBytes: 2100 * mib, bytesPerSecond: 100 * mib,
+			name: "large heap of pointers", liveBytes: 2000 * mib, scannedBytes: 2100 * mib, bytesPerSecond: 900 * mib,
 			expectedPercent: 100,
 		},
 		{name: "idle heap of pointers", liveBytes: 2000 * mib, scannedBytes: 2100 * mib, bytesPerSecond: mib, expectedPercent: 20},

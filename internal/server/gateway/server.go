@@ -19,6 +19,7 @@ import (
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/version"
+	"github.com/cervane/cervane/internal/server/gateway/admission"
 	"github.com/cervane/cervane/internal/server/gateway/httpio"
 	"github.com/cervane/cervane/internal/server/gateway/openapi"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -68,7 +69,8 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener, tlsConfig *t
 	defer cancelCalls(nil)
 	tasks.Go(func() { g.runBackgroundTasks(callCtx) })
 	failure := make(chan error, 1)
-	tasks.Go(func() { failure <- server.ServeTLS(g.admission.PaceListener(listener), "", "") })
+	secured := admission.NewTLSListener(g.admission.PaceListener(listener), tlsConfig, headerTimeout)
+	tasks.Go(func() { failure <- server.Serve(secured) })
 	select {
 	case err := <-failure:
 		return err
