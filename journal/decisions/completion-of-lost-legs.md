@@ -57,6 +57,11 @@ With a million, another run completed all 608 in 4.7 s.
 
 The shards' cycles go first, so that an inferred leg takes no debt that one of theirs names. `accept-loss --without` does not wait for lost posts, because it exists to resume service.
 
+The inferred cycles first ran oldest first. If lost posts were repeated in another order, a found cycle then took the debt of a later client's cycle, which could never be completed.
+Running all clients' cycles first was rejected, because one could take the funds that an earlier found cycle passes on and gets back. A client's cycle now overtakes only a found cycle of its own pair.
+
+A hold is lost with its interval, so an inferred leg can pay the held debt instead of the next one. No group has a trace of that hold, so the report lists each inferred leg with its parties.
+
 **What cannot be inferred.** Let A pay X and X pay B on the lost ledger, in a found cycle. The other ledgers have the same state for every X, and X's debts may be lost too. So no rule pays
 the right member in all those runs. Such a cycle is listed for A and B, and its debts stay payable. A guess from the open debts would close the invoices of a member that was not in the cycle.
 

@@ -91,7 +91,13 @@ func writeCompletionReport(writer io.Writer, access *cluster.Access, report *com
 	fmt.Fprintf(writer, "ledger-%d: %d lost legs completed, %d still missing.\n",
 		report.Ledger, report.CompletedLegCount, len(report.MissingLegs)-report.UndoneLegCount)
 	if report.InferredLegCount > 0 {
-		fmt.Fprintf(writer, "%d of them were inferred from the other ledgers, and have paid their parties' oldest debts.\n", report.InferredLegCount)
+		fmt.Fprintf(writer, "%d of them were inferred, and have paid their parties' oldest debts, even one whose hold or cancellation is lost:\n",
+			report.InferredLegCount)
+	}
+	settings := access.Config.Settings.GetLedger(report.Ledger)
+	for _, leg := range report.InferredLegs {
+		fmt.Fprintf(writer, "  %s has paid %s %s to %s in cycle %s\n",
+			leg.Payer, money.Format(leg.Amount, settings.Decimals), settings.Currency, leg.Payee, leg.CycleID)
 	}
 	if len(report.ShardsWithLoss) > 0 {
 		fmt.Fprintf(writer, "Shards %v have accepted a loss in the same interval, so an undone cycle that no other ledger has paid is not listed.\n",
@@ -111,7 +117,6 @@ func writeCompletionReport(writer io.Writer, access *cluster.Access, report *com
 	if len(report.Members) == 0 {
 		return
 	}
-	settings := access.Config.Settings.GetLedger(report.Ledger)
 	fmt.Fprintf(writer, "MEMBER\tLEGS\tNOT PAID (%[1]s)\tNOT RECEIVED (%[1]s)\tCAUSES\n", settings.Currency)
 	for _, member := range report.Members {
 		fmt.Fprintf(writer, "%s\t%d\t%s\t%s\t%s\n", member.Name, member.LegCount, money.Format(member.UnpaidAmount, settings.Decimals),

@@ -241,6 +241,69 @@ func checkLossOfLedgerAndShard(t *testing.T, overrides ...string) {
 	}
 }
 
+// settleFoundCycle posts a ring and waits until the finder has settled it.
+func (f *fixture) settleFoundCycle(id string, ledgers []uint32, payers ...string) {
+	f.t.Helper()
+	for _, leg := range f.postRing(id, ledgers, payers...).Legs {
+		clustertest.WaitUntil(f.t, func() error {
+			if debt, err := f.api.GetObligation(f.t.Context(), &pb.GetObligationRequest{Ledger: leg.Ledger, Debtor: leg.Payer, Id: id}); debt.GetSettled() == 0 {
+				return fmt.Errorf("obligation={%v}, expected a settled one: %w", debt, err)
+			}
+			return nil
+		})
+	}
+}
+
+func TestInferredLegIsListedAndLeavesTheDebtOfAClientsCycle(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=2", "finder_count=1", "first_timeout=5s")
+	f := &fixture{Cluster: started, t: t, api: started.NewOperatorClient()}
+	f.depositFunds(1, "alice", 2*amount)
+	f.depositFunds(2, "bob", 2*amount)
+	both := []uint32{1, 2}
+	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() {
+		f.settleFoundCycle("found", both, "alice", "bob")
+		f.StopProcess(config.NodeID{Role: config.RoleFinder, Member: 1}, false)
+		f.settleCycle(f.postRing("named", both, "alice", "bob"))
+	})
+	// The repetition in another order makes the client's debt the pair's oldest.
+	f.postRing("named", both, "alice", "bob")
+	f.postRing("found", both, "alice", "bob")
+	report, err := completion.CompleteLegs(t.Context(), f.Access, 1, false)
+	if err != nil || report.CompletedLegCount != 2 || len(report.InferredLegs) != 1 {
+		t.Fatalf("report=%+v and err=%v, expected two completed legs, of which one is inferred", report, err)
+	}
+	if leg := report.InferredLegs[0]; leg.Payer != "alice" || leg.Payee != "bob" || leg.Amount != amount || leg.CycleID == "" {
+		t.Errorf("inferred_leg=%+v, expected amount=%d from alice to bob, with its cycle_id", leg, amount)
+	}
+	f.expectBalances(map[string]int64{"alice": 0, "bob": 2 * amount})
+	if _, violations := f.runAudit(); len(violations) > 0 {
+		t.Errorf("violations=%q, expected none", violations)
+	}
+}
+
+func TestFoundCycleIsInferredOnTwoLostLedgers(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=3", "first_timeout=5s")
+	f := &fixture{Cluster: started, t: t, api: started.NewOperatorClient()}
+	ledgers, payers := []uint32{1, 3, 2, 3}, []string{"alice", "bob", "carol", "dave"}
+	for index, payer := range payers {
+		f.depositFunds(ledgers[index], payer, amount)
+	}
+	f.loseWrites([]string{"ledger-1", "ledger-2", "coordinator-1"}, func() { f.settleFoundCycle("split", ledgers, payers...) })
+	f.postRing("split", ledgers, payers...)
+	for _, run := range []struct {
+		ledger           uint32
+		expectedLegCount int
+	}{{1, 1}, {2, 1}, {1, 0}} {
+		report, err := completion.CompleteLegs(t.Context(), f.Access, run.ledger, false)
+		if err != nil || report.InferredLegCount != run.expectedLegCount || len(report.MissingLegs) > 0 {
+			t.Fatalf("report=%+v and err=%v, expected inferred_leg_count=%d and no missing leg", report, err, run.expectedLegCount)
+		}
+	}
+	f.expectBalances(map[string]int64{"alice": 0, "bob": amount})
+}
+
 func TestLostRestrictionsForAllLedgersAreRestoredOnce(t *testing.T) {
 	t.Parallel()
 	started := clustertest.Start(t, "ledger_count=2", "finder_count=0", "first_timeout=5s", "max_clock_skew=10ms")
@@ -292,15 +355,7 @@ func TestKnownIssueConsecutiveLegsThatTheirShardHasLostTooAreCompleted(t *testin
 	f := &fixture{Cluster: started, t: t, api: started.NewOperatorClient()}
 	f.depositFunds(1, "erin", amount)
 	f.depositFunds(2, "grace", amount)
-	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() {
-		f.postRing("split", []uint32{1, 1, 2}, "erin", "frank", "grace")
-		clustertest.WaitUntil(t, func() error {
-			if debt, err := f.api.GetObligation(t.Context(), &pb.GetObligationRequest{Ledger: 2, Debtor: "grace", Id: "split"}); debt.GetSettled() == 0 {
-				return fmt.Errorf("obligation={%v}, expected a settled one: %w", debt, err)
-			}
-			return nil
-		})
-	})
+	f.loseWrites([]string{"ledger-1", "coordinator-1"}, func() { f.settleFoundCycle("split", []uint32{1, 1, 2}, "erin", "frank", "grace") })
 	report, err := completion.CompleteLegs(t.Context(), f.Access, 1, false)
 	require.NoError(t, err)
 	if len(report.MissingLegs) > 0 {

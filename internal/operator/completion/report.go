@@ -37,8 +37,9 @@ type Report struct {
 	Ledger uint32 `json:"ledger"`
 	// CompletedLegCount counts the legs that were missing at the start of this run, and no longer are.
 	CompletedLegCount int `json:"completed_leg_count"`
-	// InferredLegCount counts those of found cycles whose debts no group knows. They have paid their parties' oldest debts.
-	InferredLegCount int `json:"inferred_leg_count"`
+	// InferredLegCount counts those of found cycles whose debts no group knows, which InferredLegs lists.
+	InferredLegCount int           `json:"inferred_leg_count"`
+	InferredLegs     []InferredLeg `json:"inferred_legs"`
 	// UndoneLegCount counts the MissingLegs with CauseNoClaim.
 	UndoneLegCount int `json:"undone_leg_count"`
 	// Members has each party of the other MissingLegs, in order of name.
@@ -58,6 +59,14 @@ type RestoredDebt struct {
 	ID       string `json:"id"`
 	Creditor string `json:"creditor"`
 	Amount   int64  `json:"amount"`
+}
+
+// InferredLeg has paid its parties' oldest debts. After a lost hold or cancellation, those differ from the original ones.
+type InferredLeg struct {
+	CycleID string `json:"cycle_id"`
+	Payer   string `json:"payer"`
+	Payee   string `json:"payee"`
+	Amount  int64  `json:"amount"`
 }
 
 // Member sums the missing legs of one member, in minor units.
@@ -84,7 +93,8 @@ type MissingLeg struct {
 }
 
 func buildReport(ledger uint32, lost []*lostCycle) *Report {
-	report, members := &Report{Ledger: ledger, Members: []Member{}, MissingLegs: []MissingLeg{}}, map[string]*Member{}
+	report := &Report{Ledger: ledger, InferredLegs: []InferredLeg{}, Members: []Member{}, MissingLegs: []MissingLeg{}}
+	members := map[string]*Member{}
 	addLeg := func(name string, cause Cause) *Member {
 		members[name] = cmp.Or(members[name], &Member{Name: name})
 		if members[name].LegCount++; !slices.Contains(members[name].Causes, cause) {
@@ -97,6 +107,7 @@ func buildReport(ledger uint32, lost []*lostCycle) *Report {
 			if cycle.isCompleted() {
 				if report.CompletedLegCount++; len(leg.Allocations) == 0 {
 					report.InferredLegCount++
+					report.InferredLegs = append(report.InferredLegs, InferredLeg{cycle.CycleId, leg.Payer, leg.Payee, cycle.Amount})
 				}
 				continue
 			}
