@@ -92,6 +92,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	d.Logger.Info("machine started", "address", d.getListenAddress(0), "has_joined", d.GetState() != nil)
+	d.tasks.Go(d.writeReportsPeriodically)
 	d.tasks.Go(func() {
 		repair.NewController(d.file.Host, d, d.getCredentialsDirectory(), d.Logger).Run(ctx)
 	})

@@ -10,20 +10,24 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/base/atomicfile"
+	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const (
-	// reportLifetime is several of a controller's passes. Until it ends, the reports of other controllers are ignored.
-	reportLifetime = 10 * time.Second
-	// reportWriteInterval bounds the age of the file of a report that has not changed.
-	reportWriteInterval = 10 * time.Second
+	// reportTakeoverAge is the age from which another controller's report replaces the present one. It exceeds a pass
+	// that waits for a silent machine, so that two controllers do not alternate.
+	reportTakeoverAge = 8 * time.Second
+	// reportLifetime also covers the other controller's next pass.
+	reportLifetime = 20 * time.Second
+	// The file of a report is checked at each reportPollInterval, and rewritten at reportWriteInterval even if it has not changed.
+	reportPollInterval, reportWriteInterval = 500 * time.Millisecond, 10 * time.Second
 )
 
 type receivedReport struct {
 	*pb.MachineReport
-	receivedAt, writtenAt time.Time
+	receivedAt time.Time
 }
 
 // getRecentReport returns nil if no controller with a majority of the voters reaches this machine.
@@ -34,27 +38,31 @@ func (d *daemon) getRecentReport() *pb.MachineReport {
 	return nil
 }
 
-// saveReport also writes the file from which a gateway takes the report.
-func (d *daemon) saveReport(report *pb.MachineReport) error {
-	previous := d.getRecentReport()
-	if report == nil || previous != nil && previous.ControllerHost != report.ControllerHost {
-		return nil
+func (d *daemon) observeReport(report *pb.MachineReport) {
+	previous := d.report.Load()
+	if report != nil && (previous == nil || previous.ControllerHost == report.ControllerHost || time.Since(previous.receivedAt) > reportTakeoverAge) {
+		d.report.Store(&receivedReport{MachineReport: report, receivedAt: time.Now()})
 	}
-	received := &receivedReport{MachineReport: report, receivedAt: time.Now(), writtenAt: time.Now()}
-	if previous != nil {
-		retimed, writtenAt := proto.CloneOf(previous), d.report.Load().writtenAt
-		if retimed.TimeMs = report.TimeMs; proto.Equal(retimed, report) && time.Since(writtenAt) < reportWriteInterval {
-			received.writtenAt = writtenAt
-			d.report.Store(received)
-			return nil
+}
+
+// writeReportsPeriodically keeps the file from which a gateway takes the report. No call waits for it.
+func (d *daemon) writeReportsPeriodically() {
+	written := &pb.MachineReport{}
+	for wait.SleepUnlessDone(d.ctx, reportPollInterval) {
+		report := d.getRecentReport()
+		retimed := proto.CloneOf(written)
+		retimed.TimeMs = report.GetTimeMs()
+		if report == nil || proto.Equal(retimed, report) && (time.Duration(report.TimeMs-written.TimeMs)*time.Millisecond).Abs() < reportWriteInterval {
+			continue
+		}
+		content, err := protojson.Marshal(report)
+		if err == nil {
+			err = atomicfile.Write(d.getPath(config.MachineReportFileName), content)
+		}
+		if written = report; err != nil {
+			d.Logger.Warn("cannot write the controller's report", "error", err)
 		}
 	}
-	d.report.Store(received)
-	content, err := protojson.Marshal(report)
-	if err != nil {
-		return err
-	}
-	return atomicfile.Write(d.getPath(config.MachineReportFileName), content)
 }
 
 func (d *daemon) newMonitoringHandler() http.Handler {

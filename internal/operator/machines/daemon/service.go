@@ -149,7 +149,8 @@ func (d *daemon) InstallFiles(_ context.Context, request *pb.InstallFilesRequest
 		}
 		d.reconcileLocked()
 	}
-	return d.buildStatusLocked(), d.saveReport(request.Report)
+	d.observeReport(request.Report)
+	return d.buildStatusLocked(), nil
 }
 
 func (d *daemon) receiveStateLocked(stored *pb.ClusterState) error {
