@@ -143,7 +143,7 @@ func (a *Access) SetDrained(ctx context.Context, name string, isDrained bool) (h
 		if !isDrained {
 			return nil
 		}
-		return next.CheckDrainable(machine.Host)
+		return next.BeginDrain(machine.Host)
 	})
 }
 

@@ -9,10 +9,8 @@ package machines
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"net"
@@ -25,10 +23,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/base/atomicfile"
-	"github.com/cervane/cervane/internal/server/auth"
-	"github.com/cervane/cervane/internal/server/backup"
 	"github.com/cervane/cervane/internal/server/config"
-	"github.com/cervane/cervane/internal/server/placement"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -42,12 +37,6 @@ const (
 
 	maxChangeCount = 256
 )
-
-// BackupFileNames are the secrets of the log archive that runs the backup.
-var BackupFileNames = []string{backup.KeyFileName, config.BackupFileName}
-
-// SecretFileNames lists every file that ClusterState.secret_digests can name.
-var SecretFileNames = slices.Concat([]string{auth.AuthorityFileName}, auth.TokenFileNames, BackupFileNames)
 
 // State is a pb.ClusterState with its parsed cluster file. It is modified only before its last change is recorded.
 type State struct {
@@ -200,46 +189,6 @@ func (s *State) FindNode(id config.NodeID) *config.Node {
 	return nil
 }
 
-// GetNodeBasePort returns the first port that a machine's nodes may use.
-func (s *State) GetNodeBasePort() int { return int(s.MachinePort) + PortCount }
-
-// AssignSuccessor gives node id its next generation, on host.
-func (s *State) AssignSuccessor(id config.NodeID, host string) error {
-	node := s.FindNode(id)
-	if node == nil {
-		return fmt.Errorf("node %s is not in the cluster file", id)
-	}
-	node.Generation++
-	if host == node.GetHost() {
-		return nil
-	}
-	for _, replica := range s.Cluster.ListNodes(id.Role, id.Group) {
-		if id.Role.IsReplicated() && replica.GetHost() == host {
-			return fmt.Errorf("host %s already holds %s, a replica of the same group", host, replica.ID)
-		}
-	}
-	// A machine without a site would leave the cluster file with its last node.
-	predecessor, _ := s.Cluster.GetMachine(node.GetHost())
-	s.Cluster.SetMachine(predecessor)
-	// The node keeps its ports where they are free, so that a load balancer needs only the new host.
-	return placement.AssignAddresses(s.Cluster, node, host, max(node.GetPort(), s.GetNodeBasePort()))
-}
-
-// CheckDrainable fails if the machines that have joined cannot take every node of host.
-func (s *State) CheckDrainable(host string) error {
-	projected := s.Clone()
-	for _, node := range s.Cluster.ListNodesOn(host) {
-		target, err := placement.ChooseHost(projected.Cluster, node.ID, func(machine config.Machine) bool { return s.HasJoined(machine.Host) })
-		if err == nil {
-			err = projected.AssignSuccessor(node.ID, target)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // GetMachineAddress returns where host serves MachineService.
 func (s *State) GetMachineAddress(host string) string {
 	return net.JoinHostPort(host, strconv.Itoa(int(s.MachinePort)))
@@ -276,66 +225,6 @@ func (s *State) CheckAdopted() error {
 	for _, host := range s.ListHosts() {
 		if s.Machines[host].HasCopiedFiles {
 			return fmt.Errorf(`machine %s still runs from copied files; join it first, with "cervane machine add %[1]s"`, host)
-		}
-	}
-	return nil
-}
-
-// ListNodeSecrets returns the secrets that node id needs, whether or not the cluster has them.
-func ListNodeSecrets(id config.NodeID) []string {
-	switch {
-	case id.Role == config.RoleGateway:
-		return auth.TokenFileNames
-	case id == config.BackupArchiveID:
-		return BackupFileNames
-	}
-	return nil
-}
-
-// IsSecretAssigned reports whether the cluster has the secret, and host needs it.
-func (s *State) IsSecretAssigned(host, name string) bool {
-	isNeeded := func(node config.Node) bool { return slices.Contains(ListNodeSecrets(node.ID), name) }
-	return s.SecretDigests[name] != nil && s.HasJoined(host) &&
-		(slices.Contains(s.ListControllers(), host) || slices.ContainsFunc(s.Cluster.ListNodesOn(host), isNeeded))
-}
-
-// IsSecretCurrent reports whether content is the secret that the state names.
-func (s *State) IsSecretCurrent(name string, content []byte) bool {
-	digest := sha256.Sum256(content)
-	return slices.Equal(s.SecretDigests[name], digest[:])
-}
-
-// ReadCurrentSecret returns nil unless credentialsDirectory has the secret that the state names.
-func (s *State) ReadCurrentSecret(credentialsDirectory, name string) []byte {
-	content, err := os.ReadFile(filepath.Join(credentialsDirectory, name))
-	if err != nil || !s.IsSecretCurrent(name, content) {
-		return nil
-	}
-	return content
-}
-
-// PublishCredentials makes the state name the authorities and the token keys in credentialsDirectory.
-func (s *State) PublishCredentials(credentialsDirectory string) (err error) {
-	if s.Authorities, err = os.ReadFile(filepath.Join(credentialsDirectory, auth.CAFileName)); err != nil {
-		return err
-	}
-	return s.PublishSecrets(credentialsDirectory, append([]string{auth.AuthorityFileName}, auth.TokenFileNames...))
-}
-
-// PublishSecrets makes the state name those of the secrets that credentialsDirectory has, and drops the others.
-func (s *State) PublishSecrets(credentialsDirectory string, names []string) error {
-	if s.SecretDigests == nil {
-		s.SecretDigests = map[string][]byte{}
-	}
-	for _, name := range names {
-		switch content, err := os.ReadFile(filepath.Join(credentialsDirectory, name)); {
-		case errors.Is(err, fs.ErrNotExist):
-			delete(s.SecretDigests, name)
-		case err != nil:
-			return err
-		default:
-			digest := sha256.Sum256(content)
-			s.SecretDigests[name] = digest[:]
 		}
 	}
 	return nil

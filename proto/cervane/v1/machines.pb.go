@@ -282,8 +282,10 @@ type MachineRecord struct {
 	HasCopiedFiles bool `protobuf:"varint,5,opt,name=has_copied_files,json=hasCopiedFiles" json:"has_copied_files,omitempty"`
 	// The spare that takes over the nodes of this machine while it is dead.
 	SuccessorHost string `protobuf:"bytes,6,opt,name=successor_host,json=successorHost" json:"successor_host,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// At the start of its drain, the machine had two nodes that stand in for each other. Its targets may then have too.
+	HadRedundantNodes bool `protobuf:"varint,7,opt,name=had_redundant_nodes,json=hadRedundantNodes" json:"had_redundant_nodes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MachineRecord) Reset() {
@@ -356,6 +358,13 @@ func (x *MachineRecord) GetSuccessorHost() string {
 		return x.SuccessorHost
 	}
 	return ""
+}
+
+func (x *MachineRecord) GetHadRedundantNodes() bool {
+	if x != nil {
+		return x.HadRedundantNodes
+	}
+	return false
 }
 
 // NodeMove carries a node's data directory to another machine.
@@ -1268,7 +1277,7 @@ const file_cervane_v1_machines_proto_rawDesc = "" +
 	"\vStateChange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tchange_id\x18\x02 \x01(\x04R\bchangeId\x122\n" +
-	"\x06action\x18\x03 \x01(\v2\x1a.cervane.v1.OperatorActionR\x06action\"\xdf\x01\n" +
+	"\x06action\x18\x03 \x01(\v2\x1a.cervane.v1.OperatorActionR\x06action\"\x8f\x02\n" +
 	"\rMachineRecord\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x19\n" +
@@ -1277,7 +1286,8 @@ const file_cervane_v1_machines_proto_rawDesc = "" +
 	"\n" +
 	"is_removed\x18\x04 \x01(\bR\tisRemoved\x12(\n" +
 	"\x10has_copied_files\x18\x05 \x01(\bR\x0ehasCopiedFiles\x12%\n" +
-	"\x0esuccessor_host\x18\x06 \x01(\tR\rsuccessorHost\"\xb4\x01\n" +
+	"\x0esuccessor_host\x18\x06 \x01(\tR\rsuccessorHost\x12.\n" +
+	"\x13had_redundant_nodes\x18\a \x01(\bR\x11hadRedundantNodes\"\xb4\x01\n" +
 	"\bNodeMove\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12+\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x15.cervane.v1.MovePhaseR\x05phase\x12\x1f\n" +

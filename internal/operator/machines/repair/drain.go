@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/cervane/cervane/internal/server/config"
-	"github.com/cervane/cervane/internal/server/placement"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -123,10 +122,7 @@ func (p *plan) startMoves() {
 			p.blockMachine(source.Host, errors.New("the machine does not answer, so its data cannot be copied"))
 			continue
 		}
-		target, err := placement.ChooseHost(projected.Cluster, node.ID, p.isAvailable)
-		if err == nil {
-			err = projected.AssignSuccessor(node.ID, target)
-		}
+		target, err := projected.AssignDrainTarget(node.ID, p.isAvailable)
 		if err != nil {
 			p.blockMachine(source.Host, err)
 			continue

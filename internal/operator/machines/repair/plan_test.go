@@ -190,3 +190,35 @@ func TestTwoDrainsMoveOneReplicaOfAGroupAtATime(t *testing.T) {
 		t.Errorf("the groups %v have a move, expected each once", groups)
 	}
 }
+
+func TestDrainWaitsRatherThanReduceRedundancy(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		name, source, expectedBlock string
+		change                      func(o observation)
+	}{
+		{name: "silent spare", source: "a1", expectedBlock: "a2 could take", change: func(o observation) { o.killMachine("a2", 0) }},
+		{name: "only the archive's machine in the site", source: "b1", expectedBlock: "add a spare machine to site b", change: func(observation) {}},
+	} {
+		o := createObservation(t)
+		o.State.Cluster.SetMachine(config.Machine{Host: testCase.source, Site: testCase.source[:1], IsDrained: true})
+		testCase.change(o)
+		planned := o.buildPlan()
+		if reason := planned.blockedReasons[testCase.source]; len(planned.next.Moves) > 0 || !strings.Contains(reason, testCase.expectedBlock) {
+			t.Errorf("%s: moves=%v and blocked_reason=%q, expected none and %q", testCase.name, planned.next.Moves, reason, testCase.expectedBlock)
+		}
+	}
+}
+
+func TestLogArchiveLeavesWithTheReplicasWhoseMachineItShares(t *testing.T) {
+	t.Parallel()
+	o := createObservation(t)
+	require.NoError(t, o.State.AssignSuccessor(config.BackupArchiveID, "a1"))
+	o.State.Cluster.RemoveMachine("b2")
+	o.State.Cluster.RemoveMachine("c2")
+	o.State.Cluster.SetMachine(config.Machine{Host: "a1", Site: "a", IsDrained: true})
+	require.NoError(t, o.State.BeginDrain("a1"))
+	if actual, expected := len(o.buildPlan().next.Moves), len(o.State.Cluster.ListNodesOn("a1")); actual != expected {
+		t.Errorf("move_count=%d, expected %d", actual, expected)
+	}
+}

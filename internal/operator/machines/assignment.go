@@ -1,0 +1,80 @@
+package machines
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/placement"
+)
+
+// GetNodeBasePort returns the first port that a machine's nodes may use.
+func (s *State) GetNodeBasePort() int { return int(s.MachinePort) + PortCount }
+
+// AssignSuccessor gives node id its next generation, on host.
+func (s *State) AssignSuccessor(id config.NodeID, host string) error {
+	node := s.FindNode(id)
+	if node == nil {
+		return fmt.Errorf("node %s is not in the cluster file", id)
+	}
+	node.Generation++
+	if host == node.GetHost() {
+		return nil
+	}
+	for _, replica := range s.Cluster.ListNodes(id.Role, id.Group) {
+		if id.Role.IsReplicated() && replica.GetHost() == host {
+			return fmt.Errorf("host %s already holds %s, a replica of the same group", host, replica.ID)
+		}
+	}
+	// A machine without a site would leave the cluster file with its last node.
+	predecessor, _ := s.Cluster.GetMachine(node.GetHost())
+	s.Cluster.SetMachine(predecessor)
+	// The node keeps its ports where they are free, so that a load balancer needs only the new host.
+	return placement.AssignAddresses(s.Cluster, node, host, max(node.GetPort(), s.GetNodeBasePort()))
+}
+
+// AssignDrainTarget is AssignSuccessor on the best machine that isAvailable accepts. A node that has a machine apart from its
+// peers and copies keeps one. It fails rather than leave a site whose machine is only unavailable.
+func (s *State) AssignDrainTarget(id config.NodeID, isAvailable func(config.Machine) bool) (host string, err error) {
+	sharesSource := s.Machines[s.FindNode(id).GetHost()].GetHadRedundantNodes()
+	isSuitable := func(machine config.Machine) bool {
+		return s.HasJoined(machine.Host) && (sharesSource || !s.hasRedundantNode(id, machine.Host))
+	}
+	if host, err = placement.ChooseHost(s.Cluster, id, isSuitable); err != nil {
+		return "", err
+	}
+	best, _ := s.Cluster.GetMachine(host)
+	host, err = placement.ChooseHost(s.Cluster, id, func(machine config.Machine) bool {
+		return isSuitable(machine) && isAvailable(machine) && (machine.Site == best.Site || best.Site != s.Cluster.GetSite(id))
+	})
+	if err != nil {
+		return "", fmt.Errorf("machine %s could take %s, but is unavailable", best.Host, id)
+	}
+	return host, s.AssignSuccessor(id, host)
+}
+
+// hasRedundantNode reports whether a node on host stands in for node id: a peer, its log archive, or a replica
+// whose log archive it is.
+func (s *State) hasRedundantNode(id config.NodeID, host string) bool {
+	return slices.ContainsFunc(s.Cluster.ListNodesOn(host), func(other config.Node) bool {
+		archive, _ := s.Cluster.Settings.GetArchiveID(id)
+		otherArchive, _ := s.Cluster.Settings.GetArchiveID(other.ID)
+		return other.ID != id && (other.ID.GetGroupName() == id.GetGroupName() || archive == other.ID || otherArchive == id)
+	})
+}
+
+// BeginDrain fails if the machines that have joined cannot take every node of host.
+func (s *State) BeginDrain(host string) error {
+	if nodes := s.Cluster.ListNodesOn(host); s.HasJoined(host) {
+		s.Machines[host].HadRedundantNodes = slices.ContainsFunc(nodes, func(node config.Node) bool { return s.hasRedundantNode(node.ID, host) })
+	} else if len(nodes) > 0 {
+		return fmt.Errorf(`machine %s has not joined, so its data cannot be copied; use "cervane node replace %[1]s"`, host)
+	}
+	projected := s.Clone()
+	for _, node := range s.Cluster.ListNodesOn(host) {
+		if _, err := projected.AssignDrainTarget(node.ID, func(config.Machine) bool { return true }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
