@@ -168,10 +168,14 @@ var expectedRowsOfTwoDays = []string{
 	"2026-03-03 UNPAID_PAYABLE 5.00 0.00", "2026-03-03 CLOSING_BALANCE 0.00 0.00",
 }
 
+// waitForNextSecond lets the preceding writes expire after a close, which retains the whole second of its cut-off.
+func waitForNextSecond() { time.Sleep(time.Second) }
+
 // closeTwoDays calls pause after the first close and before the second one.
 func closeTwoDays(t *testing.T, api *client.Client, pause func(lastCursor uint64)) {
 	t.Helper()
 	firstCursor := depositFunds(t, api, "alice", "first")
+	waitForNextSecond()
 	closeDay(t, api, closedDate, false)
 	depositFunds(t, api, "alice", "second")
 	pause(firstCursor)
@@ -199,6 +203,7 @@ func TestStatementsOutliveHistory(t *testing.T) {
 		time.Sleep(3 * time.Second)
 	})
 	lastCursor := depositFunds(t, api, "carol", "last")
+	waitForNextSecond()
 	closeDay(t, api, addDays(closedDate, 2), false)
 	closeDay(t, api, addDays(closedDate, 3), false)
 	waitUntilExpired(t, api, lastCursor-1)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/descriptorpb"
@@ -178,8 +177,7 @@ func TestEveryWriteSurvivesExpiredHistory(t *testing.T) {
 	api := started.NewOperatorClient()
 	lastCursor := depositFunds(t, api, "alice", "last")
 	// A row has closed a day, after which history expires only once its day and the next are closed.
-	// The second of the day's cut-off is retained whole, so the deposit must lie in an earlier one.
-	time.Sleep(time.Second)
+	waitForNextSecond()
 	closeDay(t, api, addDays(closedDate, 1), false)
 	closeDay(t, api, addDays(closedDate, 2), false)
 	waitUntilExpired(t, api, lastCursor-1)
