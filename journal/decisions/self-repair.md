@@ -61,4 +61,7 @@ A file counts as unchanged by its size and modification time, unless that time i
 ## Wrong guesses
 
 - Before any voter has joined, the operator's directory decides alone. Five concurrent `machine add` commands, as a provisioning tool runs them, then refused each other. They now retry on the stored state.
+- States were not signed at first, because only a holder of the authority's key can install one. But a client also learns states from the machines. A review edited the file of a
+  removed machine so that it became a controller, and it was sent the authority's key. A client now signs each state, and verifies each that it learns or finds in a vote.
+- A drain first took the best machine that answered. While a site's spare restarted, it moved a gateway to another site, and nothing kept it from the log archive's machine. It now waits.
 - Moved nodes first took the lowest free ports, which changed a gateway's port for no reason.

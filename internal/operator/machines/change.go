@@ -91,7 +91,7 @@ func (c *Client) ForceRemoval(ctx context.Context, hosts []string, mutate Mutati
 	if view.HasVoterMajority() {
 		return c.ChangeState(ctx, mutate)
 	}
-	if view.State, err = applyMutation(view.State, view.State.GetVersion()+forcedVersionStep, newChangeID(), mutate); err != nil {
+	if view.State, err = c.applyMutation(view.State, view.State.GetVersion()+forcedVersionStep, newChangeID(), mutate); err != nil {
 		return err
 	}
 	if err := view.CheckVoterMajority(); err != nil {
@@ -100,13 +100,16 @@ func (c *Client) ForceRemoval(ctx context.Context, hosts []string, mutate Mutati
 	return c.store.SaveState(view.State)
 }
 
-func applyMutation(base *State, version, changeID uint64, mutate Mutation) (*State, error) {
+func (c *Client) applyMutation(base *State, version, changeID uint64, mutate Mutation) (*State, error) {
 	next := base.Clone()
 	action, err := mutate(next)
 	if err != nil {
 		return nil, err
 	}
-	return next, next.recordChange(version, changeID, action)
+	if err := next.recordChange(version, changeID, action); err != nil {
+		return nil, err
+	}
+	return next, c.signState(next)
 }
 
 // proposer runs the Paxos instance that follows base.
@@ -137,7 +140,7 @@ func (p *proposer) decideSuccessor(ctx context.Context, mutate Mutation) error {
 	if latest != nil {
 		next, err = ParseState(latest.AcceptedState)
 	} else {
-		next, err = applyMutation(p.base, p.base.GetVersion()+1, p.changeID, mutate)
+		next, err = p.client.applyMutation(p.base, p.base.GetVersion()+1, p.changeID, mutate)
 	}
 	if err != nil {
 		return err
@@ -155,12 +158,17 @@ func (p *proposer) collectVotes(ctx context.Context, request *pb.VoteOnStateRequ
 		vote *pb.StoredVote
 		err  error
 	}
-	voters := p.base.ListVoters()
+	base, voters := p.base, p.base.ListVoters()
 	answers := make(chan answer, len(voters))
 	for _, host := range voters {
 		endpoint := p.base.GetEndpoint(host)
 		go func() {
 			response, err := callMachine(ctx, p.client, endpoint, writeTimeout, request, pb.MachineServiceClient.VoteOnState)
+			if accepted := response.GetVote().GetAcceptedState(); err == nil && response.GetVote().GetAcceptedBallot() != 0 {
+				if err = p.client.checkAccepted(accepted, base); err != nil {
+					response, err = nil, fmt.Errorf("machine %s: %w", host, err)
+				}
+			}
 			answers <- answer{response.GetVote(), err}
 		}()
 	}
@@ -178,6 +186,18 @@ func (p *proposer) collectVotes(ctx context.Context, request *pb.VoteOnStateRequ
 		}
 	}
 	return granted, nil
+}
+
+// checkAccepted fails unless a client has proposed accepted as the successor of base.
+func (c *Client) checkAccepted(accepted *pb.ClusterState, base *State) error {
+	state, err := ParseState(accepted)
+	if err != nil {
+		return err
+	}
+	if state.GetVersion() != base.GetVersion()+1 || !state.DescendsFrom(base) {
+		return fmt.Errorf("it has accepted version %d, expected the successor of version %d", state.GetVersion(), base.GetVersion())
+	}
+	return c.verifyState(state, base)
 }
 
 // Synchronize completes a change that another client has left undecided, admits the machines that present their join

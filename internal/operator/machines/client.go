@@ -180,12 +180,11 @@ func (c *Client) pollUntilCurrent(ctx context.Context, scope pollScope) (*View, 
 			if machineStatus.State == nil {
 				continue
 			}
-			other, err := ParseState(machineStatus.State)
-			if err == nil {
-				newest, err = selectSuccessor(newest, other)
-			}
-			if err != nil {
-				return nil, fmt.Errorf("machine %s: %w", host, err)
+			var err error
+			if newest, err = c.mergeState(newest, machineStatus.State); err != nil {
+				// The machine gets nothing, and counts towards no majority.
+				view.Failures[host] = err
+				delete(view.Statuses, host)
 			}
 		}
 		if newest == view.State {
@@ -328,7 +327,9 @@ func (v *View) CheckDelivered(host string) error {
 
 // IsReachedByAnother reports whether a machine that has answered reaches host.
 func (c *Client) IsReachedByAnother(ctx context.Context, view *View, host string) bool {
-	others := slices.DeleteFunc(view.State.ListHosts(), func(other string) bool { return view.Statuses[other] == nil })
+	others := slices.DeleteFunc(view.State.ListHosts(), func(other string) bool {
+		return view.Statuses[other] == nil || !view.State.HasJoined(other)
+	})
 	return slices.Contains(concurrent.MapItems(others, func(other string) bool {
 		response, _ := callMachine(ctx, c, view.State.GetEndpoint(other), 2*StatusTimeout,
 			&pb.ProbeMachineRequest{Host: host}, pb.MachineServiceClient.ProbeMachine)

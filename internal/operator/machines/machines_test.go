@@ -25,6 +25,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/machines/daemon"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/placement"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -39,9 +40,11 @@ type fixture struct {
 
 func startFixture(t *testing.T) *fixture {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
+	// The timeout starts after the wait for a cluster slot.
+	created := clustertest.NewDeployment(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*clustertest.WaitTimeout)
 	t.Cleanup(cancel)
-	f := &fixture{Deployment: clustertest.NewDeployment(t), t: t, ctx: ctx, stops: map[string]func(){}}
+	f := &fixture{Deployment: created, t: t, ctx: ctx, stops: map[string]func(){}}
 	f.hosts = f.ListHosts("1 2 3 4")
 	_, err := cluster.Initialize(f.GetOperatorDirectory(), cluster.Deployment{
 		Hosts: f.hosts[:3], SpareHosts: f.hosts[3:], BasePort: cluster.DefaultBasePort, DataDirectory: cluster.DefaultDataDirectory,
@@ -332,5 +335,51 @@ func TestCopyEqualsItsSourceAfterTheFinalPass(t *testing.T) {
 		if actual, err := os.ReadFile(filepath.Join(copies[0], "log", name)); err != nil || string(actual) != expected {
 			t.Errorf("the copy of %s has %.10q and error=%v, expected %.10q", name, actual, err, expected)
 		}
+	}
+}
+
+func TestEditedStateOfAMachineChangesNothing(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"spare", "removed machine", "voter"} {
+		t.Run(role, func(t *testing.T) {
+			f := startFixture(t)
+			host, joined := f.hosts[3], f.loadState(f.hosts[0])
+			switch role {
+			case "removed machine":
+				require.NoError(t, f.RemoveMachines(f.ctx, []string{host}, false))
+			case "voter":
+				host = f.hosts[2]
+			}
+			f.stops[host]()
+			// The edit follows the signature, and makes the machine a controller.
+			base := f.loadState(f.hosts[0])
+			edited := f.decideOffline(base, func(*machines.State) {})
+			edited.Machines[host], edited.Cluster = joined.Machines[host], joined.Cluster.Clone()
+			require.NoError(t, placement.AssignAddresses(edited.Cluster, edited.FindNode(config.NodeID{Role: config.RoleCoordinator, Group: 1, Member: 1}), host, 7500))
+			content, err := edited.Cluster.Encode()
+			require.NoError(t, err)
+			edited.ClusterFile = content
+			if role == "voter" {
+				vote := &pb.StoredVote{BaseChangeId: base.GetChangeID(), PromisedBallot: 1, AcceptedBallot: 1, AcceptedState: edited.ClusterState}
+				require.NoError(t, machines.WriteMessage(f.GetMachinePath(host, "etc", "cluster.vote"), vote))
+				// Every quorum then includes the edited vote.
+				f.stops[f.hosts[0]]()
+			} else {
+				require.NoError(t, machines.WriteMessage(f.GetMachinePath(host, "etc", machines.StateFileName), edited.ClusterState))
+			}
+			f.startDaemon(host)
+			client, store := f.newClient(base)
+			for range 3 {
+				ctx, cancel := context.WithTimeout(f.ctx, time.Second)
+				_, _ = client.Synchronize(ctx, nil)
+				cancel()
+			}
+			if store.state.DescendsFrom(edited) || f.loadState(f.hosts[1]).DescendsFrom(edited) {
+				t.Error("the edited state has been adopted")
+			}
+			if _, err := os.Stat(f.GetMachinePath(host, "etc", machines.CredentialsDirectoryName, auth.AuthorityFileName)); err == nil {
+				t.Errorf("%s has received %s", host, auth.AuthorityFileName)
+			}
+		})
 	}
 }

@@ -2,6 +2,7 @@ package machines
 
 import (
 	"encoding/json"
+	"errors"
 	"net"
 	"slices"
 	"strconv"
@@ -25,6 +26,9 @@ func (v *View) BuildReport() *pb.MachineReport {
 			info.Condition = pb.MachineCondition_MACHINE_CONDITION_NOT_JOINED
 		case v.Statuses[host] == nil:
 			info.Condition = pb.MachineCondition_MACHINE_CONDITION_UNREACHABLE
+			if errors.Is(v.Failures[host], errUnsigned) {
+				info.Failure = v.Failures[host].Error()
+			}
 		case machine.IsDrained && info.NodeCount > 0:
 			info.Condition = pb.MachineCondition_MACHINE_CONDITION_DRAINING
 		case machine.IsDrained:

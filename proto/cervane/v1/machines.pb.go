@@ -103,7 +103,10 @@ type ClusterState struct {
 	// Each increment makes every node get a new key and certificate.
 	RotationCount uint64 `protobuf:"varint,9,opt,name=rotation_count,json=rotationCount" json:"rotation_count,omitempty"`
 	// By node name.
-	Moves         map[string]*NodeMove `protobuf:"bytes,10,rep,name=moves" json:"moves,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Moves map[string]*NodeMove `protobuf:"bytes,10,rep,name=moves" json:"moves,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By the key of the authority that has proposed the state. It covers the deterministic encoding of the other fields,
+	// so a new field needs a higher number than every present one.
+	Signature     []byte `protobuf:"bytes,11,opt,name=signature" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +207,13 @@ func (x *ClusterState) GetRotationCount() uint64 {
 func (x *ClusterState) GetMoves() map[string]*NodeMove {
 	if x != nil {
 		return x.Moves
+	}
+	return nil
+}
+
+func (x *ClusterState) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
 	}
 	return nil
 }
@@ -1251,7 +1261,7 @@ var File_cervane_v1_machines_proto protoreflect.FileDescriptor
 const file_cervane_v1_machines_proto_rawDesc = "" +
 	"\n" +
 	"\x19cervane/v1/machines.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1fcervane/v1/machine_report.proto\"\xd1\x05\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1fcervane/v1/machine_report.proto\"\xef\x05\n" +
 	"\fClusterState\x12!\n" +
 	"\fcluster_file\x18\x01 \x01(\fR\vclusterFile\x121\n" +
 	"\achanges\x18\x02 \x03(\v2\x17.cervane.v1.StateChangeR\achanges\x12!\n" +
@@ -1263,7 +1273,8 @@ const file_cervane_v1_machines_proto_rawDesc = "" +
 	"\x0esecret_digests\x18\b \x03(\v2+.cervane.v1.ClusterState.SecretDigestsEntryR\rsecretDigests\x12%\n" +
 	"\x0erotation_count\x18\t \x01(\x04R\rrotationCount\x129\n" +
 	"\x05moves\x18\n" +
-	" \x03(\v2#.cervane.v1.ClusterState.MovesEntryR\x05moves\x1aV\n" +
+	" \x03(\v2#.cervane.v1.ClusterState.MovesEntryR\x05moves\x12\x1c\n" +
+	"\tsignature\x18\v \x01(\fR\tsignature\x1aV\n" +
 	"\rMachinesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
 	"\x05value\x18\x02 \x01(\v2\x19.cervane.v1.MachineRecordR\x05value:\x028\x01\x1a@\n" +
