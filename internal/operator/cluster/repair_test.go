@@ -167,13 +167,20 @@ func TestRepairLeavesAReplicaThatItsGroupAwaits(t *testing.T) {
 func TestReplacedLogArchiveContinuesTheBackup(t *testing.T) {
 	t.Parallel()
 	started, api := startDeployment(t, "1 2 3", "4", "5", "ledger_count=1")
-	enableBackup(t, started.Access, objectstore.Location{Address: t.TempDir()})
+	source := enableBackup(t, started.Access, objectstore.Location{Address: t.TempDir()})
 	waitForCut(t, started.Access)
 	started.KillMachine(started.GetHost("4"))
 	depositOnFirstLedger(t, api, "first")
 	waitForMachine(t, started, "4", hasNoNodes)
 	requireNoError(t, started.WaitUntilAttached(newWaitContext(t)))
 	waitForCut(t, started.Access)
+
+	// Each machine has joined with a data directory of its own.
+	restoredDirectory := t.TempDir()
+	restoreState(t, openBackup(t, source), time.Time{}, restoredDirectory, cluster.Deployment{Hosts: started.ListHosts("1 2 3")})
+	if state, err := machines.LoadState(restoredDirectory); err != nil || state.DataDirectory != cluster.DefaultDataDirectory {
+		t.Errorf("state = %v, %v; expected data_directory=%s", state, err, cluster.DefaultDataDirectory)
+	}
 }
 
 func TestDrainMovesNodesWithTheirData(t *testing.T) {

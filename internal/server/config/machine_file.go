@@ -19,6 +19,9 @@ type MachineFile struct {
 	DataDirectory string `toml:"data_directory"`
 	// BindHost is that of the machine's own services, and of each node file that it writes.
 	BindHost string `toml:"bind_host,omitempty"`
+	// These are the cluster's defaults of DataDirectory and BindHost, which a backup keeps for a restore.
+	DefaultDataDirectory string `toml:"default_data_directory,omitempty"`
+	DefaultBindHost      string `toml:"default_bind_host,omitempty"`
 }
 
 // LoadMachineFile reads and validates a machine file.

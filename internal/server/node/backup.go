@@ -34,8 +34,11 @@ func (e *Environment) startBackup(store *archivestore.Store) {
 func (e *Environment) describeDeployment() (*pb.BackupDeployment, error) {
 	content, err := os.ReadFile(e.file.ClusterFile)
 	deployment := &pb.BackupDeployment{ClusterFile: content, BindHost: e.file.BindHost}
-	// Only on a separate machine is a node's directory named after it.
-	if filepath.Base(e.file.DataDirectory) == e.ID.String() {
+	if machine, err := config.LoadMachineFile(filepath.Join(filepath.Dir(e.file.ClusterFile), config.MachineFileName)); err == nil {
+		// This machine may have joined with options of its own.
+		deployment.DataDirectory, deployment.BindHost = machine.DefaultDataDirectory, machine.DefaultBindHost
+	} else if filepath.Base(e.file.DataDirectory) == e.ID.String() {
+		// A machine that runs from copied files names each node's directory after it.
 		deployment.DataDirectory = filepath.Dir(e.file.DataDirectory)
 	}
 	return deployment, err

@@ -47,6 +47,8 @@ func Join(options JoinOptions) (config.MachineFile, error) {
 		ClusterID: token.ClusterId, Host: token.Host, Port: uint16(token.MachinePort),
 		DataDirectory: cmp.Or(options.DataDirectory, previous.DataDirectory, token.DataDirectory),
 		BindHost:      cmp.Or(options.BindHost, previous.BindHost, token.BindHost),
+
+		DefaultDataDirectory: token.DataDirectory, DefaultBindHost: token.BindHost,
 	}
 	if err := errors.Join(machines.ValidateDirectory("data directory", file.DataDirectory), checkOwner(options.Directory, previous, file)); err != nil {
 		return file, err
