@@ -65,3 +65,20 @@ A file counts as unchanged by its size and modification time, unless that time i
   removed machine so that it became a controller, and it was sent the authority's key. A client now signs each state, and verifies each that it learns or finds in a vote.
 - A drain first took the best machine that answered. While a site's spare restarted, it moved a gateway to another site, and nothing kept it from the log archive's machine. It now waits.
 - Moved nodes first took the lowest free ports, which changed a gateway's port for no reason.
+
+## Measurements
+
+`cervane scenario lose-machine --scale 0.25` (500 cycles/s, `repair_delay=5s`), with all five machines on four cores of a computer that had other load. Every audit passed.
+The replicas held only seconds of traffic, so the times exclude the transfer of a large state.
+
+| Ledgers | Nodes moved | Ready after `repair_delay` | Drain | Longest gap of a ledger |
+|---|---|---|---|---|
+| 4 | 7 | 3.3 s | 6.1 s | 0.44 s at the kill, 0.16 s in the drain |
+| 14 | 17 | 8.1 s and 9.8 s | 12.8 s and 15.6 s | 2.0 s and 2.3 s, which fails the scenario's limit of 2 s |
+
+The 14 ledgers alone use 3.4 of the four cores, and 17 processes then start at once. That probably explains their gaps, but no run on more cores has confirmed it.
+
+In network namespaces under load, a machine that was cut off from both controllers and a partitioned site were not replaced, and an isolated and a frozen machine were.
+In 170 s of drains in turn, with 19 kills of random daemons, all 14 drains completed, two machines were repaired, and the audit passed.
+
+**Tests.** `repair_test.go` in `internal/operator/cluster`, the tests of `internal/operator/machines`, and `TestMachinesOfThePreviousReleaseJoin`.
