@@ -3,13 +3,78 @@
 ## Problem
 
 The benchmarks used a few bulk streams. Real members each hold a connection and an event stream, and post one debt at a
-time. At 93efd433, 40,000 idle members on 14 ledgers took 15 GiB and 4.5 cores of gateways. For each member and ledger a
-stream had two goroutines, two initial queries, a timer and a write every 5 s.
+time. At 93efd433, 40,000 idle members on 14 ledgers took 15 GiB and 4.5 cores of gateways, and 16,000 offered posts a
+second collapsed to 2,000. For each member and ledger, a stream had two goroutines, two initial queries, a timer and a
+write every 5 s. Nothing refused a handshake or a call, so clients timed out on work that had been done, and retried it.
 
-## Design
+## Streams
 
-- A stream has one goroutine. A ledger's follower has another only while it catches up.
-- All ledgers' progress shares one write.
+- A stream has one goroutine and one timer. A ledger's follower has another goroutine only while it catches up.
+- All ledgers' progress shares one write. A new message with every cursor was the first plan. It would have saved 13
+  encodings of about 0.6 µs out of the 54 µs of a report, and only for new clients, so the API did not change.
 - One linearizable read answers every stream that starts within 20 ms, and also says which of those members the ledger
-  has as unresponsive.
-- Each subscription keeps its latest 16 MiB of journal records, indexed by participant, from which streams resume.
+  has as unresponsive. A ledger of 0.4.0 omits that list, which reads as "check each member", so no fallback was needed.
+- Each subscription keeps its latest 16 MiB of journal records, chained by a hash of the participant's name. A stream
+  resumes from there, and a slow reader's dropped queue is refilled from there. The history is read only for older
+  cursors, for partial ones and for batches above 512 KiB. A follower queues nothing while it reads history.
+- A standby gateway has no subscription, and so no window, exactly when the members of a dead one arrive. Permanent
+  subscriptions would make every ledger send its journal to every gateway, also in bulk runs without a stream. The
+  window is instead extended backwards, once, when 32 streams follow the ledger.
+- The window cannot know which cursors an accepted loss has undone. A subscription therefore ends at a step of more than
+  32,768 cursors, and its followers ask the ledger.
+- A busy gateway lets a member's events wait up to 250 ms for each other. A member of a chain gets about six events in three
+  bursts. An agent, which is any member whose leg has awaited its lock, never waits.
+
+## Admission
+
+The signal is the time that a byte waits in a pipe. A limit on concurrent calls does not follow the processor, because a
+post mostly waits for its commit, and the fan-out of other gateways' posts is no call at all. Go's run queues miss the
+backlog too: a saturated process polls the network rarely, so its input waits in the kernel.
+
+| Work | Admitted below a lag of | Otherwise |
+|---|---|---|
+| A call of a member with many in progress; with few | 30 ms; 90 ms | Held for up to 0.6 s, then `OVERLOADED` |
+| The start of an event stream | 200 ms | The same |
+| A TLS handshake, at most 1,000 a second for each thread | 200 ms | Newest first; closed after 0.6 s |
+| A lock, a claim, an operator's call | Any | |
+
+A refusal costs a good part of an accepted post, because HTTP/2 and the token are most of both. With a back-off for each
+call, 40,000 surplus posts a second that are each tried five times would take more than the 8 cores (an estimate). The
+refusal therefore has `retry_after_ms`, and the SDK pauses all calls of that client and then releases them one more with each
+answer. Refusals are then bounded by the number of members, and not by their backlog. Holding a call before the refusal
+slows down clients that ignore the field.
+
+## What a member costs
+
+Profiles of one gateway with 6,000 to 8,000 members, on four cores of a busy machine:
+
+| | Cost | Of which |
+|---|---|---|
+| Idle | 54 µs every 5 s | 30% the system call, 12% encoding, and most of the rest the four goroutine switches of a write in net/http |
+| Connecting | 1.4-1.8 ms | 25% the TLS handshake, 10% the token's signature |
+| A post with its settlement and six events | 0.7-0.8 ms | 20% system calls, 13% the connection's goroutine, 11% the unary handler, 16% the stream's handler, 7% rendering, 8% collection |
+| Memory | 79 KB | 37 KB live heap, 12 KB of its fragmentation, 22 KB in three stacks |
+
+The roofline for a post is about five system calls of 15 µs and 30 µs of rendering and routing. The distance is net/http's
+HTTP/2 server: each frame passes through three goroutines, and a gRPC response takes three writes. The profile is flat
+otherwise. A server with one goroutine for each connection might save 40% of the time and 25 KB. It was not built: it would
+be a hand-written parser of anonymous input, with its own flow control and defences.
+
+| Change, by itself | Gain |
+|---|---|
+| The handshake on a goroutine of its own | Stacks fell from 32 to 22 KB a member. Three forced collections had not shrunk them: Go halves a stack only if under a quarter is in use |
+| An idle heap may grow by 10 s of allocation, instead of doubling | The heap's goal fell from 456 to 290 MiB with 6,000 members |
+| Reusing decoded events | Not kept. It was worth 3%, and its strings would alias a buffer that holds other members' events |
+
+## Wrong guesses
+
+- The first benchmark opened all 40,000 streams in one instant. The load generator's own backlog of handshakes then exceeded
+  its clients' timeouts, and each client also dialled every gateway, which exhausted the open files. On four cores that
+  the clients shared with the cluster, 40,000 never connected, even paced. The case now paces the first connections, and
+  leaves the storm to the killed gateway.
+- 2,000 idle members cost 0.66 cores, more than the target for 40,000. The SDK's probes had been budgeted at 30 µs and took 160.
+- Overload makes each accepted post dearer. Refused posts break the planted chains, the finder nets what is left in small
+  cycles, and a post then has 16 events instead of 6.
+
+A client of 0.4.0 with several addresses still pings four times a second. 2,000 of them cost 0.63 cores while idle, resumed
+5.4 s after their gateway was killed, and missed no event.
