@@ -23,6 +23,7 @@
 - [The cost of a leg](leg-cost.md)
 - [An hour at the peak, an idle cluster and half an hour of scarce cash](long-runs.md)
 - [Cut the maximum circulation by falling thresholds](netting-value.md)
+- [What limits `tiered` next](next-bottlenecks.md)
 - [The PostgreSQL comparison](postgres-comparison.md)
 - [Power loss, partitions and a destroyed machine](separate-machines.md)
 - [Submitted cycles on 1, 2 and 4 shards](shard-scaling.md)
