@@ -158,7 +158,8 @@ func (c *peerConnection) Write(data []byte) (int, error) {
 
 // Close sends no TLS alert, which would wait behind a stalled write. HTTP/2 detects a truncated stream by itself.
 func (c *peerConnection) Close() error {
-	c.cancel()
+	// The end of ctx closes every stripe, including socket, whose second Close would fail.
+	defer c.cancel()
 	c.network.peerConnections.Delete(c)
 	return c.socket.Close()
 }

@@ -4,14 +4,20 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
+	"errors"
 	"io"
 	mathrand "math/rand/v2"
 	"net"
+	"os"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/credentials"
+
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/config"
 )
 
 // getLossyState reports a distant peer, and a backlog of random size that loss causes.
@@ -26,7 +32,11 @@ func getDistantState(net.Conn) sendState { return sendState{minRoundTrip: 80 * t
 
 // connectPeers returns both ends of a connection. The server's listener stays open for further stripes.
 func connectPeers(t *testing.T, getClientState, getServerState func(net.Conn) sendState) (client, server *peerConnection) {
-	f := startFixture(t)
+	return startFixture(t).connectPeers(getClientState, getServerState)
+}
+
+func (f *fixture) connectPeers(getClientState, getServerState func(net.Conn) sendState) (client, server *peerConnection) {
+	t := f.t
 	clientNetwork := f.createNetwork(f.authority, auth.Identity{NodeID: clientID})
 	serverNetwork := f.createNetwork(f.authority, auth.Identity{NodeID: serverID})
 	clientNetwork.getSendState, serverNetwork.getSendState = getClientState, getServerState
@@ -39,6 +49,9 @@ func connectPeers(t *testing.T, getClientState, getServerState func(net.Conn) se
 			go func() {
 				if secured, _, err := (&handshaker{network: serverNetwork}).ServerHandshake(raw); err == nil {
 					accepted <- secured
+				} else if !errors.Is(err, credentials.ErrConnDispatched) {
+					// gRPC closes the socket of a failed handshake.
+					_ = raw.Close()
 				}
 			}()
 		}
@@ -125,4 +138,50 @@ func TestOnlyLossWithoutAQueueAddsStripes(t *testing.T) {
 			t.Errorf("a connection with %s counts as limited by loss", name)
 		}
 	}
+}
+
+func TestClosedStripeEndsItsConnection(t *testing.T) {
+	t.Parallel()
+	sender, receiver := connectPeers(t, getLossyState, getDistantState)
+	for deadline := time.Now().Add(time.Minute); countUsedSockets(receiver) < growthFactor; time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("used_stripe_count=%d, expected at least %d", countUsedSockets(receiver), growthFactor)
+		}
+		transferRandomBytes(t, sender, receiver)
+	}
+	require.NoError(t, receiver.stripes.Load().stripes[1].Load().socket.Close())
+	sent := make([]byte, 8<<20)
+	_, _ = rand.Read(sent)
+	go func() {
+		_, _ = sender.Write(sent)
+		_ = sender.Close()
+	}()
+	received, _ := io.ReadAll(receiver)
+	if len(received) == len(sent) || !bytes.HasPrefix(sent, received) {
+		t.Errorf("received_byte_count=%d, expected a proper prefix of the %d sent", len(received), len(sent))
+	}
+}
+
+func TestStripeNeedsTheKeyAndTheIdentityOfItsConnection(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	client, server := f.connectPeers(getDistantState, getDistantState)
+	material, err := client.state.ExportKeyingMaterial("EXPORTER-"+stripedProtocol, nil, len(stripeKey{}))
+	require.NoError(t, err)
+	for name, testCase := range map[string]struct {
+		id  config.NodeID
+		key []byte
+	}{"another node": {absentID, material}, "another key": {clientID, make([]byte, len(material))}} {
+		tlsConfig := f.createNetwork(f.authority, auth.Identity{NodeID: testCase.id}).credentials.NewClientConfig(serverID)
+		tlsConfig.NextProtos = []string{stripeProtocol}
+		secured, err := tls.Dial("tcp", client.RemoteAddr().String(), tlsConfig)
+		require.NoError(t, err)
+		_, err = secured.Write(append(testCase.key, 1))
+		require.NoError(t, errors.Join(err, secured.SetDeadline(time.Now().Add(30*time.Second))))
+		_, err = secured.Read(make([]byte, 1))
+		if _ = secured.Close(); errors.Is(err, os.ErrDeadlineExceeded) || server.stripes.Load().stripes[1].Load() != nil {
+			t.Fatalf("the stripe of %s has err=%v, expected its refusal", name, err)
+		}
+	}
+	transferRandomBytes(t, client, server)
 }
