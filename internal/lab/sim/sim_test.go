@@ -44,6 +44,15 @@ var requiredArchiveStatistics = []string{
 
 func TestSeeds(t *testing.T) { runSeeds(t, Run, requiredStatistics) }
 
+// After a serial reveal, most claims depend on a follow-up or a watcher, which a parallel reveal overtakes.
+func TestSeedsWithASerialReveal(t *testing.T) {
+	longtest.SkipIfShort(t)
+	runScriptSeeds(t, func(w *world) {
+		w.isRevealSerial = true
+		w.runRandomFaults()
+	}, "outcome: SETTLED", "outcome: REFUNDED", "rejected reveals")
+}
+
 func TestArchiveSeeds(t *testing.T) { runSeeds(t, RunWithArchive, requiredArchiveStatistics) }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) (Result, error), requiredNames []string) {

@@ -1,12 +1,15 @@
 package streams
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/base/threads"
+	"github.com/cervane/cervane/internal/replication/storage"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/groupclient"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -36,6 +39,18 @@ func TestOneCallerEncodesFewLargeBatchesAtOnce(t *testing.T) {
 				concurrentCount, startedCount.Load(), maxHeldPages, streamCount)
 		}
 	})
+}
+
+// A window across the skipped cursors would resume a stream from one of them, which its ledger has lost.
+func TestSubscriptionEndsAtTheCursorsThatAnAcceptedLossSkips(t *testing.T) {
+	t.Parallel()
+	subscription, restoredAt := newSubscription(groupclient.NewLedger(1, nil, "USD"), &flushPacer{}), time.Now()
+	keptCursor := storage.ConvertTimeToCursor(restoredAt)
+	require.NoError(t, errors.Join(subscription.addRecord(keptCursor-1, 1, nil), subscription.addRecord(keptCursor, 2, nil)))
+	err := subscription.addRecord(storage.ConvertTimeToCursor(restoredAt.Add(5*time.Second)), 3, nil)
+	if cursor := subscription.progress.Load().cursor; !errors.Is(err, errCursorsSkipped) || cursor != keptCursor {
+		t.Errorf("err=%v and cursor=%d, expected errCursorsSkipped and cursor=%d", err, cursor, keptCursor)
+	}
 }
 
 func TestBatchesWaitOnlyOnABusyGatewayAndNeverForAnAgent(t *testing.T) {
