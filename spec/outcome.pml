@@ -14,6 +14,10 @@
 #ifndef REACHES_OWN_LEDGERS
 #define REACHES_OWN_LEDGERS 1
 #endif
+/* 1: REFUSED and ID_CONFLICT may follow each other, so that the search continues past that known limit. */
+#ifndef EQUATES_REJECTIONS
+#define EQUATES_REJECTIONS 0
+#endif
 
 /* Each of these rules is removed by a negative control. */
 #ifndef COMMAND_HAS_DIGEST
@@ -101,10 +105,12 @@ bool is_answer_stable = true, is_reason_stable = true, is_answer_true = true, is
 
 /* A step that would only repeat the last answer is disabled, so that every run ends. */
 #define is_new(answer, reason) (last_answer[content] != answer || reason != 0 && first_reason[content] != reason)
+#define is_rejection(answer) ((answer) == REFUSED || (answer) == ID_CONFLICT)
 #define DERIVED_REASON (ONLY_SHARD_GIVES_REASON -> 0 : GATEWAY_REASON)
 
 inline publish_answer(answer, reason) {
-	is_answer_stable = last_answer[content] == 0 || last_answer[content] == answer;
+	is_answer_stable = last_answer[content] == 0 || last_answer[content] == answer ||
+		EQUATES_REJECTIONS && is_rejection(last_answer[content]) && is_rejection(answer);
 	is_reason_stable = first_reason[content] == 0 || reason == 0 || first_reason[content] == reason;
 	assert(is_answer_stable);
 	assert(is_reason_stable);

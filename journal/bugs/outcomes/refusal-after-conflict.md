@@ -14,13 +14,14 @@ prevails over the shard's conflict from then on.
 | Let the record bar reservations | One more look-up for each reservation of a client's cycle. |
 | **The record only renames a refusal** | Chosen. A gateway without the shard writes its markers as before, and reports `ID_CONFLICT` if a ledger has the record. |
 
-A ledger that has the content's marker stores no record, and each gateway reads again after its write. So two concurrent gateways that share a ledger agree.
+A ledger that has the content's marker stores no record, and each gateway reads again after its write. So two concurrent gateways that reach all its ledgers agree.
 
 The same test then had no changed answer among 1,572 contents, in one run.
 
 **Cost.** `ID_CONFLICT` takes one commit longer, the first time for each content.
 
 **What stays.** Two gateways that reach none of the content's ledgers in common can differ while one of them has no shard (`outcome-refusal-after-conflict`).
-That is the [proved case](one-id-two-verdicts.md#what-no-protocol-can-fix), with three faults.
+That is the [proved case](one-id-two-verdicts.md#what-no-protocol-can-fix), with three faults. The model also shows a race in the other direction: a gateway
+without the shard and without one ledger reports `REFUSED`, while another, which has read before that marker, records the conflict on the second ledger. Neither answer moves money.
 
 **Tests.** `TestConflictWithAGatewaysRefusalIsRepeatedWithoutTheShard`, `TestConflictIsRepeatedWithoutAnyGroupOfTheFirstUse` and `TestConflictRecordAndConcurrentMarkerGiveOneAnswer`.
