@@ -11,7 +11,7 @@ write every 5 s. Nothing refused a handshake or a call, so clients timed out on 
 
 - A stream has one goroutine and one timer. A ledger's follower has another goroutine only while it catches up.
 - All ledgers' progress shares one write. A new message with every cursor was the first plan. It would have saved 13
-  encodings of about 0.6 µs out of the 54 µs of a report, and only for new clients, so the API did not change.
+  encodings of about 0.5 µs out of the 54 µs of a report, and only for new clients, so the API did not change.
 - One linearizable read answers every stream that starts within 20 ms, and also says which of those members the ledger
   has as unresponsive. A ledger of 0.4.0 omits that list, which reads as "check each member", so no fallback was needed.
 - Each subscription keeps its latest 16 MiB of journal records, chained by a hash of the participant's name. A stream

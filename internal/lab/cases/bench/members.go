@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -119,20 +120,29 @@ func (r *membersRun) measureIdleMembers(ctx context.Context, local *cluster.Loca
 	return r.measureGateways(ctx, "idle", time.Now().Add(idleDuration))
 }
 
-// measureGateways reports the CPU time of the running gateways from now until endTime, and their memory then.
+// measureGateways reports the CPU time of the gateways from now until endTime, and their memory then.
 func (r *membersRun) measureGateways(ctx context.Context, period string, endTime time.Time) error {
-	startTime, before := time.Now(), r.local.GetNodeStatuses(ctx, r.gateways)
+	startCPUSeconds, _ := r.readGatewayUsage(ctx)
+	startTime := time.Now()
 	if err := wait.SleepFor(ctx, time.Until(endTime)); err != nil {
 		return err
 	}
-	var cpuSeconds, residentBytes float64
-	for id, status := range r.local.GetNodeStatuses(ctx, r.gateways) {
-		cpuSeconds += status.CpuSeconds - before[id].GetCpuSeconds()
-		residentBytes += float64(status.ResidentBytes)
-	}
-	r.AddFigure(period+": CPU of the gateways", 100*cpuSeconds/endTime.Sub(startTime).Seconds(), "% of a core")
+	cpuSeconds, residentBytes := r.readGatewayUsage(ctx)
+	r.AddFigure(period+": CPU of the gateways", 100*(cpuSeconds-startCPUSeconds)/time.Since(startTime).Seconds(), "% of a core")
 	r.AddFigure(period+": memory of the gateways", residentBytes/(1<<20), "MiB")
-	return nil
+	return ctx.Err()
+}
+
+// readGatewayUsage asks until every gateway has answered, which an overloaded one may not do in time.
+func (r *membersRun) readGatewayUsage(ctx context.Context) (cpuSeconds, residentBytes float64) {
+	statuses := r.local.GetNodeStatuses(ctx, r.gateways)
+	for len(statuses) < len(r.gateways) && wait.SleepUnlessDone(ctx, 100*time.Millisecond) {
+		maps.Copy(statuses, r.local.GetNodeStatuses(ctx, r.gateways))
+	}
+	for _, status := range statuses {
+		cpuSeconds, residentBytes = cpuSeconds+status.CpuSeconds, residentBytes+float64(status.ResidentBytes)
+	}
+	return cpuSeconds, residentBytes
 }
 
 func (r *membersRun) measureTraffic(ctx context.Context, traffic replay.Traffic) error {
