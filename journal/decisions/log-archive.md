@@ -138,6 +138,8 @@ reported nothing. No observation of the archive separates the two cases, so one 
 | Need the archive's view and every gateway, or else every witness | Chosen. Each confirmation and event reaches its client through a gateway, which records the commit first. Those six tests also lose a gateway, so they changed. |
 
 A loss that includes a gateway's disk now needs `accept-loss`, which keeps every write if the copy was whole. Three hosts that are lost together are such a case.
+No surviving replica helps: two machines that were cut off with their own gateways, and then destroyed, look the same to the third and to the archive.
+A pause of the archive now equals a partition, so its detection was removed. It could void the proof on a busy machine.
 A gateway that is only down would have cost that decision after 10 s, so a replica with an unproven copy keeps asking, and restarts once it has the proof.
 A gateway or finder answers as a witness while it waits for its settings. Before that, a start of the whole cluster missed their answers in one of four runs.
 

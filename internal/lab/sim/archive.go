@@ -139,7 +139,7 @@ func (m *member) pollArchiveCopy() bool {
 	if last, isReplaceable := m.core.GetReplaceableLog(); isReplaceable {
 		m.callArchive(func(reply func(func())) {
 			var parts []*pb.ArchiveCopyPart
-			m.world.requireNoError(m.world.archive.archive.SendCopy(m.world.now, m.group.name, last, func(part *pb.ArchiveCopyPart) error {
+			m.world.requireNoError(m.world.archive.archive.SendCopy(m.group.name, last, func(part *pb.ArchiveCopyPart) error {
 				parts = append(parts, &pb.ArchiveCopyPart{Header: part.Header, SnapshotData: bytes.Clone(part.SnapshotData), Entries: part.Entries})
 				return nil
 			}))

@@ -37,8 +37,6 @@ type Archive struct {
 	isStopped bool
 	// nextExpiry is at or before the end of every lease.
 	nextExpiry time.Duration
-	// observedAt is the latest time at which the process is known to have run.
-	observedAt time.Duration
 }
 
 // session is what the archive knows of a group's leader.
@@ -49,8 +47,8 @@ type session struct {
 	matchIndex uint64
 	// leaseEndsAt is 0 while the group is detached.
 	leaseEndsAt time.Duration
-	// leasedIndex is the end of the chain at its last append under a lease. It is 0 if the group may have applied a later
-	// entry: it has reported one, or the archive was not running to receive that report.
+	// leasedIndex is the end of the chain at its last append under a lease. It is 0 once the group has reported that it has
+	// applied a later entry.
 	leasedIndex uint64
 }
 
@@ -67,7 +65,6 @@ func (a *Archive) HandleRequest(now time.Duration, group string, request *pb.Arc
 	if a.isStopped {
 		return nil, ErrStopped
 	}
-	a.detectPause(now)
 	if err := a.expireLeases(now); err != nil {
 		return nil, err
 	}
@@ -163,28 +160,11 @@ func (a *Archive) expireLeases(now time.Duration) error {
 	return nil
 }
 
-// ObserveTime records that the process runs at now. The caller repeats it several times in each lease.
-func (a *Archive) ObserveTime(now time.Duration) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.detectPause(now)
-}
-
-func (a *Archive) detectPause(now time.Duration) {
-	if now-a.observedAt > leaseDuration {
-		for _, leader := range a.sessions {
-			leader.leasedIndex = 0
-		}
-	}
-	a.observedAt = max(a.observedAt, now)
-}
-
 // wasAttached reports whether group was attached until its last request, as far as an archive can know: a group that is
 // cut off from it for its whole detachment sends no request either.
-func (a *Archive) wasAttached(now time.Duration, group string) bool {
+func (a *Archive) wasAttached(group string) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.detectPause(now)
 	leader := a.sessions[group]
 	return leader != nil && leader.leasedIndex != 0
 }
@@ -197,8 +177,8 @@ func (a *Archive) Stop() {
 }
 
 // SendCopy passes the parts of the group's copy to send, unless the archive has none that is later than last in Raft's order.
-func (a *Archive) SendCopy(now time.Duration, group string, last *pb.ArchivePosition, send func(*pb.ArchiveCopyPart) error) error {
-	wasAttached := a.wasAttached(now, group)
+func (a *Archive) SendCopy(group string, last *pb.ArchivePosition, send func(*pb.ArchiveCopyPart) error) error {
+	wasAttached := a.wasAttached(group)
 	stored, err := a.store.OpenCopy(group)
 	if errors.Is(err, archivestore.ErrNoCopy) {
 		return nil

@@ -44,7 +44,7 @@ func sendRequest(t *testing.T, archive *Archive, now time.Duration, request *pb.
 
 func readCopy(t *testing.T, archive *Archive, last *pb.ArchivePosition) (content string) {
 	t.Helper()
-	require.NoError(t, archive.SendCopy(0, testGroup, last, func(part *pb.ArchiveCopyPart) error {
+	require.NoError(t, archive.SendCopy(testGroup, last, func(part *pb.ArchiveCopyPart) error {
 		for _, entry := range part.GetEntries().GetEntries() {
 			content += string(entry.Data)
 		}
@@ -131,14 +131,13 @@ func TestCopyReportsWhetherTheGroupWasAttachedUntilItsLastRequest(t *testing.T) 
 	t.Parallel()
 	for _, testCase := range []struct {
 		name                             string
-		isNeverAttached, isPaused        bool
+		isNeverAttached                  bool
 		probedAppliedIndex               uint64
 		isReattached, isExpectedAttached bool
 	}{
 		{name: "silent group", isExpectedAttached: true},
 		{name: "leader without a quorum", probedAppliedIndex: 3, isExpectedAttached: true},
 		{name: "never attached", isNeverAttached: true},
-		{name: "paused archive", isPaused: true},
 		{name: "detached leader", probedAppliedIndex: 4},
 		{name: "attached again", probedAppliedIndex: 4, isReattached: true, isExpectedAttached: true},
 	} {
@@ -151,9 +150,6 @@ func TestCopyReportsWhetherTheGroupWasAttachedUntilItsLastRequest(t *testing.T) 
 				renewal.LeaseToken = response.LeaseToken
 			}
 			sendRequest(t, archive, 0, renewal)
-			for now := time.Duration(0); now < endTime && !testCase.isPaused; now += pauseCheckInterval {
-				archive.ObserveTime(now)
-			}
 			if testCase.probedAppliedIndex != 0 {
 				response = sendRequest(t, archive, endTime, &pb.ArchiveRequest{Term: 2, AppliedIndex: testCase.probedAppliedIndex})
 			}
@@ -163,7 +159,7 @@ func TestCopyReportsWhetherTheGroupWasAttachedUntilItsLastRequest(t *testing.T) 
 				sendRequest(t, archive, endTime, renewal)
 			}
 			wasAttached := false
-			require.NoError(t, archive.SendCopy(endTime, testGroup, nil, func(part *pb.ArchiveCopyPart) error {
+			require.NoError(t, archive.SendCopy(testGroup, nil, func(part *pb.ArchiveCopyPart) error {
 				wasAttached = wasAttached || part.GetHeader().GetWasAttached()
 				return nil
 			}))

@@ -22,8 +22,6 @@ import (
 const (
 	// stopTimeout bounds the wait for the leaders to learn of a stop.
 	stopTimeout = 250 * time.Millisecond
-	// pauseCheckInterval separates the calls of Archive.ObserveTime.
-	pauseCheckInterval = 100 * time.Millisecond
 	// commitReportIntervalMS is the least group time between two calls of OnCommitted for one stream.
 	commitReportIntervalMS = 100
 )
@@ -58,14 +56,6 @@ type Service struct {
 // NewService takes a store that has just been opened.
 func NewService(config ServiceConfig) *Service {
 	return &Service{config: config, archive: New(config.Store, rand.Uint64()), startTime: time.Now(), stopped: make(chan struct{})}
-}
-
-// DetectPauses runs until ctx ends. Without it, an idle second counts as a pause of the process.
-func (s *Service) DetectPauses(ctx context.Context) error {
-	for wait.SleepUntilMultiple(ctx, pauseCheckInterval) {
-		s.archive.ObserveTime(time.Since(s.startTime))
-	}
-	return nil
 }
 
 // RevokeLeases starts a graceful stop, so that no group waits for the end of its lease.
@@ -202,6 +192,6 @@ func (s *Service) SaveSnapshot(stream pb.LogArchiveService_SaveSnapshotServer) e
 // FetchCopy implements the log archive service.
 func (s *Service) FetchCopy(last *pb.ArchivePosition, stream pb.LogArchiveService_FetchCopyServer) error {
 	return s.serveCall(stream.Context(), func(group string) error {
-		return s.archive.SendCopy(time.Since(s.startTime), group, last, stream.Send)
+		return s.archive.SendCopy(group, last, stream.Send)
 	})
 }

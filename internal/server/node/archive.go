@@ -48,7 +48,6 @@ func startArchive(e *Environment) error {
 		service.WaitForCalls()
 		return store.Close()
 	})
-	e.Go("detect pauses", service.DetectPauses)
 	e.Go("remove moved groups", func(ctx context.Context) (err error) {
 		for err == nil && wait.SleepUntilMultiple(ctx, movedGroupTimeout) {
 			err = removeMovedGroups(store, e.network.GetCluster().Settings, e.ID, time.Now().Add(-movedGroupTimeout))

@@ -679,8 +679,8 @@ type ArchiveCopyPart_Header struct {
 	Last          *ArchivePosition `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
 	// The archive's wall time at the arrival of last.
 	LastAppendTimeMs int64 `protobuf:"varint,4,opt,name=last_append_time_ms,json=lastAppendTimeMs,proto3" json:"last_append_time_ms,omitempty"`
-	// The archive has run without a gap since the group was last attached, and has seen it apply no later entry. It
-	// would see the same if a partition had separated them.
+	// The archive has not restarted since the group was last attached, and has seen it apply no later entry. It
+	// would see the same in a partition or while it is paused.
 	WasAttached bool `protobuf:"varint,6,opt,name=was_attached,json=wasAttached,proto3" json:"was_attached,omitempty"`
 	// The replica sets this once the witnesses have confirmed the copy.
 	IsProven      bool `protobuf:"varint,5,opt,name=is_proven,json=isProven,proto3" json:"is_proven,omitempty"`
