@@ -30,7 +30,7 @@ and accounts. Any doubt means no hint, which costs only time.
 - A hint names the cursor of its entry. The finder drops a hint that the journal has overtaken, which the prototype would have counted twice, and retracts one whose entry lacks the post, or whose stream has ended.
 - Only the active finder subscribes, and only below 14,000 postings/s. Above that the [netting window](adaptive-netting-window.md) applies, which is longer than the commit delays, so that hints would gain 20-30 ms for their CPU.
 
-Nothing is replicated, so hints work at version 6, and a leader of release 0.4.0 simply refuses the stream.
+[latency-of-a-cycle.md](../measurements/latency-of-a-cycle.md) has the gain. Nothing is replicated, so hints work at version 6, and a leader of release 0.4.0 simply refuses the stream.
 
 ## What remains
 

@@ -64,7 +64,7 @@ func listUnequalCases(tiered, sparse Load) []Benchmark {
 		},
 		{
 			Name: "tiered-peak", Summary: "The required peak on tiered traffic: 40,000 participants, 2,000 cycles/s",
-			Target: "p99 <= 1.05 s on at most 3.5 cores, with flat memory", Load: peak,
+			Target: "p50 <= 380 ms and p99 <= 570 ms on at most 2 cores, with flat memory", Load: peak,
 		},
 		{Name: "idle", Summary: "A cluster without traffic", Target: "at most 0.5 cores, with flat memory", Load: idle},
 	}
