@@ -64,6 +64,10 @@ A file counts as unchanged by its size and modification time, unless that time i
 - States were not signed at first, because only a holder of the authority's key can install one. But a client also learns states from the machines. A review edited the file of a
   removed machine so that it became a controller, and it was sent the authority's key. A client now signs each state, and verifies each that it learns or finds in a vote.
 - A drain first took the best machine that answered. While a site's spare restarted, it moved a gateway to another site, and nothing kept it from the log archive's machine. It now waits.
+- `cluster rotate` published whatever keys its directory had, so an older copy of that directory brought back a leaked token key. The state now lists the digests of replaced keys.
+- The delay counted only the dead machine's silence. After a site's power cut, a spare that booted 3 s earlier replaced an intact machine. A spare that was silent now waits for the delay too.
+- A replacement ends the predecessor's ability to answer for itself. If a second machine reboots before the successor has caught up, a group of three needs the predecessor's
+  directory back by hand, or an accepted loss. Moving it automatically was not built.
 - Moved nodes first took the lowest free ports, which changed a gateway's port for no reason.
 
 ## Measurements

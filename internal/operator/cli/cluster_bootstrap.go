@@ -21,9 +21,8 @@ so they wait. Run this command once, after "cluster init" or "cluster restore"
 and each machine's "machine join". It admits the machines, uploads restored data,
 and returns when every node is ready.
 
-It changes nothing in a group that has started, and can be repeated. Do not run
-it automatically at every start: a cluster that has lost all its disks would
-then start empty.`,
+It changes nothing in a group that has started, and can be repeated. Once it has
+completed, it refuses groups that have lost all their disks.`,
 		Example: "  cervane cluster bootstrap --cluster production",
 		Args:    cobra.NoArgs,
 	}

@@ -49,6 +49,11 @@ loaded the previous one. An authority that has expired is replaced at once.`,
 			replaceTokenKey); err != nil {
 			return err
 		}
+		if !access.IsLocal() {
+			if err := access.CheckCredentialsLoaded(command.Context()); err != nil {
+				fmt.Fprintln(command.ErrOrStderr(), "Warning: not every node and machine has its new certificates yet:", err)
+			}
+		}
 		result := rotationResult{
 			len(access.Config.Nodes), access.GetCAFile(), access.GetCertificateExpiry(), isReplaced,
 		}

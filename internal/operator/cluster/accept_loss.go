@@ -126,8 +126,10 @@ func (a *Access) checkNotAwaited(ctx context.Context, ids []config.NodeID) error
 				continue
 			}
 			isRebuilt = isRebuilt && status.UsesArchiveCopy
-			// A replica without a term belongs to a new group, or reports a loss by itself.
-			if runningCount++; status.Term > 0 && slices.Contains(status.AwaitedMemberIds, uint64(id.Member)) {
+			// A replica without a term belongs to a new group, or reports a loss by itself, unless it is a successor.
+			peer, _ := a.Config.GetNode(peerID)
+			isSuccessor := peer.Generation > 0 && a.store.GetState().IsBootstrapped
+			if runningCount++; (status.Term > 0 || isSuccessor) && slices.Contains(status.AwaitedMemberIds, uint64(id.Member)) {
 				reason = max(reason, fmt.Sprintf("%s is %s", peerID, status.NotReadyReason))
 			}
 		}

@@ -2,11 +2,13 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/operator/machines"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -27,12 +29,28 @@ func (l layout) writeLocalPermits(nodes []config.Node, permit *pb.StoredPermit) 
 // Bootstrap admits the machines, starts the groups of a new or restored cluster, and returns when every node is ready. It changes nothing in
 // a group that has started.
 func (a *Access) Bootstrap(ctx context.Context) error {
-	if !a.IsLocal() {
-		if err := a.SynchronizeMachines(ctx); err != nil {
-			return err
-		}
+	if a.IsLocal() {
+		return a.bootstrapNodes(ctx, a.Config.Settings.ListNodeIDs())
 	}
-	return a.bootstrapNodes(ctx, a.Config.Settings.ListNodeIDs())
+	if err := a.SynchronizeMachines(ctx); err != nil {
+		return err
+	}
+	if a.store.GetState().IsBootstrapped {
+		for id, status := range a.GetNodeStatuses(ctx, a.Config.Settings.ListNodeIDs()) {
+			if status.AwaitsBootstrap {
+				return fmt.Errorf(`the cluster has started before, so %s has lost its data; restore a backup, or run "cervane cluster accept-loss %[1]s". `+
+					`"cervane cluster restart" completes an interrupted addition`, id.GetGroupName())
+			}
+		}
+		return a.WaitUntilReady(ctx)
+	}
+	if err := a.bootstrapNodes(ctx, a.Config.Settings.ListNodeIDs()); err != nil {
+		return err
+	}
+	return a.changeState(ctx, "bootstrapped the cluster", func(next *machines.State) error {
+		next.IsBootstrapped = true
+		return nil
+	})
 }
 
 // bootstrapNodes takes whole groups. A replica that misses a call still awaits it at the next poll.

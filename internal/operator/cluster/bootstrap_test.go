@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/operator/cluster"
@@ -82,6 +84,16 @@ func TestClusterFromFilesBeforeItsFirstStartStaysFenced(t *testing.T) {
 		startHost(t, oldDirectory, host)
 	}
 	waitForDataLoss(t, access, `run "cervane cluster bootstrap" if the cluster is new`)
+	clustertest.WaitUntil(t, func() error {
+		attemptCtx, cancel := context.WithTimeout(ctx, 10*time.Second)
+		defer cancel()
+		if err := access.Bootstrap(attemptCtx); err == nil {
+			t.Fatal("Bootstrap has started the groups without their data")
+		} else if !strings.Contains(err.Error(), "has started before") {
+			return err
+		}
+		return nil
+	})
 }
 
 // removeMemoryFiles has the effect of a reboot of every machine.

@@ -318,3 +318,44 @@ func TestMachinesRenewExpiredCertificates(t *testing.T) {
 		t.Errorf("balance = %d, expected 200", balance)
 	}
 }
+
+func TestRetiredDataResumesAGroupWhoseSuccessorHasNotCaughtUp(t *testing.T) {
+	t.Parallel()
+	started, api := startDeployment(t, "1 2 3", "", "", "ledger_count=1", "archive_count=0", "gateway_count=3", "repair_delay=0s")
+	depositOnFirstLedger(t, api, "first")
+	lost, rebooted, successor := started.GetHost("1"), started.GetHost("2"), started.GetHost("4")
+	started.KillMachine(lost)
+	ids := listHostNodeIDs(started.Config, lost)
+	clustertest.WaitUntil(t, func() error { return started.ReplaceNodes(t.Context(), ids, successor) })
+	started.KillMachine(rebooted)
+	for _, node := range started.Config.ListNodesOn(rebooted) {
+		removeMemoryFiles(&config.Cluster{ID: started.Config.ID, Nodes: []config.Node{node}})
+	}
+	requireNoError(t, started.StartMachine(rebooted))
+	clustertest.WaitUntil(t, func() error { return started.JoinMachine(t.Context(), successor) })
+	requireNoError(t, started.StartMachine(lost))
+	requireFileCount(t, started.GetMachinePath(lost, "data", "retired", "*"), len(ids))
+	clustertest.WaitUntil(t, func() error {
+		if reason := started.GetNodeStatuses(t.Context(), firstLedgerIDs)[firstLedgerIDs[1]].GetNotReadyReason(); !strings.Contains(reason, "predecessors") {
+			return fmt.Errorf("not_ready_reason=%q, expected one that names the predecessors", reason)
+		}
+		return nil
+	})
+
+	started.KillMachine(successor)
+	clustertest.WaitUntil(t, func() error {
+		if statuses := started.GetNodeStatuses(t.Context(), ids); len(statuses) > 0 {
+			return fmt.Errorf("%d successors still run", len(statuses))
+		}
+		return nil
+	})
+	for _, id := range slices.DeleteFunc(ids, func(id config.NodeID) bool { return !id.Role.IsReplicated() }) {
+		retired, _ := filepath.Glob(started.GetMachinePath(lost, "data", "retired", id.String()+"-*"))
+		target := started.GetMachinePath(successor, "data", id.String())
+		requireNoError(t, errors.Join(os.RemoveAll(target), os.Rename(retired[0], target), os.Remove(filepath.Join(target, machines.GenerationFileName))))
+	}
+	requireNoError(t, errors.Join(started.StartMachine(successor), started.WaitUntilReady(newWaitContext(t))))
+	if balance := depositOnFirstLedger(t, api, "second").GetAccount().GetBalance(); balance != 200 {
+		t.Errorf("balance = %d, expected 200", balance)
+	}
+}

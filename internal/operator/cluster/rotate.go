@@ -100,7 +100,7 @@ func (a *Access) RotateCredentials(ctx context.Context, step AuthorityStep, repl
 		return err
 	}
 	if !a.IsLocal() {
-		if err := a.checkRotatable(ctx); err != nil {
+		if err := a.checkRotatable(ctx, replaceTokenKey); err != nil {
 			return err
 		}
 	}
@@ -127,19 +127,38 @@ func (a *Access) RotateCredentials(ctx context.Context, step AuthorityStep, repl
 		return err
 	}
 	a.waitForReload(ctx)
-	if err := os.Remove(a.layout.getReplacementMarkerPath()); !errors.Is(err, fs.ErrNotExist) {
+	if err := atomicfile.Remove(a.layout.getReplacementMarkerPath()); err != nil || a.IsLocal() || !replaceTokenKey {
 		return err
+	}
+	return a.checkTokenKeyDelivered(ctx)
+}
+
+func (a *Access) checkTokenKeyDelivered(ctx context.Context) error {
+	view, err := a.deliverState(ctx)
+	if err != nil {
+		return err
+	}
+	for _, gateway := range view.State.Cluster.ListNodes(config.RoleGateway, 0) {
+		if host := gateway.GetHost(); view.State.HasJoined(host) && view.CheckDelivered(host) != nil {
+			return fmt.Errorf(`the token key is replaced, but %s accepts the old one until "cervane machine sync" succeeds: %w`,
+				gateway.ID, view.CheckDelivered(host))
+		}
 	}
 	return nil
 }
 
-// checkRotatable keeps a rotation from changing the operator's keys if the machines could not learn of that.
-func (a *Access) checkRotatable(ctx context.Context) error {
+// checkRotatable keeps a rotation from changing the operator's keys if the machines could not learn of that, or if
+// it would bring back keys that another copy of the operator's directory has replaced.
+func (a *Access) checkRotatable(ctx context.Context, replaceTokenKey bool) error {
 	view, err := a.machines.RefreshState(ctx)
 	if err != nil {
 		return err
 	}
-	return errors.Join(view.State.CheckAdopted(), view.CheckVoterMajority())
+	keptNames := []string{auth.CAFileName, auth.AuthorityFileName}
+	if !replaceTokenKey {
+		keptNames = append(keptNames, auth.TokenFileNames...)
+	}
+	return cmp.Or(view.State.CheckAdopted(), view.State.CheckNotRetired(a.layout.getOperatorCredentials(), keptNames...), view.CheckVoterMajority())
 }
 
 func (a *Access) renewNodeCredentials(ctx context.Context, authority *auth.Authority, step AuthorityStep, replaceTokenKey bool) error {
@@ -324,8 +343,8 @@ func (a *Access) listFingerprints(ctx context.Context) (fingerprints map[config.
 	}
 	err = a.checkSigner(view.State)
 	for _, host := range view.State.ListHosts() {
-		if view.State.HasJoined(host) {
-			err = cmp.Or(err, view.CheckDelivered(host))
+		if hostErr := view.CheckDelivered(host); view.State.HasJoined(host) && hostErr != nil {
+			err = cmp.Or(err, fmt.Errorf(`%w; start it, or run "cervane machine remove %s"`, hostErr, host))
 		}
 	}
 	return fingerprints, err

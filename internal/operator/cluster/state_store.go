@@ -55,6 +55,8 @@ func describeCopiedDeployment(layout layout) (*machines.State, error) {
 	if err == nil {
 		stored.DataDirectory, stored.BindHost = filepath.Dir(file.DataDirectory), file.BindHost
 	}
+	// Release 0.4.0 starts its groups without "cluster bootstrap".
+	stored.IsBootstrapped = true
 	for _, node := range cluster.Nodes {
 		stored.Machines[node.GetHost()] = &pb.MachineRecord{HasCopiedFiles: true}
 	}

@@ -383,3 +383,34 @@ func TestEditedStateOfAMachineChangesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestOutdatedOperatorDirectoryBringsBackNoKey(t *testing.T) {
+	f := startFixture(t)
+	openCopy := func() *cluster.Access {
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(filepath.Join(directory, machines.CredentialsDirectoryName), os.DirFS(f.GetCredentialsDirectory())))
+		state := f.loadState(f.hosts[0])
+		require.NoError(t, errors.Join(state.Cluster.Save(filepath.Join(directory, config.ClusterFileName)),
+			machines.WriteMessage(filepath.Join(directory, machines.StateFileName), state.ClusterState)))
+		access, err := cluster.Open(directory)
+		require.NoError(t, err)
+		t.Cleanup(access.Close)
+		return access
+	}
+	for _, step := range []cluster.AuthorityStep{cluster.AuthorityKeep, cluster.AuthorityAdd} {
+		outdated := openCopy()
+		require.NoError(t, f.RotateCredentials(f.ctx, step, step == cluster.AuthorityKeep))
+		if err := outdated.RotateCredentials(f.ctx, cluster.AuthorityKeep, false); err == nil || !strings.Contains(err.Error(), "the cluster has replaced") {
+			t.Errorf("after step=%q, RotateCredentials = %v, expected the refusal of the outdated directory", step, err)
+		}
+	}
+}
+
+func TestTokenKeyRotationNamesAGatewayThatMissesIt(t *testing.T) {
+	f := startFixture(t)
+	gateway := f.Config.ListNodes(config.RoleGateway, 0)[0]
+	f.stops[gateway.GetHost()]()
+	if err := f.RotateCredentials(f.ctx, cluster.AuthorityKeep, true); err == nil || !strings.Contains(err.Error(), "gateway-1 accepts the old one") {
+		t.Errorf("RotateCredentials = %v, expected an error that names gateway-1", err)
+	}
+}

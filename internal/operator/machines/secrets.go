@@ -3,6 +3,7 @@ package machines
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -54,14 +55,24 @@ func (s *State) ReadCurrentSecret(credentialsDirectory, name string) []byte {
 
 // PublishCredentials makes the state name the authorities and the token keys in credentialsDirectory.
 func (s *State) PublishCredentials(credentialsDirectory string) (err error) {
+	previous := s.Authorities
+	if err := s.CheckNotRetired(credentialsDirectory, auth.CAFileName); err != nil {
+		return err
+	}
 	if s.Authorities, err = os.ReadFile(filepath.Join(credentialsDirectory, auth.CAFileName)); err != nil {
 		return err
+	}
+	if digest := sha256.Sum256(previous); previous != nil && !slices.Equal(previous, s.Authorities) {
+		s.RetiredDigests = append(s.RetiredDigests, digest[:])
 	}
 	return s.PublishSecrets(credentialsDirectory, append([]string{auth.AuthorityFileName}, auth.TokenFileNames...))
 }
 
 // PublishSecrets makes the state name those of the secrets that credentialsDirectory has, and drops the others.
 func (s *State) PublishSecrets(credentialsDirectory string, names []string) error {
+	if err := s.CheckNotRetired(credentialsDirectory, names...); err != nil {
+		return err
+	}
 	if s.SecretDigests == nil {
 		s.SecretDigests = map[string][]byte{}
 	}
@@ -73,7 +84,26 @@ func (s *State) PublishSecrets(credentialsDirectory string, names []string) erro
 			return err
 		default:
 			digest := sha256.Sum256(content)
+			// The backup's file is no key, and may return to an earlier content.
+			if previous := s.SecretDigests[name]; previous != nil && !slices.Equal(previous, digest[:]) && name != config.BackupFileName {
+				s.RetiredDigests = append(s.RetiredDigests, previous)
+			}
 			s.SecretDigests[name] = digest[:]
+		}
+	}
+	return nil
+}
+
+// CheckNotRetired fails if the cluster has replaced one of the named files of credentialsDirectory, which is then an
+// outdated copy of the operator's.
+func (s *State) CheckNotRetired(credentialsDirectory string, names ...string) error {
+	for _, name := range names {
+		path := filepath.Join(credentialsDirectory, name)
+		content, err := os.ReadFile(path)
+		digest := sha256.Sum256(content)
+		if err == nil && slices.ContainsFunc(s.RetiredDigests, func(retired []byte) bool { return slices.Equal(retired, digest[:]) }) {
+			return fmt.Errorf("the cluster has replaced %s; copy %s/ from the operator's directory that replaced it, or from a controller",
+				path, CredentialsDirectoryName)
 		}
 	}
 	return nil

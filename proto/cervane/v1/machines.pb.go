@@ -106,9 +106,13 @@ type ClusterState struct {
 	Moves map[string]*NodeMove `protobuf:"bytes,10,rep,name=moves" json:"moves,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By the key of the authority that has proposed the state. It covers the deterministic encoding of the other fields,
 	// so a new field needs a higher number than every present one.
-	Signature     []byte `protobuf:"bytes,11,opt,name=signature" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Signature []byte `protobuf:"bytes,11,opt,name=signature" json:"signature,omitempty"`
+	// The digests of the keys and the bundles of authorities that have been replaced. None may be published again.
+	RetiredDigests [][]byte `protobuf:"bytes,12,rep,name=retired_digests,json=retiredDigests" json:"retired_digests,omitempty"`
+	// "cluster bootstrap" has completed, so empty replicas have lost their data.
+	IsBootstrapped bool `protobuf:"varint,13,opt,name=is_bootstrapped,json=isBootstrapped" json:"is_bootstrapped,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterState) Reset() {
@@ -216,6 +220,20 @@ func (x *ClusterState) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *ClusterState) GetRetiredDigests() [][]byte {
+	if x != nil {
+		return x.RetiredDigests
+	}
+	return nil
+}
+
+func (x *ClusterState) GetIsBootstrapped() bool {
+	if x != nil {
+		return x.IsBootstrapped
+	}
+	return false
 }
 
 type StateChange struct {
@@ -1261,7 +1279,7 @@ var File_cervane_v1_machines_proto protoreflect.FileDescriptor
 const file_cervane_v1_machines_proto_rawDesc = "" +
 	"\n" +
 	"\x19cervane/v1/machines.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1fcervane/v1/machine_report.proto\"\xef\x05\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1fcervane/v1/machine_report.proto\"\xc1\x06\n" +
 	"\fClusterState\x12!\n" +
 	"\fcluster_file\x18\x01 \x01(\fR\vclusterFile\x121\n" +
 	"\achanges\x18\x02 \x03(\v2\x17.cervane.v1.StateChangeR\achanges\x12!\n" +
@@ -1274,7 +1292,9 @@ const file_cervane_v1_machines_proto_rawDesc = "" +
 	"\x0erotation_count\x18\t \x01(\x04R\rrotationCount\x129\n" +
 	"\x05moves\x18\n" +
 	" \x03(\v2#.cervane.v1.ClusterState.MovesEntryR\x05moves\x12\x1c\n" +
-	"\tsignature\x18\v \x01(\fR\tsignature\x1aV\n" +
+	"\tsignature\x18\v \x01(\fR\tsignature\x12'\n" +
+	"\x0fretired_digests\x18\f \x03(\fR\x0eretiredDigests\x12'\n" +
+	"\x0fis_bootstrapped\x18\r \x01(\bR\x0eisBootstrapped\x1aV\n" +
 	"\rMachinesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
 	"\x05value\x18\x02 \x01(\v2\x19.cervane.v1.MachineRecordR\x05value:\x028\x01\x1a@\n" +

@@ -49,6 +49,8 @@ type Controller struct {
 
 	lastPassAt  time.Time
 	silentSince map[string]time.Time
+	// returnedAt has the time at which each machine that was silent has answered again.
+	returnedAt map[string]time.Time
 	// blockedReasons is that of the last plan.
 	blockedReasons map[string]string
 }
@@ -56,7 +58,7 @@ type Controller struct {
 // NewController performs no I/O.
 func NewController(host string, store machines.Store, credentialsDirectory string, logger *slog.Logger) *Controller {
 	return &Controller{
-		host: host, store: store, credentialsDirectory: credentialsDirectory, logger: logger,
+		host: host, store: store, credentialsDirectory: credentialsDirectory, logger: logger, returnedAt: map[string]time.Time{},
 		client: machines.NewClient(store, credentialsDirectory, "controller@"+host),
 	}
 }
@@ -181,6 +183,15 @@ func (c *Controller) observeCluster(ctx context.Context, view *machines.View) (o
 			c.logger.Warn("no machine reaches a machine", "silent_machine", host)
 		}
 		silentSince[host], observed.silenceByHost[host] = since, time.Since(since)
+	}
+	for host := range c.silentSince {
+		if _, isSilent := silentSince[host]; !isSilent {
+			c.returnedAt[host] = time.Now()
+		}
+	}
+	observed.uptimeByHost = map[string]time.Duration{}
+	for host, returnedAt := range c.returnedAt {
+		observed.uptimeByHost[host] = time.Since(returnedAt)
 	}
 	c.silentSince = silentSince
 	return observed, nil

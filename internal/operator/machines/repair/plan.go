@@ -20,6 +20,8 @@ type observation struct {
 	nodes map[config.NodeID]*pb.NodeStatus
 	// silenceByHost has each machine that no machine reaches, and none of whose nodes answers.
 	silenceByHost map[string]time.Duration
+	// uptimeByHost has the time since its return for each machine that has been silent.
+	uptimeByHost map[string]time.Duration
 }
 
 // plan is the next step of the repairs, or else of the drains.
@@ -64,6 +66,11 @@ func (p *plan) planRepair(dead config.Machine) {
 	spare, err := p.chooseSpare(dead)
 	if err := cmp.Or(p.State.CheckAdopted(), err); err != nil {
 		p.blockMachine(dead.Host, err)
+		return
+	}
+	// After a site's outage its machines boot one by one, and the first must not replace the others.
+	if uptime, hasReturned := p.uptimeByHost[spare]; hasReturned && uptime < delay {
+		p.blockMachine(dead.Host, fmt.Errorf("spare %s was silent too, and takes over repair_delay after its return", spare))
 		return
 	}
 	var names []string

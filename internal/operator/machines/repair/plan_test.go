@@ -23,7 +23,7 @@ func createObservation(t *testing.T) observation {
 	require.NoError(t, err)
 	o := observation{
 		View:  &machines.View{Statuses: map[string]*pb.MachineStatus{}},
-		nodes: map[config.NodeID]*pb.NodeStatus{}, silenceByHost: map[string]time.Duration{},
+		nodes: map[config.NodeID]*pb.NodeStatus{}, silenceByHost: map[string]time.Duration{}, uptimeByHost: map[string]time.Duration{},
 	}
 	for _, id := range settings.ListNodeIDs() {
 		node, host := config.Node{ID: id}, cluster.Machines[id.Member-1].Host
@@ -73,6 +73,8 @@ func TestRepairOfADeadMachine(t *testing.T) {
 		{name: "disabled", change: func(o observation) { o.State.Cluster.Settings.RepairDelay = 0 }},
 		{name: "reached by another machine", change: func(o observation) { delete(o.silenceByHost, "c1") }},
 		{name: "lost site", change: func(o observation) { o.killMachine("c2", time.Minute) }, expectedBlock: "no spare machine in site c"},
+		{name: "returning site", change: func(o observation) { o.uptimeByHost["c2"] = time.Second }, expectedBlock: "c2 was silent too"},
+		{name: "returned site", change: func(o observation) { o.uptimeByHost["c2"] = time.Minute }, expectedOnSpare: "ledger-1-3 ledger-2-3 coordinator-1-3"},
 		{name: "failing spare", change: func(o observation) { o.Statuses["c2"].Failure = "disk full" }, expectedBlock: "no spare machine"},
 		{
 			name: "drained spare", expectedBlock: "no spare machine",
