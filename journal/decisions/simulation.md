@@ -4,7 +4,7 @@
 
 The failures that matter need several rare things at once: a secret that arrives within milliseconds of a timeout, or a
 wiped follower while the other lags and the leader dies. A real cluster tries a few such schedules a minute, and cannot
-repeat one. [docs/internals/simulation.md](../../docs/internals/simulation.md) describes the result; this entry has the choices and the evidence.
+repeat one. [Its README](../../internal/lab/sim/README.md) describes the result; this entry has the choices and the evidence.
 
 ## Choices
 

@@ -4,7 +4,7 @@
 //
 // Package audit checks the five promises, and rules.go and reference.go check the
 // safety rules directly. A seed replays exactly. Cluster lets a test drive the same
-// simulation, for cases that need exact timing. See docs/internals/simulation.md.
+// simulation, for cases that need exact timing. See README.md.
 package sim
 
 import (
