@@ -43,7 +43,8 @@ func (d *durationSamples) takeSamples() (mean, minimum time.Duration) {
 }
 
 // sleepForRound returns the finder's delay in that round: the lateness of its timers (CPU), and the variation of its
-// polls of the lease (links). The latter counts half, because a slow shard adds to it on every finder.
+// polls of the lease (links). A cycle waits for the finder's CPU twice, at its debts and at its plan. The variation
+// counts half, because a slow shard adds to it on every finder.
 func (r *Role) sleepForRound(ctx context.Context) (delay time.Duration, isRunning bool) {
 	var lateness durationSamples
 	for endsAt := time.Now().Add(preferenceRoundLength); time.Now().Before(endsAt); {
@@ -55,7 +56,7 @@ func (r *Role) sleepForRound(ctx context.Context) (delay time.Duration, isRunnin
 	}
 	meanLateness, _ := lateness.takeSamples()
 	meanPoll, minPoll := r.leasePolls.takeSamples()
-	return meanLateness + (meanPoll-minPoll)/2, true
+	return 2*meanLateness + (meanPoll-minPoll)/2, true
 }
 
 // GetCandidacy implements pb.FinderServiceServer.
