@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,6 +19,11 @@ func (r *run) getTokenLifetime() time.Duration {
 
 func (r *run) connectClients() (err error) {
 	clientConfig := client.Config{Addresses: r.access.GetGatewayAddresses(), KeepAddressOrder: true, CAFile: r.access.GetCAFile()}
+	if number := r.options.GatewayNumber; number > len(clientConfig.Addresses) {
+		return fmt.Errorf("gateway_count=%d, expected at least %d", len(clientConfig.Addresses), number)
+	} else if number > 0 {
+		clientConfig.Addresses = clientConfig.Addresses[number-1 : number]
+	}
 	clientConfig.CompressStreams = !r.access.IsLocal()
 	clientConfig.Token, _, err = r.access.IssueToken(auth.ScopeOperator, r.id, r.getTokenLifetime())
 	if err != nil {

@@ -21,6 +21,8 @@ import (
 
 // Options describes what a run produces besides its Report.
 type Options struct {
+	// GatewayNumber, unless it is 0, selects the only gateway that the run uses.
+	GatewayNumber int
 	// OutputDirectory receives the output files. With "", none is written.
 	OutputDirectory string
 	// Observer may be nil.

@@ -29,6 +29,8 @@ const (
 	maxSiteGap, maxLostSiteGap = 2 * time.Second, 1500 * time.Millisecond
 	// maxMovedPartitionGap also lets the site that returns catch up, because every quorum then includes it.
 	maxMovedPartitionGap = 3 * time.Second
+	// maxClientFailoverGap is the time within which the SDK leaves a silent gateway. Its ledgers get no postings meanwhile.
+	maxClientFailoverGap = 3 * time.Second
 
 	preferenceTimeout, preferencePollInterval = time.Minute, 250 * time.Millisecond
 )
@@ -37,6 +39,8 @@ const (
 type siteSchedule struct {
 	name, summary string
 	faults        []fault.Fault
+	// clientSite, unless it is 0, is the site of the only gateway that the clients use.
+	clientSite int
 	// maxGap is maxSiteGap if it is 0.
 	maxGap time.Duration
 	// keepsService is true if the faults must not raise the p99 above maxSiteLatency, and fail no cycle.
@@ -50,7 +54,12 @@ func listSiteScenarios() (scenarios []Scenario) {
 	for _, schedule := range []siteSchedule{
 		{name: "three-sites", summary: "2,000 cycles/s in three sites with round trips of 20, 70 and 80 ms", keepsService: true},
 		{
-			name: "lose-site", summary: "The same while each site in turn is unreachable for 8 s", maxGap: maxLostSiteGap,
+			name: "lose-site", summary: "The same while the leaders' site and then the archive's is unreachable for 8 s",
+			faults: disruptInTurn(fault.ActionPartition, recoveryLength, siteFaultLength, siteFaultLength)[:2],
+			maxGap: maxLostSiteGap, clientSite: 3,
+		},
+		{
+			name: "lose-client-site", summary: "The same for each site in turn, whose clients must fail over", maxGap: maxClientFailoverGap,
 			faults: disruptInTurn(fault.ActionPartition, recoveryLength, siteFaultLength, siteFaultLength),
 		},
 		{
@@ -83,7 +92,9 @@ func listSiteScenarios() (scenarios []Scenario) {
 		},
 		{
 			name: "slow-site-cpu", summary: "The same while the leaders' site runs for 10% of the time", recoversAt: slowSiteRecovery,
-			faults: repeatFault(fault.Fault{Action: fault.ActionPause, Target: "site/1"}, recoveryLength, slowSiteLength, 189*time.Millisecond, 21*time.Millisecond),
+			// Clients stay on a gateway that is slow but answers.
+			clientSite: 2,
+			faults:     repeatFault(fault.Fault{Action: fault.ActionPause, Target: "site/1"}, recoveryLength, slowSiteLength, 189*time.Millisecond, 21*time.Millisecond),
 		},
 	} {
 		scenarios = append(scenarios, Scenario{
@@ -135,7 +146,7 @@ func (c siteSchedule) execute(ctx context.Context, s *session) error {
 	}
 	day := replay.NewGeneratedDay(generator)
 	day.Faults = c.faults
-	report, err := s.Replay(ctx, "", day, replay.Options{Before: waitForPreferredLeaders})
+	report, err := s.Replay(ctx, "", day, replay.Options{Before: waitForPreferredLeaders, GatewayNumber: c.clientSite})
 	if err != nil {
 		return err
 	}
