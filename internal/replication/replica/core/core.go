@@ -245,7 +245,7 @@ func (c *Core) receiveRaft(sender *peer, message *raftpb.Message) {
 	}
 	c.lease.observeCommitIndex(message)
 	c.observeForElection(message)
-	if !c.isRepeatedProbeRequest(sender, message) {
+	if !c.isRepeatedProbeRequest(sender, message) && !c.isCrossingPreVote(sender, message) {
 		c.stepRaft(message)
 	}
 }

@@ -28,6 +28,8 @@ const (
 // which needs periodic ticks and draws from a global random source.
 type election struct {
 	campaignAt time.Duration
+	// preVoteStartedAt is the time at which the member last became a pre-candidate.
+	preVoteStartedAt time.Duration
 	// Until leaseExpiresAt the member refuses to help depose its leader.
 	leaseExpiresAt time.Duration
 	// backoffShift counts elections that began without producing a leader.
@@ -127,6 +129,9 @@ func (c *Core) runElectionTimer() {
 	}
 	c.election.campaignAt = c.now.Monotonic + interval + c.drawDuration(interval)
 	if c.fenceAllowsCampaign() && !c.leadership.isResigning {
+		if c.state.RaftState != raft.StatePreCandidate {
+			c.election.preVoteStartedAt = c.now.Monotonic
+		}
 		c.callRaft(func() { _ = c.raft.Campaign() })
 	}
 }

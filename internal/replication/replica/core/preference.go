@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cervane/cervane/internal/replication/succession"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -81,21 +82,36 @@ func (c *Core) updatePreference() {
 // On separate machines, members of preferred sites go first. Each one that may be running is given a round trip,
 // because a pre-vote that starts sooner can pass too, and the two candidates then split the votes.
 func (c *Core) getCampaignStagger() (stagger time.Duration) {
-	ownRank := c.getCampaignRank(c.config.MemberID)
 	if !c.preference.IsEnabled {
-		return time.Duration(ownRank) * campaignStagger
+		return time.Duration(c.getCampaignRank(c.config.MemberID)) * campaignStagger
 	}
 	for _, other := range c.peers {
-		siteOrder := 0
-		if candidacy := other.candidate.Candidacy; candidacy != nil {
-			siteOrder = cmp.Compare(int(candidacy.GetSiteRank()), c.preference.SiteRank)
-		}
-		mayCampaign := other.id != c.election.leaderID && !c.isAbsent(other)
-		if mayCampaign && cmp.Or(siteOrder, cmp.Compare(c.getCampaignRank(other.id), ownRank)) < 0 {
-			stagger += campaignStagger + min(other.delay.minRoundTrip, c.config.ElectionTimeout/4)
+		if other.id != c.election.leaderID && !c.isAbsent(other) && c.campaignsEarlier(other) {
+			stagger += c.getPreVoteDuration(other)
 		}
 	}
 	return stagger
+}
+
+// campaignsEarlier reports whether other precedes this member.
+func (c *Core) campaignsEarlier(other *peer) bool {
+	siteOrder := 0
+	if candidacy := other.candidate.Candidacy; candidacy != nil {
+		siteOrder = cmp.Compare(int(candidacy.GetSiteRank()), c.preference.SiteRank)
+	}
+	return cmp.Or(siteOrder, cmp.Compare(c.getCampaignRank(other.id), c.getCampaignRank(c.config.MemberID))) < 0
+}
+
+func (c *Core) getPreVoteDuration(other *peer) time.Duration {
+	return campaignStagger + min(other.delay.minRoundTrip, c.config.ElectionTimeout/4)
+}
+
+// isCrossingPreVote selects a pre-vote that has crossed this member's own, from a sender that should yield. Granting
+// it would make both candidates. The sender's repetition gets an answer if this member's pre-vote fails.
+func (c *Core) isCrossingPreVote(sender *peer, message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgPreVote && c.preference.IsEnabled && c.state.RaftState == raft.StatePreCandidate &&
+		c.now.Monotonic-c.election.preVoteStartedAt < c.getPreVoteDuration(sender) && !c.campaignsEarlier(sender) &&
+		c.last.coversLog(logPosition{term: message.GetLogTerm(), index: message.GetIndex()})
 }
 
 func (c *Core) isAbsent(other *peer) bool { return c.now.Monotonic-other.answeredAt >= maxProgressAge }

@@ -51,11 +51,15 @@ func startSiteGroup(t *testing.T, memberCount int) *siteGroup {
 		}
 		g.sites = append(g.sites, site)
 		m.core.config.GetPreference = func() succession.Preference { return succession.Preference{IsEnabled: true, SiteRank: g.sites[index]} }
-		for _, other := range m.core.peers {
-			other.delay.minRoundTrip = 0
-		}
 	}
 	g.observe = g.delayMessage
+	// The members forget the round trips that they have measured without delays, also those of answers in flight.
+	g.runWithSites(idleInterval, nil)
+	for _, m := range g.members {
+		for _, other := range m.core.peers {
+			other.delay = peerDelay{}
+		}
+	}
 	g.runWithSites(10*time.Second, nil)
 	g.expectLeaderSites(0)
 	return g
@@ -209,5 +213,23 @@ func TestSiteThatKeepsFailingIsHeldDown(t *testing.T) {
 	g.runWithSites(periodCount*period, nil)
 	if len(g.leaderSites) > 10 || slices.Contains(g.leaderSites, 2) {
 		t.Errorf("the leadership has moved to the sites %v, expected at most 10 moves, and none to site 2", g.leaderSites)
+	}
+}
+
+// Members have different silence timeouts after a fault, which can cancel their stagger.
+func TestCrossingCampaignsDoNotSplitTheVotes(t *testing.T) {
+	t.Parallel()
+	for offset := -60 * time.Millisecond; offset <= 60*time.Millisecond; offset += 15 * time.Millisecond {
+		g := startSiteGroup(t, 3)
+		term, _ := g.leader.core.GetLeadership()
+		g.getStall = cutLinks(isAlwaysCut, 0, 1, 2)
+		g.runWithSites(100*time.Millisecond, nil)
+		for index, m := range g.members {
+			m.core.election.campaignAt = g.now + testElectionTimeout + offset*time.Duration(g.sites[index]-1)
+		}
+		g.runWithSites(2*time.Second, nil)
+		if actual, _ := g.leader.core.GetLeadership(); actual != term+1 {
+			t.Errorf("with offset=%s, the leader has term=%d, expected %d", offset, actual, term+1)
+		}
 	}
 }
