@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// The pause after a refusal doubles with each further one, up to this multiple of the gateway's retry_after_ms.
-	maxPauseFactor = 4
 	// The limit on concurrent calls ends throttleDuration after the last pause, or when it has grown to maxThrottledCalls.
 	throttleDuration  = 5 * time.Second
 	maxThrottledCalls = 32
@@ -27,7 +25,6 @@ type callThrottle struct {
 	// refusal is the gateway's last one. The other fields matter only until throttleDuration after resumeAt.
 	refusal                 *pb.Error
 	resumeAt                time.Time
-	pauseFactor             int64
 	maxCallCount, callCount int
 	// answered, unless nil, is closed at the next answer.
 	answered chan struct{}
@@ -79,11 +76,10 @@ func (t *callThrottle) endCall(err *pb.Error) {
 		// The call was sent before the pause.
 		return
 	case err.GetRetryAfterMs() > 0:
-		t.pauseFactor = min(max(2*t.pauseFactor, 1), maxPauseFactor)
 		t.refusal, t.maxCallCount = err, 1
-		t.resumeAt = time.Now().Add(time.Duration(t.pauseFactor) * getRetryDelay(err))
+		t.resumeAt = time.Now().Add(getRetryDelay(err))
 	default:
-		t.pauseFactor, t.maxCallCount = 0, t.maxCallCount+1
+		t.maxCallCount++
 	}
 	if t.answered != nil {
 		close(t.answered)

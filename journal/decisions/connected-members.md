@@ -44,6 +44,13 @@ refusal therefore has `retry_after_ms`, and the SDK pauses all calls of that cli
 answer. Refusals are then bounded by the number of members, and not by their backlog. Holding a call before the refusal
 slows down clients that ignore the field.
 
+The first version asked for 1 s, which the SDK doubled up to 4 s with each refusal. One gateway thread with 5,000 members, on
+a busy machine, then carried 1,250 posts/s, but only 840 of an offered 3,760, and 675 once the offer was back at 1,300. It
+still refused 1,400 calls a second, because each success reset the doubling, and it wrote each member's events four times a
+second. The gateway now asks for 6 s beyond 50 refusals a second for each thread, and lets events wait 1.5 s meanwhile. In
+one run with the same cost in the steady state, the two figures rose to 1,070 and 860, and the refusals halved. That is
+no collapse, but it is no recovery either while the offer stays at three quarters of the capacity; see the last wrong guess.
+
 ## What a member costs
 
 Profiles of one gateway with 6,000 to 8,000 members, on four cores of a busy machine:

@@ -146,7 +146,8 @@ func New(config Config) (*Gateway, error) {
 	g.postLimiter = postlimit.NewLimiter(config.Finders, config.GetSettings, registerer)
 	g.writeService = writes.NewService(groups, g.members, g.quotas, g.postLimiter, registerer)
 	g.queryService = queries.NewService(groups, pageTokens)
-	g.streamService = streams.NewService(groups, g.queryService, config.Cluster, config.GetFileSettings, registerer)
+	g.streamService = streams.NewService(groups, g.queryService, config.Cluster, config.GetFileSettings,
+		g.admission.IsOverloaded, registerer)
 	g.finderService = finders.NewService(config.Finders, groups, g.queryService, config.GetSettings)
 	g.cycleService = cycles.NewService(cycles.Config{
 		Shards: config.Cluster.Settings.GetShards(), GetSettings: config.GetSettings, HasRefundGuard: hasRefundGuard,

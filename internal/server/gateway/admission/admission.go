@@ -32,7 +32,9 @@ const (
 	holdCount, holdInterval = 4, 150 * time.Millisecond
 	// maxHeldCalls bounds the memory of the calls that wait to about 200 MiB.
 	maxHeldCalls = 10_000
-	retryAfter   = time.Second
+	// A refusal costs half as much as a post. Beyond this rate for each thread, it therefore asks for the long pause.
+	shortPausesPerSecond, shortPauseBurst = 50, 500
+	shortPause, longPause                 = time.Second, 6 * time.Second
 
 	// This many calls for each thread are admitted at any lag, which other processes or bulk traffic may cause.
 	guaranteedCallsPerSecond = 100
@@ -46,7 +48,9 @@ type Controller struct {
 	getLag          func() time.Duration
 	guaranteedCalls *rateLimiter
 	heldCallCount   atomic.Int64
-	overloadError   *pb.Error
+	// overloadedAt is the time of the last refusal with longPause, or nil.
+	overloadedAt atomic.Pointer[time.Time]
+	shortPauses  *rateLimiter
 
 	refusedCalls, refusedConnections prometheus.Counter
 	openConnections                  prometheus.Gauge
@@ -65,10 +69,9 @@ func NewController(registerer prometheus.Registerer) (*Controller, error) {
 	refusals := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "overload_refusals_total", Help: "Calls and connections that the gateway had no capacity for.",
 	}, []string{"kind"})
-	overloadError := pb.NewError(apierror.Overloaded, "the gateway is overloaded; retry in %s", retryAfter)
-	overloadError.RetryAfterMs = retryAfter.Milliseconds()
 	return &Controller{
-		meter: meter, getLag: meter.getLag, overloadError: overloadError,
+		meter: meter, getLag: meter.getLag,
+		shortPauses:     newRateLimiter(shortPausesPerSecond*threads.GetLimit(), shortPauseBurst*threads.GetLimit()),
 		guaranteedCalls: newRateLimiter(guaranteedCallsPerSecond*threads.GetLimit(), guaranteedCallBurst),
 		refusedCalls:    refusals.WithLabelValues("call"), refusedConnections: refusals.WithLabelValues("connection"),
 		openConnections: factory.NewGauge(prometheus.GaugeOpts{Name: "open_connections", Help: "Connections of API clients."}),
@@ -77,6 +80,12 @@ func NewController(registerer prometheus.Registerer) (*Controller, error) {
 
 // MeasureLag returns when ctx ends.
 func (c *Controller) MeasureLag(ctx context.Context) { c.meter.receiveProbes(ctx) }
+
+// IsOverloaded reports whether many calls have been refused within the last seconds.
+func (c *Controller) IsOverloaded() bool {
+	overloadedAt := c.overloadedAt.Load()
+	return overloadedAt != nil && time.Since(*overloadedAt) < 2*shortPause
+}
 
 // AdmitCall takes a call of a participant that has callCount in progress, with this one. It may wait.
 func (c *Controller) AdmitCall(ctx context.Context, callCount int) *pb.Error {
@@ -107,7 +116,14 @@ func (c *Controller) admitBelowLag(ctx context.Context, maxLag time.Duration) *p
 		}
 	}
 	c.refusedCalls.Inc()
-	return c.overloadError
+	pause := shortPause
+	if !c.shortPauses.takeToken() {
+		pause = longPause
+		c.overloadedAt.Store(new(time.Now()))
+	}
+	refusal := pb.NewError(apierror.Overloaded, "the gateway is overloaded; retry in %s", pause)
+	refusal.RetryAfterMs = pause.Milliseconds()
+	return refusal
 }
 
 // rateLimiter is a token bucket.

@@ -188,3 +188,21 @@ func TestListenerKeepsItsLimitOfConnections(t *testing.T) {
 		}
 	})
 }
+
+func TestManyRefusalsAskForTheLongPause(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		controller, lag := newTestController(t)
+		controller.shortPauses = newRateLimiter(1, 1)
+		lag.Store(int64(time.Hour))
+		for _, expected := range []time.Duration{shortPause, longPause} {
+			err := controller.AdmitCall(t.Context(), 1)
+			if err.GetRetryAfterMs() != expected.Milliseconds() || controller.IsOverloaded() != (expected == longPause) {
+				t.Errorf("error={%v} and is_overloaded=%t, expected a pause of %s", err, controller.IsOverloaded(), expected)
+			}
+		}
+		if time.Sleep(longPause); controller.IsOverloaded() {
+			t.Errorf("the overload has outlasted its last refusal by %s", longPause)
+		}
+	})
+}

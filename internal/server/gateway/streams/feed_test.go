@@ -56,7 +56,8 @@ func TestSubscriptionEndsAtTheCursorsThatAnAcceptedLossSkips(t *testing.T) {
 func TestBatchesWaitOnlyOnABusyGatewayAndNeverForAnAgent(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		var pacer flushPacer
+		isOverloaded := false
+		pacer := flushPacer{isOverloaded: func() bool { return isOverloaded }}
 		getDelay := func(batchRate int) time.Duration {
 			pacer.addBatches(batchRate * threads.GetLimit())
 			time.Sleep(time.Second)
@@ -64,6 +65,10 @@ func TestBatchesWaitOnlyOnABusyGatewayAndNeverForAnAgent(t *testing.T) {
 		}
 		if quiet, busy := getDelay(minDelayedBatchRate), getDelay(2*maxDelayedBatchRate); quiet != 0 || busy != maxFlushDelay {
 			t.Errorf("the delays are %s and %s, expected 0 and %s", quiet, busy, maxFlushDelay)
+		}
+		isOverloaded = true
+		if delay := getDelay(0); delay != overloadFlushDelay {
+			t.Errorf("the delay of an overloaded gateway is %s, expected %s", delay, overloadFlushDelay)
 		}
 
 		stream := newEventStream("alice", 1, nil)

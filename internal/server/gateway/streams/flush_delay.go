@@ -14,12 +14,17 @@ const (
 	// The delay grows from 0 to maxFlushDelay between these rates of batches for each thread.
 	minDelayedBatchRate, maxDelayedBatchRate = 2000, 8000
 	maxFlushDelay                            = 250 * time.Millisecond
+	// overloadFlushDelay applies while the gateway refuses many calls. It cannot refuse events, whose writes would otherwise
+	// leave it too little time to get out of the overload.
+	overloadFlushDelay = 1500 * time.Millisecond
 	// batchRatePeriod is the time over which the rate is measured.
 	batchRatePeriod = 250 * time.Millisecond
 )
 
 // flushPacer derives the delay from the rate of live batches, which the delay does not change.
 type flushPacer struct {
+	isOverloaded func() bool
+
 	mutex       sync.Mutex
 	periodStart time.Time
 	batchCount  int
@@ -36,5 +41,8 @@ func (p *flushPacer) addBatches(count int) time.Duration {
 		p.periodStart, p.batchCount, p.delay = time.Now(), 0, time.Duration(min(max(share, 0), 1)*float64(maxFlushDelay))
 	}
 	p.batchCount += count
+	if p.isOverloaded() {
+		return overloadFlushDelay
+	}
 	return p.delay
 }

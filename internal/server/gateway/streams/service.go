@@ -25,11 +25,11 @@ type Service struct {
 // NewService returns a service that subscribes to a group only while a call needs it.
 func NewService(
 	groups *groupclient.Cluster, queries *queries.Service, cluster *config.Cluster, getFileSettings func() config.Settings,
-	registerer prometheus.Registerer,
+	isOverloaded func() bool, registerer prometheus.Registerer,
 ) *Service {
 	return &Service{
 		groups: groups, queries: queries, cluster: cluster, getFileSettings: getFileSettings,
-		feeds: eventFeeds{metrics: newFeedMetrics(registerer)},
+		feeds: eventFeeds{metrics: newFeedMetrics(registerer), pacer: flushPacer{isOverloaded: isOverloaded}},
 	}
 }
 
