@@ -74,3 +74,23 @@ Only the logs, 43% of the bytes, are on a cycle's path. But a saturated device q
 | Leave the pages dirty while the log is slow | Chosen. Appends go on, a writeback is skipped, and a snapshot's sync and upload pause between steps, for at most 20 s. |
 
 This bridges a slow period with memory. It adds no bandwidth: a longer excess ends in the [refusal of postings](overload.md#postings).
+
+## Result
+
+5f735364 with the archive alternated with release 0.4.0 on a third machine: 210,000 postings/s for 40 s, seed 33911. The candidate also has the other changes since
+269d7db9, among them the shorter path of a cycle, which lowers its usual p99 by about 0.08 s. The priority was not measured alone.
+
+| Run | The CPUs waited for the host, s | Worst p99 of one second, s | Slowest mean log write in 4 s, ms | Writes, MiB/s | Detachments |
+|---|---|---|---|---|---|
+| 0.4.0 | 36 | 2.0 | 43 | 420-480 | |
+| New | 60 | 1.6 | 9 | 400-520 | 0 |
+| 0.4.0 | 31 | 1.5 | 16 | 410-510 | |
+| New | 29 | 1.3 | 8 | 300-520 | 0 |
+| 0.4.0 | 173 | 1.7 | 9 | 410-480 | |
+| New, with the audit, which passed | 293 | 2.4 (2.2 over the run) | Not sampled | About 390 | 0 |
+
+The audited run discharged 142,000 obligations/s and ended with 14 GiB of files, against 17.5 before. In the other two, the whole machine used about one core more than with 0.4.0.
+At 280,000 postings/s the disk twice fell to about 300 MiB/s for 12 s or more. Log writes then took 22 to 36 ms and no group detached, against 73 to 165 ms and 55 to 89 detachments
+in the two runs at 300,000 and 340,000 postings/s without the priority.
+
+On `tiered-peak`, two pairs of 15 s had a p50 of 375 ms without the archive and 372 and 373 ms with it, and 3.9% and 4.9% more CPU with it.

@@ -79,8 +79,8 @@ after a kill and 1,898 ms after a pause, which waits 0.7 s for an election.
 
 ## Postings
 
-A ledger refuses work only when its own commands are overdue. With twice the sustainable rate of `tiered` on a tmpfs, no ledger was late and none refused anything, but
-the finder fell behind: the p99 rose by 0.4 s in each second, to 10 s after 20 s. On a saturated disk, the finder kept its maximum of 375,000 cycles in flight, and the p99 reached 15 s.
+A ledger refuses work only when its own commands are overdue. It does not see a backlog in the finder or the shards.
+With `tiered` on a saturated disk, the finder kept its maximum of 375,000 cycles in flight, and the p99 reached 15 s.
 
 | Option | Verdict |
 |---|---|
@@ -97,3 +97,11 @@ the p50 rose to 3.5 s. The other learned a high usual delay gradually, and in a 
 if it persists at the guaranteed 10,000 postings/s. Such a cluster is held at that rate for some seconds, once.
 
 The limit is not fair among members: it refuses whichever batch comes next. A finder that does not answer limits nothing, so its loss refuses no posting.
+
+On 4 cores of a busy machine, `bench posting-overload --rate 40000 --duration 24s --set ledger_count=2` refused 215,678 of 1.44 million postings. The worst p99 of one second was 2.5 s,
+memory peaked at 4.4 GiB, and the audit passed (one run).
+
+**On 32 cores the target is missed.** With 560,000 and 600,000 postings/s scheduled, the ledgers accepted 200,000 to 310,000. The gateway's delay stayed within 1.8 s, at most 171,000 cycles
+were in flight, and memory was 22 GiB. But the latency from the schedule rose by 0.5 s in each second, to 12 and 14 s. That slope means that only about half of the
+postings had been sent or read, so they waited before the limiter: in the load generator, the SDK or the gateway's streams. The runs did not record which.
+I had attributed the same slope in earlier runs to the finder, because its goroutine was 95% busy.

@@ -118,6 +118,26 @@ func TestEveryGroupIsRebuiltWhileTheArchiveAndTheGatewayRun(t *testing.T) {
 	requireNextBalance(t, started.NewOperatorClient(), "second", 200)
 }
 
+func TestKnownIssueWholeCopyNeedsNoDecisionAfterTheLossOfAGateway(t *testing.T) {
+	t.Parallel()
+	started := clustertest.Start(t, "ledger_count=1", "finder_count=0")
+	requireNextBalance(t, started.NewOperatorClient(), "first", 100)
+	requireAttached(t, started.Access)
+	destroyNodes(t, started, append([]config.NodeID{{Role: config.RoleGateway, Member: 1}}, firstLedgerIDs...))()
+	var failure error
+	clustertest.WaitUntil(t, func() error {
+		replicaStatus := started.GetNodeStatuses(t.Context(), firstLedgerIDs)[firstLedgerIDs[0]]
+		switch reason := replicaStatus.GetNotReadyReason(); {
+		case strings.Contains(reason, "not every witness confirms its copy"):
+			failure = errors.New(reason)
+		case replicaStatus == nil || reason != "":
+			return fmt.Errorf("%s has status=%v, expected it to be ready or to report a loss", firstLedgerIDs[0], replicaStatus)
+		}
+		return nil
+	})
+	knownissue.ExpectFailure(t, "not every witness confirms its copy", failure)
+}
+
 // acceptUnprovenCopies is the operator's one command after a loss that has included a gateway.
 func acceptUnprovenCopies(t *testing.T, access *cluster.Access) {
 	t.Helper()
