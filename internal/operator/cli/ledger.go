@@ -117,6 +117,15 @@ func newLedgerPauseCommand(connection *connectionFlags, name, summary string, pa
 				problems[index] = fmt.Errorf("ledger %d: %w", ledgers[index], requestID.explainError(problem))
 			}
 		}
+		if !paused {
+			// Without a status, the resumption has still been applied.
+			status, _ := s.api.GetClusterStatus(s.ctx, &pb.GetClusterStatusRequest{})
+			for _, info := range status.GetLedgers() {
+				if info.Status.GetRetiredAtMs() != 0 {
+					result.retiredLedgers = append(result.retiredLedgers, info.Description.Ledger)
+				}
+			}
+		}
 		err = reportAppliedWrite(requestID.getCondition(), func() error {
 			return printResult(command, result, result.writeText)
 		})
@@ -133,6 +142,8 @@ type pauseResult struct {
 	DuplicateLedgers []uint32 `json:"duplicate_ledgers,omitempty"`
 	// Resent is set if this command's own earlier attempt may be the reason.
 	Resent bool `json:"resent,omitempty"`
+
+	retiredLedgers []uint32
 }
 
 func (r pauseResult) writeText(writer io.Writer) {
@@ -142,7 +153,9 @@ func (r pauseResult) writeText(writer io.Writer) {
 	}
 	writeDuplicateLedgers(writer, r.DuplicateLedgers, classifyDuplicate(true, r.Resent))
 	for _, ledger := range r.Ledgers {
-		if !slices.Contains(r.DuplicateLedgers, ledger) {
+		if slices.Contains(r.retiredLedgers, ledger) {
+			fmt.Fprintf(writer, "Ledger %d stays retired.\n", ledger)
+		} else if !slices.Contains(r.DuplicateLedgers, ledger) {
 			fmt.Fprintf(writer, "Ledger %d %s new cycles.\n", ledger, verb)
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/machines"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
 )
 
 // startDeployment runs real daemons, with a repair_delay of 2 s. The arguments are those of Deployment.Start.
@@ -319,13 +320,14 @@ func TestMachinesRenewExpiredCertificates(t *testing.T) {
 	}
 }
 
-func TestRetiredDataResumesAGroupWhoseSuccessorHasNotCaughtUp(t *testing.T) {
-	t.Parallel()
-	started, api := startDeployment(t, "1 2 3", "", "", "ledger_count=1", "archive_count=0", "gateway_count=3", "repair_delay=0s")
+// rebootDuringRepair replaces machine 1 with machine 4, and reboots machine 2 before the successors start. It returns when
+// machine 1 is back, and ledger 1 reports that it lacks the predecessor. ids are the replaced nodes.
+func rebootDuringRepair(t *testing.T) (started *deployment.Deployment, api *client.Client, ids []config.NodeID) {
+	started, api = startDeployment(t, "1 2 3", "", "", "ledger_count=1", "archive_count=0", "gateway_count=3", "repair_delay=0s")
 	depositOnFirstLedger(t, api, "first")
 	lost, rebooted, successor := started.GetHost("1"), started.GetHost("2"), started.GetHost("4")
 	started.KillMachine(lost)
-	ids := listHostNodeIDs(started.Config, lost)
+	ids = listHostNodeIDs(started.Config, lost)
 	clustertest.WaitUntil(t, func() error { return started.ReplaceNodes(t.Context(), ids, successor) })
 	started.KillMachine(rebooted)
 	for _, node := range started.Config.ListNodesOn(rebooted) {
@@ -341,7 +343,38 @@ func TestRetiredDataResumesAGroupWhoseSuccessorHasNotCaughtUp(t *testing.T) {
 		}
 		return nil
 	})
+	return started, api, ids
+}
 
+func TestKnownIssueGroupResumesAfterARebootDuringARepair(t *testing.T) {
+	t.Parallel()
+	started, _, _ := rebootDuringRepair(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	knownissue.ExpectFailure(t, "fenced", started.WaitUntilReady(ctx, firstLedgerIDs[1]))
+}
+
+func TestKnownIssueRepairReplacesAReplicaOfAGroupThatIsBeingAdded(t *testing.T) {
+	t.Parallel()
+	started, _ := startDeployment(t, "1 2 3", "5", "4", "ledger_count=1")
+	addition := newAddition(config.RoleLedger)
+	addition.Hosts, addition.StartTimeout = started.ListHosts("1 2 3"), time.Second
+	addition.OnWritten = func([]config.Node) { started.KillMachine(started.GetHost("3")) }
+	requireErrorContaining(t, dropResult(started.AddNodes(t.Context(), addition)), "complete the addition")
+	var failure error
+	waitForMachine(t, started, "3", func(machine *pb.MachineInfo) bool {
+		if failure = nil; machine.NodeCount > 0 {
+			failure = errors.New(machine.BlockedReason)
+		}
+		return machine.NodeCount == 0 || machine.NodeCount == 1 && strings.Contains(machine.BlockedReason, "ledger-2-3")
+	})
+	knownissue.ExpectFailure(t, "ledger-2-3 is not replaced", failure)
+}
+
+func TestRetiredDataResumesAGroupWhoseSuccessorHasNotCaughtUp(t *testing.T) {
+	t.Parallel()
+	started, api, ids := rebootDuringRepair(t)
+	lost, successor := started.GetHost("1"), started.GetHost("4")
 	started.KillMachine(successor)
 	clustertest.WaitUntil(t, func() error {
 		if statuses := started.GetNodeStatuses(t.Context(), ids); len(statuses) > 0 {

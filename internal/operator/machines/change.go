@@ -72,6 +72,12 @@ func (v *View) CheckVoterMajority() error {
 	}
 	voters := v.State.ListVoters()
 	silent := v.ListSilent(voters)
+	for _, host := range silent {
+		if errors.Is(v.Failures[host], errUntrusted) {
+			return fmt.Errorf("machine %s runs, but %w; if the authority was replaced, copy %s/ from the operator's directory that did so, or from a controller",
+				host, errUntrusted, CredentialsDirectoryName)
+		}
+	}
 	return fmt.Errorf(`a change needs a majority of the machines %v, but %v do not answer (%w); `+
 		`if they are lost for good, run "cervane machine remove --force" for them`, voters, silent, v.Failures[silent[0]])
 }
@@ -84,7 +90,7 @@ func (c *Client) ForceRemoval(ctx context.Context, hosts []string, mutate Mutati
 		return err
 	}
 	for _, host := range hosts {
-		if view.State.HasJoined(host) && (view.Statuses[host] != nil || c.IsReachedByAnother(ctx, view, host)) {
+		if view.State.HasJoined(host) && (view.Statuses[host] != nil || errors.Is(view.Failures[host], errUntrusted) || c.IsReachedByAnother(ctx, view, host)) {
 			return fmt.Errorf(`machine %s still answers; use "cervane node drain %[1]s", and remove it without --force`, host)
 		}
 	}

@@ -35,6 +35,8 @@ const (
 	maxInstallRounds = 3
 )
 
+var errUntrusted = errors.New("it does not trust the caller's authority")
+
 // Store is the copy of the state on which a Client works.
 type Store interface {
 	GetState() *State
@@ -120,8 +122,10 @@ func callMachine[Request, Response any](
 		}
 		if err == nil {
 			return response, nil
-		} else if code != codes.PermissionDenied || attempt > 0 {
+		} else if code != codes.PermissionDenied {
 			return response, errors.New(status.Convert(err).Message())
+		} else if attempt > 0 {
+			return response, errUntrusted
 		}
 	}
 }

@@ -235,6 +235,13 @@ func TestMachineServesOnlyItsAuthority(t *testing.T) {
 	require.NoError(t, err)
 	nodeKey, err := tls.LoadX509KeyPair(filepath.Join(f.GetCredentialsDirectory(), "identity.pem"), filepath.Join(f.GetCredentialsDirectory(), "identity.pem"))
 	require.NoError(t, err)
+	otherDirectory := t.TempDir()
+	require.NoError(t, otherAuthority.SaveSigner(otherDirectory))
+	outdated := machines.NewClient(&memoryStore{state: state}, otherDirectory, "test")
+	defer outdated.Close()
+	if err := outdated.ChangeState(f.ctx, nil); err == nil || !strings.Contains(err.Error(), "if the authority was replaced") {
+		t.Errorf("ChangeState = %v, expected the advice to update the credentials", err)
+	}
 	for name, key := range map[string]tls.Certificate{"another authority": otherAuthority.GetKeyPair(), "a machine": machineKey, "a certificate": nodeKey} {
 		service := f.connect(state, f.hosts[0], key)
 		_, statusErr := service.GetMachineStatus(f.ctx, &pb.GetMachineStatusRequest{})
