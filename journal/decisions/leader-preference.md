@@ -28,7 +28,7 @@ standby in another site has 80 ms anyway, so in `slow-site-cpu` the leaders left
 scenario with a p99 of 2,267 ms. With its timers' lateness and half of the variation of its polls it left after 12 s, and with that lateness counted twice after 9 s.
 
 The guess that this would pass the scenario was wrong: the p99 stayed at 2.0 to 2.3 s, because a third of the clients stay on the starved site's gateway. With
-every client on another gateway it is 0.82 s, and the scenario now runs so. Nothing moves clients off a gateway that is slow but answers.
+every client on another gateway it is 0.82 s, and the scenario now runs so. `slow-client-site` keeps the original workload, and fails: nothing moves clients off a gateway that is slow but answers.
 In one run on busy cores, a ledger also settled nothing for 2.2 s before its leader moved.
 
 ## The gap after a site's loss

@@ -51,6 +51,7 @@ type siteSchedule struct {
 
 func listSiteScenarios() (scenarios []Scenario) {
 	const slowSiteRecovery = recoveryLength + slowSiteLength - 5*time.Second
+	starvation := repeatFault(fault.Fault{Action: fault.ActionPause, Target: "site/1"}, recoveryLength, slowSiteLength, 189*time.Millisecond, 21*time.Millisecond)
 	for _, schedule := range []siteSchedule{
 		{name: "three-sites", summary: "2,000 cycles/s in three sites with round trips of 20, 70 and 80 ms", keepsService: true},
 		{
@@ -94,7 +95,11 @@ func listSiteScenarios() (scenarios []Scenario) {
 			name: "slow-site-cpu", summary: "The same while the leaders' site runs for 10% of the time", recoversAt: slowSiteRecovery,
 			// Clients stay on a gateway that is slow but answers.
 			clientSite: 2,
-			faults:     repeatFault(fault.Fault{Action: fault.ActionPause, Target: "site/1"}, recoveryLength, slowSiteLength, 189*time.Millisecond, 21*time.Millisecond),
+			faults:     starvation,
+		},
+		{
+			name: "slow-client-site", summary: "The same with clients in that site, which fails: see the known issues",
+			faults: starvation, recoversAt: slowSiteRecovery,
 		},
 	} {
 		scenarios = append(scenarios, Scenario{
