@@ -73,6 +73,28 @@ be a hand-written parser of anonymous input, with its own flow control and defen
 | An idle heap may grow by 10 s of allocation, instead of doubling | The heap's goal fell from 456 to 290 MiB with 6,000 members |
 | Reusing decoded events | Not kept. It was worth 3%, and its strings would alias a buffer that holds other members' events |
 
+## Results
+
+`cervane bench members` on 2942d73c, on a quiet machine with 32 cores that also ran the clients, with the standard profile.
+Each row is one run. A process could open 20,000 files, so two gateways could not be tried with 40,000 members, nor three
+with 100,000. No run of 93efd433 alternated with these; its figures above are from another machine.
+
+| Flags | Outcome |
+|---|---|
+| `--duration 64s --rate 2850` | Connected in 11.4 s. Idle: 0.64 cores, 3,578 MiB. Of 11,967 posts/s, 11,185 were acknowledged on 6.1 cores, with a p50 of 519 ms and a p99 of 11 s. Of 35,747, 7,356; of the 12,094 after that, 7,732. After the kill, 1,550, and the streams caught up in 46 s. All 5,656,887 events matched the ledgers' streams, and the audit passed |
+| `--duration 64s` | One gateway of four accepted 1,900-3,400 of its 5,000 posts/s. At three times the offer, the clients' processes grew to 26-28 cores, the gateways got under one each, and the streams broke. It had not recovered after three minutes, and was stopped without a verdict |
+| `--duration 48s --rate 100 --participants 100000 --set gateway_count=8` | Connected in about 35 s. One idle gateway with 12,248 members had 1,034 MiB and 0.2 cores. Under 1,260 posts/s its one thread lagged 1.3 s, the clients then took 25-28 cores, and the streams broke. Stopped without a verdict |
+
+### Still open
+
+- A post costs a gateway about 550 µs, and the target needs under 400. The profile is the one above.
+- An overload outlasts its cause while the offer stays near the capacity.
+- Both collapses followed a lag of about a second, and in both the clients' processes then took the whole machine. Not
+  verified: a collection of a 1 GiB heap on one or two threads causes that lag, the SDK's probes take it for a frozen
+  gateway, and its searches for another one are a storm of handshakes. With clients on their own machines, that storm
+  would meet the paced listener and not take the gateways' cores. That has not been measured.
+- The gain of the 250 ms delay by itself has not been measured.
+
 ## Wrong guesses
 
 - The first benchmark opened all 40,000 streams in one instant. The load generator's own backlog of handshakes then exceeded
