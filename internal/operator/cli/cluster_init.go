@@ -54,7 +54,7 @@ func addDeploymentFlags(command *cobra.Command, defaults cluster.Deployment) *cl
 	flags.StringSliceVar(&deployment.PreferredSites, "preferred-sites", nil,
 		"the `sites` for leaders and the active finder, the best first (default: as ordered in --hosts)")
 	flags.Uint16Var(&deployment.BasePort, "base-port", defaults.BasePort,
-		"first `port` on each machine; the machine and each node take two, and a gateway three")
+		"first `port` on each machine; the machine takes two, the API one, and each node two")
 	flags.StringVar(&deployment.DataDirectory, "data-directory", defaults.DataDirectory,
 		"`directory` for the nodes' data on each machine")
 	flags.StringVar(&deployment.BindHost, "bind-host", "",

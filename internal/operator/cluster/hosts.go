@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -50,8 +51,13 @@ func (d Deployment) writeFiles(layout layout, cluster *config.Cluster, isRestore
 
 // findMachinePort returns the port that precedes those of the nodes by machines.PortCount.
 func findMachinePort(cluster *config.Cluster) int {
-	lowest := slices.MinFunc(cluster.Nodes, func(left, right config.Node) int { return left.GetPort() - right.GetPort() })
-	return lowest.GetPort() - machines.PortCount
+	lowestPort := math.MaxUint16
+	for _, node := range cluster.Nodes {
+		for _, address := range node.ListAddressFields() {
+			lowestPort = min(lowestPort, config.ParsePort(*address))
+		}
+	}
+	return lowestPort - machines.PortCount
 }
 
 // IsLocal reports whether a supervisor on this machine runs the nodes.

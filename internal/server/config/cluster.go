@@ -53,8 +53,11 @@ func (n Node) GetHost() string {
 }
 
 // GetPort returns the port of a validated node's address.
-func (n Node) GetPort() int {
-	_, portText, _ := net.SplitHostPort(n.Address)
+func (n Node) GetPort() int { return ParsePort(n.Address) }
+
+// ParsePort returns the port of address, or 0 if it has none.
+func ParsePort(address string) int {
+	_, portText, _ := net.SplitHostPort(address)
 	port, _ := strconv.Atoi(portText)
 	return port
 }

@@ -128,15 +128,33 @@ func rankCondition(isUndesirable bool) int {
 
 func isMajority(count, replicaCount int) bool { return 2*count > replicaCount }
 
+// findAPIPort returns the API port of node, or else that of the first gateway with one, or else defaultPort.
+func findAPIPort(cluster *config.Cluster, node *config.Node, defaultPort int) int {
+	for _, candidate := range append([]config.Node{*node}, cluster.ListNodes(config.RoleGateway, 0)...) {
+		if port := config.ParsePort(candidate.APIAddress); port != 0 {
+			return port
+		}
+	}
+	return defaultPort
+}
+
 // AssignAddresses gives node the lowest ports from basePort that no other node of cluster uses on host.
+// Every host keeps one port for the API, so that one DNS name can stand for all gateways, wherever they move.
 func AssignAddresses(cluster *config.Cluster, node *config.Node, host string, basePort int) error {
+	apiAddress := net.JoinHostPort(host, strconv.Itoa(findAPIPort(cluster, node, basePort)))
 	node.Address, node.MetricsAddress, node.APIAddress = "", "", ""
 	isUsed := map[string]bool{}
 	for _, other := range cluster.Nodes {
 		isUsed[other.Address], isUsed[other.MetricsAddress], isUsed[other.APIAddress] = true, true, true
 	}
+	isAPIAddressFree := !isUsed[apiAddress]
+	isUsed[apiAddress] = true
 	port := basePort
 	for _, address := range node.ListAddressFields() {
+		if address == &node.APIAddress && isAPIAddressFree {
+			*address = apiAddress
+			continue
+		}
 		for ; isUsed[*address] || *address == ""; port++ {
 			if port > math.MaxUint16 {
 				return fmt.Errorf("host %s has too few ports from base port %d", host, basePort)

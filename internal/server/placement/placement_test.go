@@ -152,3 +152,20 @@ func TestChooseHostForAMovedNode(t *testing.T) {
 		})
 	}
 }
+
+func TestGatewaysHaveOneAPIPortWhereverTheyMove(t *testing.T) {
+	t.Parallel()
+	cluster := createCluster(t, "a1 a2 b1 c1", "ledger_count=2")
+	addMachines(cluster, "b2")
+	// The gateway arrives last, at a host whose lowest ports are taken.
+	for _, role := range []config.Role{config.RoleFinder, config.RoleArchive, config.RoleGateway} {
+		moved := &cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(node config.Node) bool { return node.ID.Role == role })]
+		require.NoError(t, placement.AssignAddresses(cluster, moved, "b2", basePort))
+	}
+	require.NoError(t, cluster.Validate())
+	for _, gateway := range cluster.ListNodes(config.RoleGateway, 0) {
+		if expected := fmt.Sprint(gateway.GetHost(), ":", basePort); gateway.APIAddress != expected {
+			t.Errorf("%s has api_address=%s, expected %s", gateway.ID, gateway.APIAddress, expected)
+		}
+	}
+}
