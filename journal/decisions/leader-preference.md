@@ -47,3 +47,19 @@ fewer entries, which had hidden this.
 
 What remains are the log archive's lease of 1 s when its site is lost, and the 1.35 to 1.95 s in which a client leaves a silent gateway.
 The first `lose-site` included the latter, since each ledger's postings use one client, and had gaps of 1.1 to 1.6 s. It is now `lose-client-site`.
+
+## Results
+
+The standard profile at 2,000 cycles/s, three runs with new seeds on an idle 32-core machine, with three scenarios side by side. Every audit passed.
+Release 0.4.0 has no such scenarios. Its figures above are from network namespaces, so they are no like-for-like baseline, and the lower latency also includes other changes.
+
+| Scenario | p99, ms | Longest gap, ms |
+|---|---|---|
+| `three-sites` | 670, 668, 667 | 160, 160, 80 |
+| The same without commit delays | 251, 231, 234 | 75, 85, 85 |
+| `cut-link` | 1,354, 1,356, 1,348 | 730, 740, 760 |
+| `cut-link-one-way` | 1,419, 1,384, 1,354 | 742, 760, 747 |
+| `flap-link` | 1,580, 1,558, 1,568 | 771, 772, 772 |
+| `lose-site` | 2,531, 2,561, 2,425 | 1,240, 1,233, 1,199 |
+| The same with five replicas | 2,651, 2,463, 2,643 | 1,242, 1,213, 1,304 |
+| `lose-client-site` | 2,721, 2,605, 2,733 | 1,636, 1,580, 1,492 |
