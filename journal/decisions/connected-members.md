@@ -76,11 +76,13 @@ be a hand-written parser of anonymous input, with its own flow control and defen
 ## Results
 
 `cervane bench members` on 2942d73c, on a quiet machine with 32 cores that also ran the clients, with the standard profile.
-Each row is one run. A process could open 20,000 files, so two gateways could not be tried with 40,000 members, nor three
+A row is one run unless it says otherwise. A process could open 20,000 files, so two gateways could not be tried with 40,000 members, nor three
 with 100,000. No run of 93efd433 alternated with these; its figures above are from another machine.
 
 | Flags | Outcome |
 |---|---|
+| `--duration 56s --rate 950`, three runs | Connected in 12-18 s. Idle: 0.65, 0.68 and 0.69 cores; 3,480-3,520 MiB. At 4,000 posts/s, 3.8-4.1 cores and a p99 of 728, 516 and 739 ms. Of 12,000, 10,668, 11,353 and 11,428 were acknowledged, with a p99 of 9-12 s; 7 to 14 s after that it was 0.9-2.6 s. The streams caught up 16.7, 16.7 and 15.6 s after the kill. All 2.3-2.4 million events of each run matched, and the audits passed |
+| `--duration 56s --rate 1900` | Idle: 0.57 cores, 3,516 MiB. At 8,000 posts/s, 5.8 cores and a p99 of 1,096 ms. Of 24,030, 9,372; of the 8,091 after that, 8,858, with a p99 of 29 s. After the kill, 1,525, and the streams caught up in 37 s. All 4,934,238 events matched, and the audit passed |
 | `--duration 64s --rate 2850` | Connected in 11.4 s. Idle: 0.64 cores, 3,578 MiB. Of 11,967 posts/s, 11,185 were acknowledged on 6.1 cores, with a p50 of 519 ms and a p99 of 11 s. Of 35,747, 7,356; of the 12,094 after that, 7,732. After the kill, 1,550, and the streams caught up in 46 s. All 5,656,887 events matched the ledgers' streams, and the audit passed |
 | `--duration 64s` | One gateway of four accepted 1,900-3,400 of its 5,000 posts/s. At three times the offer, the clients' processes grew to 26-28 cores, the gateways got under one each, and the streams broke. It had not recovered after three minutes, and was stopped without a verdict |
 | `--duration 48s --rate 100 --participants 100000 --set gateway_count=8` | Connected in about 35 s. One idle gateway with 12,248 members had 1,034 MiB and 0.2 cores. Under 1,260 posts/s its one thread lagged 1.3 s, the clients then took 25-28 cores, and the streams broke. Stopped without a verdict |
@@ -88,6 +90,8 @@ with 100,000. No run of 93efd433 alternated with these; its figures above are fr
 ### Still open
 
 - A post costs a gateway about 550 µs, and the target needs under 400. The profile is the one above.
+- At 4,000 posts/s the surviving gateways had most of the moved streams about 8 s after the kill, so the 16 s are a tail.
+  Not verified: that is the SDK's back-off after a connection that the paced listener has closed.
 - An overload outlasts its cause while the offer stays near the capacity.
 - Both collapses followed a lag of about a second, and in both the clients' processes then took the whole machine. Not
   verified: a collection of a 1 GiB heap on one or two threads causes that lag, the SDK's probes take it for a frozen
