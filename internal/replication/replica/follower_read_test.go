@@ -3,11 +3,13 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // observedMachine counts its queries, and delays their continuations and its entries.
@@ -50,8 +52,16 @@ func startObservedGroup(t *testing.T) *observedGroup {
 	g.leader, _ = g.waitForLeader()
 	g.follower = g.members[g.leader.node.config.MemberID%3]
 	g.reader, g.links = g.newLinkedClient(Caller{Role: machine.RoleGateway}, ClientConfig{})
-	waitUntil(t, "the follower's claim", g.isFollowerSelected)
+	waitUntil(t, "every replica's claim", func() bool { return g.isFollowerSelected() && g.hasCurrentClaims() })
 	return g
+}
+
+// hasCurrentClaims reports whether reader has heard every replica in the leader's term.
+func (g *observedGroup) hasCurrentClaims() bool {
+	term, tracker := g.leader.node.GetStatus().GetTerm(), g.reader.leaders
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	return !slices.ContainsFunc(tracker.claims, func(claim *pb.GroupLeadership) bool { return claim.GetTerm() != term })
 }
 
 func (g *observedGroup) isFollowerSelected() bool {
