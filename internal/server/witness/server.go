@@ -1,5 +1,3 @@
-// Package witness lets a group whose majority has restarted check its log and its clock against the other nodes. Every
-// node runs a Server, and each replica has a Client. See docs/internals/replication.md.
 package witness
 
 import (

@@ -1,6 +1,3 @@
-// Package outcome is the gateway's logic for the state of a cycle: it follows each
-// submission to its outcome, and derives that from the ledgers if the shard cannot tell.
-// It performs no I/O of its own, so the simulation runs it unchanged.
 package outcome
 
 import (

@@ -1,13 +1,3 @@
-// Package watcher relays secrets and watermarks from the other ledgers to one
-// ledger. It runs beside that ledger's leader and needs no coordinator, so a
-// revealed secret reaches every leg even if all coordinators are gone. A Router
-// carries its queries around failed links, and an Inquiry releases the escrows
-// whose fate another ledger knows while one is unreachable.
-//
-// The watcher performs no I/O and holds nothing that must survive: the source
-// keeps each reveal until the destination acknowledges it, and the destination
-// rejects a range that leaves a gap (S5). A lost, repeated or reordered message
-// therefore costs only time.
 package watcher
 
 import (
