@@ -27,6 +27,8 @@ var statusCodes = map[pb.ErrorCode]connect.Code{
 	pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED:   connect.CodeFailedPrecondition,
 	pb.ErrorCode_ERROR_CODE_SUSPENDED:          connect.CodeFailedPrecondition,
 	pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED: connect.CodeFailedPrecondition,
+	pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING:   connect.CodeFailedPrecondition,
+	pb.ErrorCode_ERROR_CODE_ALREADY_DECIDED:    connect.CodeFailedPrecondition,
 	pb.ErrorCode_ERROR_CODE_EXPIRED:            connect.CodeFailedPrecondition,
 	pb.ErrorCode_ERROR_CODE_INVALID_LEG_STATE:  connect.CodeFailedPrecondition,
 	pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED:    connect.CodeUnauthenticated,

@@ -167,6 +167,8 @@ func (d *Decoder) decodeRecord() error {
 	}
 	decoded := event{Pair: pairgraph.Pair{Debtor: int32(reader.Payer), Creditor: int32(reader.Payee)}}
 	switch reader.Kind {
+	case journal.KindEvent:
+		return nil
 	case journal.KindObligation:
 		d.decodeObligation(&decoded)
 	case journal.KindPair:

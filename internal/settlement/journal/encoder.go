@@ -136,8 +136,9 @@ func (e *Encoder) AddTransfer(transfer *Transfer) {
 	buffer = appendString(appendUint(appendUint(buffer, transfer.Payer), transfer.Payee), transfer.RequestID)
 	buffer = appendUint(appendUint(appendUint(buffer, transfer.Amount), transfer.PayerBalance), transfer.PayeeBalance)
 	buffer = appendString(buffer, transfer.ObligationID)
-	if transfer.SetOff {
-		buffer = append(buffer, 1)
+	flags := flat.SelectFlag(transfer.SetOff, flagTransferSetOff) | flat.SelectFlag(transfer.IsReturn, flagTransferReturn)
+	if flags != 0 {
+		buffer = append(buffer, flags)
 	}
 	e.buffer = finishSized(buffer, start)
 }

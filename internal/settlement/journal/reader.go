@@ -65,7 +65,7 @@ func (r *Reader) ReadRecord() bool {
 		r.Kind = Kind(d.ReadUint8())
 		*body = flat.Decoder{Data: d.ReadFixed(d.ReadUint())}
 		switch r.Kind {
-		case KindObligation, KindLeg, KindTransfer, KindPair, KindLegChange, KindPost:
+		case KindObligation, KindLeg, KindTransfer, KindEvent, KindPair, KindLegChange, KindPost:
 			r.Payer, r.Payee = uint32(body.ReadUint()), uint32(body.ReadUint())
 		case KindAccount, KindAccountOpened:
 			r.Payer, r.Payee = uint32(body.ReadUint()), NoAccount
@@ -146,7 +146,10 @@ func (r *Reader) DecodeTransfer(transfer *Transfer) {
 		PayeeBalance: d.ReadInt(),
 		ObligationID: d.ReadString(),
 	}
-	transfer.SetOff = d.HasMore() && d.ReadUint8() != 0
+	if d.HasMore() {
+		flags := d.ReadUint8()
+		transfer.SetOff, transfer.IsReturn = flags&flagTransferSetOff != 0, flags&flagTransferReturn != 0
+	}
 }
 
 // DecodeObligation overwrites change with a record of KindObligation.

@@ -41,6 +41,9 @@ const (
 	kindSchedule
 	kindActor
 	kindTime
+
+	// KindEvent has an encoded pb.LedgerEvent without its time and actor. It serves the rare kinds of event.
+	KindEvent
 )
 
 // These kinds occur only in the result of ReduceBatch, and are never stored.
@@ -137,9 +140,12 @@ type Transfer struct {
 	Payer, Payee                       uint32
 	RequestID, ObligationID            string
 	Amount, PayerBalance, PayeeBalance int64
-	// SetOff is stored as a last byte, and only if it is true.
-	SetOff bool
+	// These are stored as a last byte of flags, unless both are false.
+	SetOff, IsReturn bool
 }
+
+// The flags of a transfer.
+const flagTransferSetOff, flagTransferReturn = 1, 2
 
 // Account is the state of an account. pb.Account and pb.LockRecord document the fields.
 type Account struct {

@@ -76,6 +76,8 @@ func (r *Renderer) AppendEvent(buffer []byte, reader *Reader) []byte {
 		return finishSized(r.appendAccount(event, reader), start)
 	case KindPaused:
 		return append(event, field.LedgerEventPaused<<3, flat.SelectFlag(reader.DecodePaused(), 1))
+	case KindEvent:
+		return append(event, reader.GetEncodedEvent()...)
 	default:
 		return buffer
 	}
@@ -86,7 +88,7 @@ func (r *Reader) hasEvent() bool {
 	if body := r.body; r.Kind == KindObligation {
 		return pb.ObligationAction(body.ReadUint8()&actionMask) != pb.ObligationAction_OBLIGATION_ACTION_UNSPECIFIED
 	}
-	return r.Kind == KindLeg || r.Kind == KindTransfer || r.Kind == KindAccount || r.Kind == KindPaused
+	return r.Kind == KindLeg || r.Kind == KindTransfer || r.Kind == KindAccount || r.Kind == KindPaused || r.Kind == KindEvent
 }
 
 func appendActor(buffer []byte, actor Actor) []byte {
@@ -171,7 +173,8 @@ func (r *Renderer) appendTransferEvent(buffer []byte, reader *Reader) []byte {
 	buffer = appendIntField(buffer, field.TransferEventPayerBalance, transfer.PayerBalance)
 	buffer = appendIntField(buffer, field.TransferEventPayeeBalance, transfer.PayeeBalance)
 	buffer = appendStringField(buffer, field.TransferEventObligationID, transfer.ObligationID)
-	return appendBoolField(buffer, field.TransferEventSetOff, transfer.SetOff)
+	buffer = appendBoolField(buffer, field.TransferEventSetOff, transfer.SetOff)
+	return appendBoolField(buffer, field.TransferEventIsReturn, transfer.IsReturn)
 }
 
 func (r *Renderer) appendAccount(buffer []byte, reader *Reader) []byte {

@@ -39,6 +39,7 @@ func encodeFullBatch() []byte {
 	})
 	encoder.AddTransfer(&Transfer{
 		Payee: 1, RequestID: "request", ObligationID: "debt", Amount: 1, PayerBalance: 2, PayeeBalance: 3, SetOff: true,
+		IsReturn: true,
 	})
 	encoder.AddLeg(&Leg{
 		Payee: 1, Secret: wire.Hash{1}, State: pb.LegClaimed, PreviousState: pb.LegLocked, Cause: 1, Reason: 1, LegIndex: 1,
@@ -54,7 +55,14 @@ func encodeFullBatch() []byte {
 		Unresponsive: true, MissCount: 1, MissedAtMS: 1,
 	})
 	encoder.AddPaused(true)
+	encoder.AddEvent(1, 1, pb.Encode(&pb.LedgerEvent{Kind: &pb.LedgerEvent_ApprovalThreshold{ApprovalThreshold: 1}}))
 	return encoder.GetBatch()
+}
+
+// isStoredEncoded reports whether field is a kind of event that a record of KindEvent stores as it is.
+func isStoredEncoded(field protoreflect.FieldDescriptor) bool {
+	return field.ContainingMessage().Name() == "LedgerEvent" && field.Message() != nil &&
+		field.Number() > field.ContainingMessage().Fields().ByName("actor").Number()
 }
 
 // collectFields records for each field of message, and of the messages in it, whether any has a value.
@@ -64,6 +72,9 @@ func collectFields(t *testing.T, message protoreflect.Message, hasValue map[prot
 	}
 	for index := range message.Descriptor().Fields().Len() {
 		field := message.Descriptor().Fields().Get(index)
+		if isStoredEncoded(field) {
+			continue
+		}
 		hasValue[field.FullName()] = hasValue[field.FullName()] || message.Has(field)
 		switch value := message.Get(field); {
 		case field.Message() == nil || !message.Has(field):

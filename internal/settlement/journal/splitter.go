@@ -78,6 +78,9 @@ func (s *Splitter) AddBatch(cursor uint64, batch []byte) error {
 		if kind != KindAccount && kind != KindAccountOpened {
 			payee = body.ReadUint()
 		}
+		if kind == KindEvent && payer == NoAccount {
+			continue
+		}
 		if body.IsMalformed() || max(payer, payee) >= maxSplitAccountCount {
 			return ErrMalformed
 		}

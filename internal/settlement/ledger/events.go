@@ -24,6 +24,13 @@ func (l *Ledger) emitPaused() {
 	l.records.addCall(func(writer *journal.Writer) { writer.AddPaused(isPaused) })
 }
 
+// emitEvent adds event, of which only Kind is set, to the streams and histories of two accounts. They are equal for an
+// event of one member, and compact.None for one of the whole ledger. pb.LedgerEvent.GetParties must name the same.
+func (l *Ledger) emitEvent(firstParty, secondParty int32, event *pb.LedgerEvent) {
+	encoded := pb.Encode(event)
+	l.records.addCall(func(writer *journal.Writer) { writer.AddEvent(uint32(firstParty), uint32(secondParty), encoded) })
+}
+
 // emitRequest takes a command that does not change afterwards.
 func (l *Ledger) emitRequest(command *pb.LedgerCommand) {
 	l.records.addCall(func(writer *journal.Writer) { writer.AddRequest(command) })

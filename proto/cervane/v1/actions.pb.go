@@ -56,7 +56,14 @@ const (
 	// A controller has replaced the nodes of a dead machine.
 	ActionKind_ACTION_KIND_REPAIR ActionKind = 23
 	// This concerns the whole ledger.
-	ActionKind_ACTION_KIND_RETIRE ActionKind = 24
+	ActionKind_ACTION_KIND_RETIRE             ActionKind = 24
+	ActionKind_ACTION_KIND_CONFIRM_WITHDRAWAL ActionKind = 25
+	ActionKind_ACTION_KIND_VOID_WITHDRAWAL    ActionKind = 26
+	// These concern the whole ledger. Their details describe the write that awaits, or has had, a second operator.
+	ActionKind_ACTION_KIND_REQUEST_APPROVAL       ActionKind = 27
+	ActionKind_ACTION_KIND_APPROVE                ActionKind = 28
+	ActionKind_ACTION_KIND_REJECT                 ActionKind = 29
+	ActionKind_ACTION_KIND_SET_APPROVAL_THRESHOLD ActionKind = 30
 )
 
 // Enum value maps for ActionKind.
@@ -87,33 +94,45 @@ var (
 		22: "ACTION_KIND_CHANGE_CLUSTER",
 		23: "ACTION_KIND_REPAIR",
 		24: "ACTION_KIND_RETIRE",
+		25: "ACTION_KIND_CONFIRM_WITHDRAWAL",
+		26: "ACTION_KIND_VOID_WITHDRAWAL",
+		27: "ACTION_KIND_REQUEST_APPROVAL",
+		28: "ACTION_KIND_APPROVE",
+		29: "ACTION_KIND_REJECT",
+		30: "ACTION_KIND_SET_APPROVAL_THRESHOLD",
 	}
 	ActionKind_value = map[string]int32{
-		"ACTION_KIND_UNSPECIFIED":    0,
-		"ACTION_KIND_POST":           1,
-		"ACTION_KIND_AMEND":          2,
-		"ACTION_KIND_CANCEL":         3,
-		"ACTION_KIND_PAY":            4,
-		"ACTION_KIND_HOLD":           5,
-		"ACTION_KIND_RELEASE":        6,
-		"ACTION_KIND_DEPOSIT":        7,
-		"ACTION_KIND_WITHDRAW":       8,
-		"ACTION_KIND_TRANSFER":       9,
-		"ACTION_KIND_CONFIGURE":      10,
-		"ACTION_KIND_LOCK":           11,
-		"ACTION_KIND_CLAIM":          12,
-		"ACTION_KIND_PAUSE":          13,
-		"ACTION_KIND_RESUME":         14,
-		"ACTION_KIND_ISSUE_TOKEN":    15,
-		"ACTION_KIND_REVOKE_TOKEN":   16,
-		"ACTION_KIND_ADD_MEMBER":     17,
-		"ACTION_KIND_REMOVE_MEMBER":  18,
-		"ACTION_KIND_CLOSE_DAY":      19,
-		"ACTION_KIND_SCHEDULE_CLOSE": 20,
-		"ACTION_KIND_CONFIRM_TIME":   21,
-		"ACTION_KIND_CHANGE_CLUSTER": 22,
-		"ACTION_KIND_REPAIR":         23,
-		"ACTION_KIND_RETIRE":         24,
+		"ACTION_KIND_UNSPECIFIED":            0,
+		"ACTION_KIND_POST":                   1,
+		"ACTION_KIND_AMEND":                  2,
+		"ACTION_KIND_CANCEL":                 3,
+		"ACTION_KIND_PAY":                    4,
+		"ACTION_KIND_HOLD":                   5,
+		"ACTION_KIND_RELEASE":                6,
+		"ACTION_KIND_DEPOSIT":                7,
+		"ACTION_KIND_WITHDRAW":               8,
+		"ACTION_KIND_TRANSFER":               9,
+		"ACTION_KIND_CONFIGURE":              10,
+		"ACTION_KIND_LOCK":                   11,
+		"ACTION_KIND_CLAIM":                  12,
+		"ACTION_KIND_PAUSE":                  13,
+		"ACTION_KIND_RESUME":                 14,
+		"ACTION_KIND_ISSUE_TOKEN":            15,
+		"ACTION_KIND_REVOKE_TOKEN":           16,
+		"ACTION_KIND_ADD_MEMBER":             17,
+		"ACTION_KIND_REMOVE_MEMBER":          18,
+		"ACTION_KIND_CLOSE_DAY":              19,
+		"ACTION_KIND_SCHEDULE_CLOSE":         20,
+		"ACTION_KIND_CONFIRM_TIME":           21,
+		"ACTION_KIND_CHANGE_CLUSTER":         22,
+		"ACTION_KIND_REPAIR":                 23,
+		"ACTION_KIND_RETIRE":                 24,
+		"ACTION_KIND_CONFIRM_WITHDRAWAL":     25,
+		"ACTION_KIND_VOID_WITHDRAWAL":        26,
+		"ACTION_KIND_REQUEST_APPROVAL":       27,
+		"ACTION_KIND_APPROVE":                28,
+		"ACTION_KIND_REJECT":                 29,
+		"ACTION_KIND_SET_APPROVAL_THRESHOLD": 30,
 	}
 )
 
@@ -619,7 +638,7 @@ const file_cervane_v1_actions_proto_rawDesc = "" +
 	"\x14OperatorActionsQuery\x12>\n" +
 	"\x06filter\x18\x01 \x01(\v2&.cervane.v1.ListOperatorActionsRequestR\x06filter\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\fR\tpageToken*\x95\x05\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken*\xd5\x06\n" +
 	"\n" +
 	"ActionKind\x12\x1b\n" +
 	"\x17ACTION_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -647,7 +666,13 @@ const file_cervane_v1_actions_proto_rawDesc = "" +
 	"\x18ACTION_KIND_CONFIRM_TIME\x10\x15\x12\x1e\n" +
 	"\x1aACTION_KIND_CHANGE_CLUSTER\x10\x16\x12\x16\n" +
 	"\x12ACTION_KIND_REPAIR\x10\x17\x12\x16\n" +
-	"\x12ACTION_KIND_RETIRE\x10\x18B\x9e\x01\n" +
+	"\x12ACTION_KIND_RETIRE\x10\x18\x12\"\n" +
+	"\x1eACTION_KIND_CONFIRM_WITHDRAWAL\x10\x19\x12\x1f\n" +
+	"\x1bACTION_KIND_VOID_WITHDRAWAL\x10\x1a\x12 \n" +
+	"\x1cACTION_KIND_REQUEST_APPROVAL\x10\x1b\x12\x17\n" +
+	"\x13ACTION_KIND_APPROVE\x10\x1c\x12\x16\n" +
+	"\x12ACTION_KIND_REJECT\x10\x1d\x12&\n" +
+	"\"ACTION_KIND_SET_APPROVAL_THRESHOLD\x10\x1eB\x9e\x01\n" +
 	"\x0ecom.cervane.v1B\fActionsProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
 	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1b\x06proto3"

@@ -12,6 +12,8 @@ func (e *LedgerEvent) GetParties() (first, second string) {
 		return kind.Leg.GetLeg().GetPayer(), kind.Leg.GetLeg().GetPayee()
 	case *LedgerEvent_Account:
 		return kind.Account.GetParticipant(), ""
+	case *LedgerEvent_Withdrawal:
+		return kind.Withdrawal.GetParticipant(), ""
 	default:
 		return "", ""
 	}

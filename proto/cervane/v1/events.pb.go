@@ -139,6 +139,113 @@ func (ObligationAction) EnumDescriptor() ([]byte, []int) {
 	return file_cervane_v1_events_proto_rawDescGZIP(), []int{1}
 }
 
+type WithdrawalState int32
+
+const (
+	WithdrawalState_WITHDRAWAL_STATE_UNSPECIFIED WithdrawalState = 0
+	// The funds have left the account, and await their payout.
+	WithdrawalState_WITHDRAWAL_STATE_PENDING   WithdrawalState = 1
+	WithdrawalState_WITHDRAWAL_STATE_CONFIRMED WithdrawalState = 2
+	// The funds are back in the account.
+	WithdrawalState_WITHDRAWAL_STATE_VOIDED WithdrawalState = 3
+)
+
+// Enum value maps for WithdrawalState.
+var (
+	WithdrawalState_name = map[int32]string{
+		0: "WITHDRAWAL_STATE_UNSPECIFIED",
+		1: "WITHDRAWAL_STATE_PENDING",
+		2: "WITHDRAWAL_STATE_CONFIRMED",
+		3: "WITHDRAWAL_STATE_VOIDED",
+	}
+	WithdrawalState_value = map[string]int32{
+		"WITHDRAWAL_STATE_UNSPECIFIED": 0,
+		"WITHDRAWAL_STATE_PENDING":     1,
+		"WITHDRAWAL_STATE_CONFIRMED":   2,
+		"WITHDRAWAL_STATE_VOIDED":      3,
+	}
+)
+
+func (x WithdrawalState) Enum() *WithdrawalState {
+	p := new(WithdrawalState)
+	*p = x
+	return p
+}
+
+func (x WithdrawalState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WithdrawalState) Descriptor() protoreflect.EnumDescriptor {
+	return file_cervane_v1_events_proto_enumTypes[2].Descriptor()
+}
+
+func (WithdrawalState) Type() protoreflect.EnumType {
+	return &file_cervane_v1_events_proto_enumTypes[2]
+}
+
+func (x WithdrawalState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WithdrawalState.Descriptor instead.
+func (WithdrawalState) EnumDescriptor() ([]byte, []int) {
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{2}
+}
+
+type ApprovalState int32
+
+const (
+	ApprovalState_APPROVAL_STATE_UNSPECIFIED ApprovalState = 0
+	ApprovalState_APPROVAL_STATE_PENDING     ApprovalState = 1
+	// The ledger has executed the write, which may have failed.
+	ApprovalState_APPROVAL_STATE_APPROVED ApprovalState = 2
+	ApprovalState_APPROVAL_STATE_REJECTED ApprovalState = 3
+)
+
+// Enum value maps for ApprovalState.
+var (
+	ApprovalState_name = map[int32]string{
+		0: "APPROVAL_STATE_UNSPECIFIED",
+		1: "APPROVAL_STATE_PENDING",
+		2: "APPROVAL_STATE_APPROVED",
+		3: "APPROVAL_STATE_REJECTED",
+	}
+	ApprovalState_value = map[string]int32{
+		"APPROVAL_STATE_UNSPECIFIED": 0,
+		"APPROVAL_STATE_PENDING":     1,
+		"APPROVAL_STATE_APPROVED":    2,
+		"APPROVAL_STATE_REJECTED":    3,
+	}
+)
+
+func (x ApprovalState) Enum() *ApprovalState {
+	p := new(ApprovalState)
+	*p = x
+	return p
+}
+
+func (x ApprovalState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ApprovalState) Descriptor() protoreflect.EnumDescriptor {
+	return file_cervane_v1_events_proto_enumTypes[3].Descriptor()
+}
+
+func (ApprovalState) Type() protoreflect.EnumType {
+	return &file_cervane_v1_events_proto_enumTypes[3]
+}
+
+func (x ApprovalState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ApprovalState.Descriptor instead.
+func (ApprovalState) EnumDescriptor() ([]byte, []int) {
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{3}
+}
+
 type ReleaseCause int32
 
 const (
@@ -182,11 +289,11 @@ func (x ReleaseCause) String() string {
 }
 
 func (ReleaseCause) Descriptor() protoreflect.EnumDescriptor {
-	return file_cervane_v1_events_proto_enumTypes[2].Descriptor()
+	return file_cervane_v1_events_proto_enumTypes[4].Descriptor()
 }
 
 func (ReleaseCause) Type() protoreflect.EnumType {
-	return &file_cervane_v1_events_proto_enumTypes[2]
+	return &file_cervane_v1_events_proto_enumTypes[4]
 }
 
 func (x ReleaseCause) Number() protoreflect.EnumNumber {
@@ -195,7 +302,7 @@ func (x ReleaseCause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReleaseCause.Descriptor instead.
 func (ReleaseCause) EnumDescriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{2}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{4}
 }
 
 type EntryKind int32
@@ -215,6 +322,8 @@ const (
 	EntryKind_ENTRY_KIND_SET_OFF_RECEIVED EntryKind = 9
 	// A direct payment of an obligation, made or received.
 	EntryKind_ENTRY_KIND_PAYMENT EntryKind = 10
+	// The funds of the voided withdrawal whose ID is request_id.
+	EntryKind_ENTRY_KIND_WITHDRAWAL_RETURN EntryKind = 11
 )
 
 // Enum value maps for EntryKind.
@@ -231,19 +340,21 @@ var (
 		8:  "ENTRY_KIND_SET_OFF_PAID",
 		9:  "ENTRY_KIND_SET_OFF_RECEIVED",
 		10: "ENTRY_KIND_PAYMENT",
+		11: "ENTRY_KIND_WITHDRAWAL_RETURN",
 	}
 	EntryKind_value = map[string]int32{
-		"ENTRY_KIND_UNSPECIFIED":      0,
-		"ENTRY_KIND_DEPOSIT":          1,
-		"ENTRY_KIND_WITHDRAWAL":       2,
-		"ENTRY_KIND_TRANSFER":         3,
-		"ENTRY_KIND_ESCROW_LOCKED":    4,
-		"ENTRY_KIND_ESCROW_REFUNDED":  5,
-		"ENTRY_KIND_ESCROW_PAID":      6,
-		"ENTRY_KIND_RECEIPT":          7,
-		"ENTRY_KIND_SET_OFF_PAID":     8,
-		"ENTRY_KIND_SET_OFF_RECEIVED": 9,
-		"ENTRY_KIND_PAYMENT":          10,
+		"ENTRY_KIND_UNSPECIFIED":       0,
+		"ENTRY_KIND_DEPOSIT":           1,
+		"ENTRY_KIND_WITHDRAWAL":        2,
+		"ENTRY_KIND_TRANSFER":          3,
+		"ENTRY_KIND_ESCROW_LOCKED":     4,
+		"ENTRY_KIND_ESCROW_REFUNDED":   5,
+		"ENTRY_KIND_ESCROW_PAID":       6,
+		"ENTRY_KIND_RECEIPT":           7,
+		"ENTRY_KIND_SET_OFF_PAID":      8,
+		"ENTRY_KIND_SET_OFF_RECEIVED":  9,
+		"ENTRY_KIND_PAYMENT":           10,
+		"ENTRY_KIND_WITHDRAWAL_RETURN": 11,
 	}
 )
 
@@ -258,11 +369,11 @@ func (x EntryKind) String() string {
 }
 
 func (EntryKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_cervane_v1_events_proto_enumTypes[3].Descriptor()
+	return file_cervane_v1_events_proto_enumTypes[5].Descriptor()
 }
 
 func (EntryKind) Type() protoreflect.EnumType {
-	return &file_cervane_v1_events_proto_enumTypes[3]
+	return &file_cervane_v1_events_proto_enumTypes[5]
 }
 
 func (x EntryKind) Number() protoreflect.EnumNumber {
@@ -271,7 +382,7 @@ func (x EntryKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EntryKind.Descriptor instead.
 func (EntryKind) EnumDescriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{5}
 }
 
 // LedgerEventBatch holds the events of one committed log entry, which take effect atomically.
@@ -382,6 +493,9 @@ type LedgerEvent struct {
 	//	*LedgerEvent_Leg
 	//	*LedgerEvent_Account
 	//	*LedgerEvent_Paused
+	//	*LedgerEvent_Withdrawal
+	//	*LedgerEvent_Approval
+	//	*LedgerEvent_ApprovalThreshold
 	Kind isLedgerEvent_Kind `protobuf_oneof:"kind"`
 	// The token whose write caused the event. Absent for the cluster's own work, such as the legs that it locks.
 	Actor         *Actor `protobuf:"bytes,7,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -478,6 +592,33 @@ func (x *LedgerEvent) GetPaused() bool {
 	return false
 }
 
+func (x *LedgerEvent) GetWithdrawal() *Withdrawal {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerEvent_Withdrawal); ok {
+			return x.Withdrawal
+		}
+	}
+	return nil
+}
+
+func (x *LedgerEvent) GetApproval() *Approval {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerEvent_Approval); ok {
+			return x.Approval
+		}
+	}
+	return nil
+}
+
+func (x *LedgerEvent) GetApprovalThreshold() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerEvent_ApprovalThreshold); ok {
+			return x.ApprovalThreshold
+		}
+	}
+	return 0
+}
+
 func (x *LedgerEvent) GetActor() *Actor {
 	if x != nil {
 		return x.Actor
@@ -511,6 +652,21 @@ type LedgerEvent_Paused struct {
 	Paused bool `protobuf:"varint,6,opt,name=paused,proto3,oneof"`
 }
 
+type LedgerEvent_Withdrawal struct {
+	// A withdrawal has become pending, confirmed or voided. If that moves funds, the preceding event is the transfer.
+	Withdrawal *Withdrawal `protobuf:"bytes,8,opt,name=withdrawal,proto3,oneof"`
+}
+
+type LedgerEvent_Approval struct {
+	// An operator's write has begun or ceased to await a second operator. The events of an approved write precede it.
+	Approval *Approval `protobuf:"bytes,9,opt,name=approval,proto3,oneof"`
+}
+
+type LedgerEvent_ApprovalThreshold struct {
+	// The ledger's new approval threshold, or 0 for none.
+	ApprovalThreshold int64 `protobuf:"varint,10,opt,name=approval_threshold,json=approvalThreshold,proto3,oneof"`
+}
+
 func (*LedgerEvent_Obligation) isLedgerEvent_Kind() {}
 
 func (*LedgerEvent_Transfer) isLedgerEvent_Kind() {}
@@ -520,6 +676,12 @@ func (*LedgerEvent_Leg) isLedgerEvent_Kind() {}
 func (*LedgerEvent_Account) isLedgerEvent_Kind() {}
 
 func (*LedgerEvent_Paused) isLedgerEvent_Kind() {}
+
+func (*LedgerEvent_Withdrawal) isLedgerEvent_Kind() {}
+
+func (*LedgerEvent_Approval) isLedgerEvent_Kind() {}
+
+func (*LedgerEvent_ApprovalThreshold) isLedgerEvent_Kind() {}
 
 type ObligationEvent struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -606,7 +768,9 @@ type TransferEvent struct {
 	HiddenParty  HiddenParty `protobuf:"varint,8,opt,name=hidden_party,json=hiddenParty,proto3,enum=cervane.v1.HiddenParty" json:"hidden_party,omitempty"`
 	// True if a close pays the obligation by set-off, which moves no funds: payer_balance and payee_balance are
 	// unchanged. In the set-offs of one batch, each participant receives as much as it pays.
-	SetOff        bool `protobuf:"varint,9,opt,name=set_off,json=setOff,proto3" json:"set_off,omitempty"`
+	SetOff bool `protobuf:"varint,9,opt,name=set_off,json=setOff,proto3" json:"set_off,omitempty"`
+	// True if the issuer returns the funds of a voided withdrawal, whose ID is request_id.
+	IsReturn      bool `protobuf:"varint,10,opt,name=is_return,json=isReturn,proto3" json:"is_return,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -704,6 +868,276 @@ func (x *TransferEvent) GetSetOff() bool {
 	return false
 }
 
+func (x *TransferEvent) GetIsReturn() bool {
+	if x != nil {
+		return x.IsReturn
+	}
+	return false
+}
+
+// Withdrawal is a withdrawal with a beneficiary. Its ID is the request_id with which it was made.
+type Withdrawal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ledger        uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Participant   string                 `protobuf:"bytes,2,opt,name=participant,proto3" json:"participant,omitempty"`
+	Id            string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	Amount        int64                  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	Beneficiary   string                 `protobuf:"bytes,5,opt,name=beneficiary,proto3" json:"beneficiary,omitempty"`
+	Reference     string                 `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
+	State         WithdrawalState        `protobuf:"varint,7,opt,name=state,proto3,enum=cervane.v1.WithdrawalState" json:"state,omitempty"`
+	RequestedAtMs int64                  `protobuf:"varint,8,opt,name=requested_at_ms,json=requestedAtMs,proto3" json:"requested_at_ms,omitempty"`
+	// These are set once it is confirmed or voided.
+	DecidedAtMs   int64  `protobuf:"varint,9,opt,name=decided_at_ms,json=decidedAtMs,proto3" json:"decided_at_ms,omitempty"`
+	Operator      string `protobuf:"bytes,10,opt,name=operator,proto3" json:"operator,omitempty"`
+	Note          string `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Withdrawal) Reset() {
+	*x = Withdrawal{}
+	mi := &file_cervane_v1_events_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Withdrawal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Withdrawal) ProtoMessage() {}
+
+func (x *Withdrawal) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_events_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
+func (*Withdrawal) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Withdrawal) GetLedger() uint32 {
+	if x != nil {
+		return x.Ledger
+	}
+	return 0
+}
+
+func (x *Withdrawal) GetParticipant() string {
+	if x != nil {
+		return x.Participant
+	}
+	return ""
+}
+
+func (x *Withdrawal) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Withdrawal) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Withdrawal) GetBeneficiary() string {
+	if x != nil {
+		return x.Beneficiary
+	}
+	return ""
+}
+
+func (x *Withdrawal) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *Withdrawal) GetState() WithdrawalState {
+	if x != nil {
+		return x.State
+	}
+	return WithdrawalState_WITHDRAWAL_STATE_UNSPECIFIED
+}
+
+func (x *Withdrawal) GetRequestedAtMs() int64 {
+	if x != nil {
+		return x.RequestedAtMs
+	}
+	return 0
+}
+
+func (x *Withdrawal) GetDecidedAtMs() int64 {
+	if x != nil {
+		return x.DecidedAtMs
+	}
+	return 0
+}
+
+func (x *Withdrawal) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *Withdrawal) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+// Approval is an operator's write whose amount exceeds its ledger's approval threshold.
+type Approval struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// Unique for the ledger.
+	Id            string        `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	State         ApprovalState `protobuf:"varint,3,opt,name=state,proto3,enum=cervane.v1.ApprovalState" json:"state,omitempty"`
+	Requester     *Actor        `protobuf:"bytes,4,opt,name=requester,proto3" json:"requester,omitempty"`
+	RequestedAtMs int64         `protobuf:"varint,5,opt,name=requested_at_ms,json=requestedAtMs,proto3" json:"requested_at_ms,omitempty"`
+	// These describe the write, as in OperatorAction. amount is the one that exceeds the threshold, or a new threshold.
+	Kind         ActionKind `protobuf:"varint,6,opt,name=kind,proto3,enum=cervane.v1.ActionKind" json:"kind,omitempty"`
+	Participant  string     `protobuf:"bytes,7,opt,name=participant,proto3" json:"participant,omitempty"`
+	Counterparty string     `protobuf:"bytes,8,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
+	Amount       int64      `protobuf:"varint,9,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The obligation or the withdrawal that the write concerns, or else its request_id.
+	WriteId string `protobuf:"bytes,10,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	// These are set once it is approved or rejected. error is the result of the write.
+	Operator      string `protobuf:"bytes,11,opt,name=operator,proto3" json:"operator,omitempty"`
+	Error         *Error `protobuf:"bytes,12,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Approval) Reset() {
+	*x = Approval{}
+	mi := &file_cervane_v1_events_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Approval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Approval) ProtoMessage() {}
+
+func (x *Approval) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_events_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Approval.ProtoReflect.Descriptor instead.
+func (*Approval) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Approval) GetLedger() uint32 {
+	if x != nil {
+		return x.Ledger
+	}
+	return 0
+}
+
+func (x *Approval) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Approval) GetState() ApprovalState {
+	if x != nil {
+		return x.State
+	}
+	return ApprovalState_APPROVAL_STATE_UNSPECIFIED
+}
+
+func (x *Approval) GetRequester() *Actor {
+	if x != nil {
+		return x.Requester
+	}
+	return nil
+}
+
+func (x *Approval) GetRequestedAtMs() int64 {
+	if x != nil {
+		return x.RequestedAtMs
+	}
+	return 0
+}
+
+func (x *Approval) GetKind() ActionKind {
+	if x != nil {
+		return x.Kind
+	}
+	return ActionKind_ACTION_KIND_UNSPECIFIED
+}
+
+func (x *Approval) GetParticipant() string {
+	if x != nil {
+		return x.Participant
+	}
+	return ""
+}
+
+func (x *Approval) GetCounterparty() string {
+	if x != nil {
+		return x.Counterparty
+	}
+	return ""
+}
+
+func (x *Approval) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Approval) GetWriteId() string {
+	if x != nil {
+		return x.WriteId
+	}
+	return ""
+}
+
+func (x *Approval) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *Approval) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 // ObligationProgress is the state of one allocation's obligation after a LegEvent.
 type ObligationProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -716,7 +1150,7 @@ type ObligationProgress struct {
 
 func (x *ObligationProgress) Reset() {
 	*x = ObligationProgress{}
-	mi := &file_cervane_v1_events_proto_msgTypes[4]
+	mi := &file_cervane_v1_events_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +1162,7 @@ func (x *ObligationProgress) String() string {
 func (*ObligationProgress) ProtoMessage() {}
 
 func (x *ObligationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[4]
+	mi := &file_cervane_v1_events_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +1175,7 @@ func (x *ObligationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationProgress.ProtoReflect.Descriptor instead.
 func (*ObligationProgress) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ObligationProgress) GetAmount() int64 {
@@ -801,7 +1235,7 @@ type LegEvent struct {
 
 func (x *LegEvent) Reset() {
 	*x = LegEvent{}
-	mi := &file_cervane_v1_events_proto_msgTypes[5]
+	mi := &file_cervane_v1_events_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +1247,7 @@ func (x *LegEvent) String() string {
 func (*LegEvent) ProtoMessage() {}
 
 func (x *LegEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[5]
+	mi := &file_cervane_v1_events_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +1260,7 @@ func (x *LegEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegEvent.ProtoReflect.Descriptor instead.
 func (*LegEvent) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LegEvent) GetTerms() *SwapTerms {
@@ -942,7 +1376,7 @@ type StatementEntry struct {
 
 func (x *StatementEntry) Reset() {
 	*x = StatementEntry{}
-	mi := &file_cervane_v1_events_proto_msgTypes[6]
+	mi := &file_cervane_v1_events_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1388,7 @@ func (x *StatementEntry) String() string {
 func (*StatementEntry) ProtoMessage() {}
 
 func (x *StatementEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[6]
+	mi := &file_cervane_v1_events_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1401,7 @@ func (x *StatementEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementEntry.ProtoReflect.Descriptor instead.
 func (*StatementEntry) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StatementEntry) GetTimeMs() int64 {
@@ -1068,7 +1502,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_cervane_v1_events_proto_msgTypes[7]
+	mi := &file_cervane_v1_events_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1514,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[7]
+	mi := &file_cervane_v1_events_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1527,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Statement) GetLedger() uint32 {
@@ -1152,7 +1586,7 @@ type ObligationPayment struct {
 
 func (x *ObligationPayment) Reset() {
 	*x = ObligationPayment{}
-	mi := &file_cervane_v1_events_proto_msgTypes[8]
+	mi := &file_cervane_v1_events_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1598,7 @@ func (x *ObligationPayment) String() string {
 func (*ObligationPayment) ProtoMessage() {}
 
 func (x *ObligationPayment) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[8]
+	mi := &file_cervane_v1_events_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1611,7 @@ func (x *ObligationPayment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationPayment.ProtoReflect.Descriptor instead.
 func (*ObligationPayment) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ObligationPayment) GetTimeMs() int64 {
@@ -1241,7 +1675,7 @@ var File_cervane_v1_events_proto protoreflect.FileDescriptor
 const file_cervane_v1_events_proto_rawDesc = "" +
 	"\n" +
 	"\x17cervane/v1/events.proto\x12\n" +
-	"cervane.v1\x1a\x16cervane/v1/types.proto\"\xf7\x01\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x16cervane/v1/types.proto\"\xf7\x01\n" +
 	"\x10LedgerEventBatch\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12'\n" +
@@ -1250,7 +1684,7 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\x06events\x18\x05 \x03(\v2\x17.cervane.v1.LedgerEventR\x06events\x12!\n" +
 	"\fescrow_total\x18\x06 \x01(\x03R\vescrowTotal\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\a \x01(\tR\tclusterId\"\xc4\x02\n" +
+	"cluster_id\x18\a \x01(\tR\tclusterId\"\xe3\x03\n" +
 	"\vLedgerEvent\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12=\n" +
 	"\n" +
@@ -1259,7 +1693,13 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\btransfer\x18\x03 \x01(\v2\x19.cervane.v1.TransferEventH\x00R\btransfer\x12(\n" +
 	"\x03leg\x18\x04 \x01(\v2\x14.cervane.v1.LegEventH\x00R\x03leg\x12/\n" +
 	"\aaccount\x18\x05 \x01(\v2\x13.cervane.v1.AccountH\x00R\aaccount\x12\x18\n" +
-	"\x06paused\x18\x06 \x01(\bH\x00R\x06paused\x12'\n" +
+	"\x06paused\x18\x06 \x01(\bH\x00R\x06paused\x128\n" +
+	"\n" +
+	"withdrawal\x18\b \x01(\v2\x16.cervane.v1.WithdrawalH\x00R\n" +
+	"withdrawal\x122\n" +
+	"\bapproval\x18\t \x01(\v2\x14.cervane.v1.ApprovalH\x00R\bapproval\x12/\n" +
+	"\x12approval_threshold\x18\n" +
+	" \x01(\x03H\x00R\x11approvalThreshold\x12'\n" +
 	"\x05actor\x18\a \x01(\v2\x11.cervane.v1.ActorR\x05actorB\x06\n" +
 	"\x04kind\"\xaf\x01\n" +
 	"\x0fObligationEvent\x124\n" +
@@ -1268,7 +1708,7 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"obligation\x18\x02 \x01(\v2\x16.cervane.v1.ObligationR\n" +
 	"obligation\x12\x1a\n" +
 	"\boperator\x18\x03 \x01(\tR\boperator\x12\x12\n" +
-	"\x04paid\x18\x04 \x01(\x03R\x04paid\"\xb6\x02\n" +
+	"\x04paid\x18\x04 \x01(\x03R\x04paid\"\xd3\x02\n" +
 	"\rTransferEvent\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
@@ -1279,7 +1719,37 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\rpayee_balance\x18\x06 \x01(\x03R\fpayeeBalance\x12#\n" +
 	"\robligation_id\x18\a \x01(\tR\fobligationId\x12:\n" +
 	"\fhidden_party\x18\b \x01(\x0e2\x17.cervane.v1.HiddenPartyR\vhiddenParty\x12\x17\n" +
-	"\aset_off\x18\t \x01(\bR\x06setOff\"`\n" +
+	"\aset_off\x18\t \x01(\bR\x06setOff\x12\x1b\n" +
+	"\tis_return\x18\n" +
+	" \x01(\bR\bisReturn\"\xdd\x02\n" +
+	"\n" +
+	"Withdrawal\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
+	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x16\n" +
+	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12 \n" +
+	"\vbeneficiary\x18\x05 \x01(\tR\vbeneficiary\x12\x1c\n" +
+	"\treference\x18\x06 \x01(\tR\treference\x121\n" +
+	"\x05state\x18\a \x01(\x0e2\x1b.cervane.v1.WithdrawalStateR\x05state\x12&\n" +
+	"\x0frequested_at_ms\x18\b \x01(\x03R\rrequestedAtMs\x12\"\n" +
+	"\rdecided_at_ms\x18\t \x01(\x03R\vdecidedAtMs\x12\x1a\n" +
+	"\boperator\x18\n" +
+	" \x01(\tR\boperator\x12\x12\n" +
+	"\x04note\x18\v \x01(\tR\x04note\"\xa6\x03\n" +
+	"\bApproval\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12/\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x19.cervane.v1.ApprovalStateR\x05state\x12/\n" +
+	"\trequester\x18\x04 \x01(\v2\x11.cervane.v1.ActorR\trequester\x12&\n" +
+	"\x0frequested_at_ms\x18\x05 \x01(\x03R\rrequestedAtMs\x12*\n" +
+	"\x04kind\x18\x06 \x01(\x0e2\x16.cervane.v1.ActionKindR\x04kind\x12 \n" +
+	"\vparticipant\x18\a \x01(\tR\vparticipant\x12\"\n" +
+	"\fcounterparty\x18\b \x01(\tR\fcounterparty\x12\x16\n" +
+	"\x06amount\x18\t \x01(\x03R\x06amount\x12\x19\n" +
+	"\bwrite_id\x18\n" +
+	" \x01(\tR\awriteId\x12\x1a\n" +
+	"\boperator\x18\v \x01(\tR\boperator\x12'\n" +
+	"\x05error\x18\f \x01(\v2\x11.cervane.v1.ErrorR\x05error\"`\n" +
 	"\x12ObligationProgress\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x03R\x06amount\x12\x18\n" +
 	"\apending\x18\x02 \x01(\x03R\apending\x12\x18\n" +
@@ -1340,14 +1810,24 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\x1bOBLIGATION_ACTION_CANCELLED\x10\x03\x12\x1a\n" +
 	"\x16OBLIGATION_ACTION_PAID\x10\x04\x12\x1a\n" +
 	"\x16OBLIGATION_ACTION_HELD\x10\x05\x12\x1e\n" +
-	"\x1aOBLIGATION_ACTION_RELEASED\x10\x06*\xb2\x01\n" +
+	"\x1aOBLIGATION_ACTION_RELEASED\x10\x06*\x8e\x01\n" +
+	"\x0fWithdrawalState\x12 \n" +
+	"\x1cWITHDRAWAL_STATE_UNSPECIFIED\x10\x00\x12\x1c\n" +
+	"\x18WITHDRAWAL_STATE_PENDING\x10\x01\x12\x1e\n" +
+	"\x1aWITHDRAWAL_STATE_CONFIRMED\x10\x02\x12\x1b\n" +
+	"\x17WITHDRAWAL_STATE_VOIDED\x10\x03*\x85\x01\n" +
+	"\rApprovalState\x12\x1e\n" +
+	"\x1aAPPROVAL_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16APPROVAL_STATE_PENDING\x10\x01\x12\x1b\n" +
+	"\x17APPROVAL_STATE_APPROVED\x10\x02\x12\x1b\n" +
+	"\x17APPROVAL_STATE_REJECTED\x10\x03*\xb2\x01\n" +
 	"\fReleaseCause\x12\x1d\n" +
 	"\x19RELEASE_CAUSE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13RELEASE_CAUSE_CLAIM\x10\x01\x12\x17\n" +
 	"\x13RELEASE_CAUSE_RELAY\x10\x02\x12\x18\n" +
 	"\x14RELEASE_CAUSE_CANCEL\x10\x03\x12\x19\n" +
 	"\x15RELEASE_CAUSE_TIMEOUT\x10\x04\x12\x1c\n" +
-	"\x18RELEASE_CAUSE_COMPLETION\x10\x05*\xbb\x02\n" +
+	"\x18RELEASE_CAUSE_COMPLETION\x10\x05*\xdd\x02\n" +
 	"\tEntryKind\x12\x1a\n" +
 	"\x16ENTRY_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12ENTRY_KIND_DEPOSIT\x10\x01\x12\x19\n" +
@@ -1360,7 +1840,8 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\x17ENTRY_KIND_SET_OFF_PAID\x10\b\x12\x1f\n" +
 	"\x1bENTRY_KIND_SET_OFF_RECEIVED\x10\t\x12\x16\n" +
 	"\x12ENTRY_KIND_PAYMENT\x10\n" +
-	"B\x9d\x01\n" +
+	"\x12 \n" +
+	"\x1cENTRY_KIND_WITHDRAWAL_RETURN\x10\vB\x9d\x01\n" +
 	"\x0ecom.cervane.v1B\vEventsProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
 	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1b\x06proto3"
@@ -1377,54 +1858,67 @@ func file_cervane_v1_events_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_events_proto_rawDescData
 }
 
-var file_cervane_v1_events_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cervane_v1_events_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_cervane_v1_events_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_cervane_v1_events_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_cervane_v1_events_proto_goTypes = []any{
 	(HiddenParty)(0),           // 0: cervane.v1.HiddenParty
 	(ObligationAction)(0),      // 1: cervane.v1.ObligationAction
-	(ReleaseCause)(0),          // 2: cervane.v1.ReleaseCause
-	(EntryKind)(0),             // 3: cervane.v1.EntryKind
-	(*LedgerEventBatch)(nil),   // 4: cervane.v1.LedgerEventBatch
-	(*LedgerEvent)(nil),        // 5: cervane.v1.LedgerEvent
-	(*ObligationEvent)(nil),    // 6: cervane.v1.ObligationEvent
-	(*TransferEvent)(nil),      // 7: cervane.v1.TransferEvent
-	(*ObligationProgress)(nil), // 8: cervane.v1.ObligationProgress
-	(*LegEvent)(nil),           // 9: cervane.v1.LegEvent
-	(*StatementEntry)(nil),     // 10: cervane.v1.StatementEntry
-	(*Statement)(nil),          // 11: cervane.v1.Statement
-	(*ObligationPayment)(nil),  // 12: cervane.v1.ObligationPayment
-	(*Account)(nil),            // 13: cervane.v1.Account
-	(*Actor)(nil),              // 14: cervane.v1.Actor
-	(*Obligation)(nil),         // 15: cervane.v1.Obligation
-	(*SwapTerms)(nil),          // 16: cervane.v1.SwapTerms
-	(*Leg)(nil),                // 17: cervane.v1.Leg
-	(*LegStatus)(nil),          // 18: cervane.v1.LegStatus
-	(LegState)(0),              // 19: cervane.v1.LegState
+	(WithdrawalState)(0),       // 2: cervane.v1.WithdrawalState
+	(ApprovalState)(0),         // 3: cervane.v1.ApprovalState
+	(ReleaseCause)(0),          // 4: cervane.v1.ReleaseCause
+	(EntryKind)(0),             // 5: cervane.v1.EntryKind
+	(*LedgerEventBatch)(nil),   // 6: cervane.v1.LedgerEventBatch
+	(*LedgerEvent)(nil),        // 7: cervane.v1.LedgerEvent
+	(*ObligationEvent)(nil),    // 8: cervane.v1.ObligationEvent
+	(*TransferEvent)(nil),      // 9: cervane.v1.TransferEvent
+	(*Withdrawal)(nil),         // 10: cervane.v1.Withdrawal
+	(*Approval)(nil),           // 11: cervane.v1.Approval
+	(*ObligationProgress)(nil), // 12: cervane.v1.ObligationProgress
+	(*LegEvent)(nil),           // 13: cervane.v1.LegEvent
+	(*StatementEntry)(nil),     // 14: cervane.v1.StatementEntry
+	(*Statement)(nil),          // 15: cervane.v1.Statement
+	(*ObligationPayment)(nil),  // 16: cervane.v1.ObligationPayment
+	(*Account)(nil),            // 17: cervane.v1.Account
+	(*Actor)(nil),              // 18: cervane.v1.Actor
+	(*Obligation)(nil),         // 19: cervane.v1.Obligation
+	(ActionKind)(0),            // 20: cervane.v1.ActionKind
+	(*Error)(nil),              // 21: cervane.v1.Error
+	(*SwapTerms)(nil),          // 22: cervane.v1.SwapTerms
+	(*Leg)(nil),                // 23: cervane.v1.Leg
+	(*LegStatus)(nil),          // 24: cervane.v1.LegStatus
+	(LegState)(0),              // 25: cervane.v1.LegState
 }
 var file_cervane_v1_events_proto_depIdxs = []int32{
-	5,  // 0: cervane.v1.LedgerEventBatch.events:type_name -> cervane.v1.LedgerEvent
-	6,  // 1: cervane.v1.LedgerEvent.obligation:type_name -> cervane.v1.ObligationEvent
-	7,  // 2: cervane.v1.LedgerEvent.transfer:type_name -> cervane.v1.TransferEvent
-	9,  // 3: cervane.v1.LedgerEvent.leg:type_name -> cervane.v1.LegEvent
-	13, // 4: cervane.v1.LedgerEvent.account:type_name -> cervane.v1.Account
-	14, // 5: cervane.v1.LedgerEvent.actor:type_name -> cervane.v1.Actor
-	1,  // 6: cervane.v1.ObligationEvent.action:type_name -> cervane.v1.ObligationAction
-	15, // 7: cervane.v1.ObligationEvent.obligation:type_name -> cervane.v1.Obligation
-	0,  // 8: cervane.v1.TransferEvent.hidden_party:type_name -> cervane.v1.HiddenParty
-	16, // 9: cervane.v1.LegEvent.terms:type_name -> cervane.v1.SwapTerms
-	17, // 10: cervane.v1.LegEvent.leg:type_name -> cervane.v1.Leg
-	18, // 11: cervane.v1.LegEvent.status:type_name -> cervane.v1.LegStatus
-	19, // 12: cervane.v1.LegEvent.previous_state:type_name -> cervane.v1.LegState
-	2,  // 13: cervane.v1.LegEvent.cause:type_name -> cervane.v1.ReleaseCause
-	8,  // 14: cervane.v1.LegEvent.obligations:type_name -> cervane.v1.ObligationProgress
-	0,  // 15: cervane.v1.LegEvent.hidden_party:type_name -> cervane.v1.HiddenParty
-	3,  // 16: cervane.v1.StatementEntry.kind:type_name -> cervane.v1.EntryKind
-	10, // 17: cervane.v1.Statement.entries:type_name -> cervane.v1.StatementEntry
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	7,  // 0: cervane.v1.LedgerEventBatch.events:type_name -> cervane.v1.LedgerEvent
+	8,  // 1: cervane.v1.LedgerEvent.obligation:type_name -> cervane.v1.ObligationEvent
+	9,  // 2: cervane.v1.LedgerEvent.transfer:type_name -> cervane.v1.TransferEvent
+	13, // 3: cervane.v1.LedgerEvent.leg:type_name -> cervane.v1.LegEvent
+	17, // 4: cervane.v1.LedgerEvent.account:type_name -> cervane.v1.Account
+	10, // 5: cervane.v1.LedgerEvent.withdrawal:type_name -> cervane.v1.Withdrawal
+	11, // 6: cervane.v1.LedgerEvent.approval:type_name -> cervane.v1.Approval
+	18, // 7: cervane.v1.LedgerEvent.actor:type_name -> cervane.v1.Actor
+	1,  // 8: cervane.v1.ObligationEvent.action:type_name -> cervane.v1.ObligationAction
+	19, // 9: cervane.v1.ObligationEvent.obligation:type_name -> cervane.v1.Obligation
+	0,  // 10: cervane.v1.TransferEvent.hidden_party:type_name -> cervane.v1.HiddenParty
+	2,  // 11: cervane.v1.Withdrawal.state:type_name -> cervane.v1.WithdrawalState
+	3,  // 12: cervane.v1.Approval.state:type_name -> cervane.v1.ApprovalState
+	18, // 13: cervane.v1.Approval.requester:type_name -> cervane.v1.Actor
+	20, // 14: cervane.v1.Approval.kind:type_name -> cervane.v1.ActionKind
+	21, // 15: cervane.v1.Approval.error:type_name -> cervane.v1.Error
+	22, // 16: cervane.v1.LegEvent.terms:type_name -> cervane.v1.SwapTerms
+	23, // 17: cervane.v1.LegEvent.leg:type_name -> cervane.v1.Leg
+	24, // 18: cervane.v1.LegEvent.status:type_name -> cervane.v1.LegStatus
+	25, // 19: cervane.v1.LegEvent.previous_state:type_name -> cervane.v1.LegState
+	4,  // 20: cervane.v1.LegEvent.cause:type_name -> cervane.v1.ReleaseCause
+	12, // 21: cervane.v1.LegEvent.obligations:type_name -> cervane.v1.ObligationProgress
+	0,  // 22: cervane.v1.LegEvent.hidden_party:type_name -> cervane.v1.HiddenParty
+	5,  // 23: cervane.v1.StatementEntry.kind:type_name -> cervane.v1.EntryKind
+	14, // 24: cervane.v1.Statement.entries:type_name -> cervane.v1.StatementEntry
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_events_proto_init() }
@@ -1432,6 +1926,7 @@ func file_cervane_v1_events_proto_init() {
 	if File_cervane_v1_events_proto != nil {
 		return
 	}
+	file_cervane_v1_actions_proto_init()
 	file_cervane_v1_types_proto_init()
 	file_cervane_v1_events_proto_msgTypes[1].OneofWrappers = []any{
 		(*LedgerEvent_Obligation)(nil),
@@ -1439,14 +1934,17 @@ func file_cervane_v1_events_proto_init() {
 		(*LedgerEvent_Leg)(nil),
 		(*LedgerEvent_Account)(nil),
 		(*LedgerEvent_Paused)(nil),
+		(*LedgerEvent_Withdrawal)(nil),
+		(*LedgerEvent_Approval)(nil),
+		(*LedgerEvent_ApprovalThreshold)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_events_proto_rawDesc), len(file_cervane_v1_events_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   9,
+			NumEnums:      6,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

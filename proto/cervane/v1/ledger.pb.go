@@ -160,6 +160,9 @@ type LedgerCommand struct {
 	//	*LedgerCommand_Abandon
 	//	*LedgerCommand_PayObligation
 	//	*LedgerCommand_HoldObligation
+	//	*LedgerCommand_DecideWithdrawal
+	//	*LedgerCommand_DecideApproval
+	//	*LedgerCommand_SetApprovalThreshold
 	//	*LedgerCommand_AnnounceLedger
 	//	*LedgerCommand_InheritControls
 	//	*LedgerCommand_NoteMembers
@@ -315,6 +318,33 @@ func (x *LedgerCommand) GetHoldObligation() *HoldObligationCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerCommand_HoldObligation); ok {
 			return x.HoldObligation
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetDecideWithdrawal() *DecideWithdrawalRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_DecideWithdrawal); ok {
+			return x.DecideWithdrawal
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetDecideApproval() *DecideApprovalRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_DecideApproval); ok {
+			return x.DecideApproval
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetSetApprovalThreshold() *SetApprovalThresholdRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_SetApprovalThreshold); ok {
+			return x.SetApprovalThreshold
 		}
 	}
 	return nil
@@ -509,6 +539,18 @@ type LedgerCommand_HoldObligation struct {
 	HoldObligation *HoldObligationCommand `protobuf:"bytes,15,opt,name=hold_obligation,json=holdObligation,proto3,oneof"`
 }
 
+type LedgerCommand_DecideWithdrawal struct {
+	DecideWithdrawal *DecideWithdrawalRequest `protobuf:"bytes,250,opt,name=decide_withdrawal,json=decideWithdrawal,proto3,oneof"`
+}
+
+type LedgerCommand_DecideApproval struct {
+	DecideApproval *DecideApprovalRequest `protobuf:"bytes,251,opt,name=decide_approval,json=decideApproval,proto3,oneof"`
+}
+
+type LedgerCommand_SetApprovalThreshold struct {
+	SetApprovalThreshold *SetApprovalThresholdRequest `protobuf:"bytes,252,opt,name=set_approval_threshold,json=setApprovalThreshold,proto3,oneof"`
+}
+
 type LedgerCommand_AnnounceLedger struct {
 	// The number of an added ledger. From then on, a change for all ledgers must include it.
 	AnnounceLedger uint32 `protobuf:"varint,50,opt,name=announce_ledger,json=announceLedger,proto3,oneof"`
@@ -595,6 +637,12 @@ func (*LedgerCommand_Abandon) isLedgerCommand_Kind() {}
 func (*LedgerCommand_PayObligation) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_HoldObligation) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_DecideWithdrawal) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_DecideApproval) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_SetApprovalThreshold) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_AnnounceLedger) isLedgerCommand_Kind() {}
 
@@ -740,7 +788,9 @@ type LedgerResult struct {
 	// For a duplicate in a configuration query: the ledger_count of the first command, or 0 if it is not known.
 	FirstLedgerCount uint32 `protobuf:"varint,71,opt,name=first_ledger_count,json=firstLedgerCount,proto3" json:"first_ledger_count,omitempty"`
 	// Set with duplicate if the command's own request_id was new, and is now stored.
-	StoresId      bool `protobuf:"varint,72,opt,name=stores_id,json=storesId,proto3" json:"stores_id,omitempty"`
+	StoresId      bool        `protobuf:"varint,72,opt,name=stores_id,json=storesId,proto3" json:"stores_id,omitempty"`
+	Withdrawal    *Withdrawal `protobuf:"bytes,250,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
+	Approval      *Approval   `protobuf:"bytes,251,opt,name=approval,proto3" json:"approval,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -850,6 +900,20 @@ func (x *LedgerResult) GetStoresId() bool {
 		return x.StoresId
 	}
 	return false
+}
+
+func (x *LedgerResult) GetWithdrawal() *Withdrawal {
+	if x != nil {
+		return x.Withdrawal
+	}
+	return nil
+}
+
+func (x *LedgerResult) GetApproval() *Approval {
+	if x != nil {
+		return x.Approval
+	}
+	return nil
 }
 
 type PostCommand struct {
@@ -1299,11 +1363,14 @@ func (x *HoldObligationCommand) GetOperator() string {
 // TransferCommand is a deposit if payer is the issuer and a withdrawal if payee is. Only a deposit opens the
 // payee's account.
 type TransferCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Payer         string                 `protobuf:"bytes,2,opt,name=payer,proto3" json:"payer,omitempty"`
-	Payee         string                 `protobuf:"bytes,3,opt,name=payee,proto3" json:"payee,omitempty"`
-	Amount        int64                  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Payer     string                 `protobuf:"bytes,2,opt,name=payer,proto3" json:"payer,omitempty"`
+	Payee     string                 `protobuf:"bytes,3,opt,name=payee,proto3" json:"payee,omitempty"`
+	Amount    int64                  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	// A withdrawal with a beneficiary is pending until an operator decides it.
+	Beneficiary   string `protobuf:"bytes,5,opt,name=beneficiary,proto3" json:"beneficiary,omitempty"`
+	Reference     string `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1364,6 +1431,20 @@ func (x *TransferCommand) GetAmount() int64 {
 		return x.Amount
 	}
 	return 0
+}
+
+func (x *TransferCommand) GetBeneficiary() string {
+	if x != nil {
+		return x.Beneficiary
+	}
+	return ""
+}
+
+func (x *TransferCommand) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
 }
 
 // ConfigureAccountCommand opens the account if needed and changes the settings that are present.
@@ -2962,6 +3043,8 @@ type LedgerQuery struct {
 	//	*LedgerQuery_Positions
 	//	*LedgerQuery_Posts
 	//	*LedgerQuery_Deposits
+	//	*LedgerQuery_Withdrawals
+	//	*LedgerQuery_Approvals
 	//	*LedgerQuery_OperatorActions
 	//	*LedgerQuery_ObligationKeys
 	//	*LedgerQuery_Day
@@ -3141,6 +3224,24 @@ func (x *LedgerQuery) GetDeposits() *DepositsQuery {
 	return nil
 }
 
+func (x *LedgerQuery) GetWithdrawals() *PendingQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_Withdrawals); ok {
+			return x.Withdrawals
+		}
+	}
+	return nil
+}
+
+func (x *LedgerQuery) GetApprovals() *PendingQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_Approvals); ok {
+			return x.Approvals
+		}
+	}
+	return nil
+}
+
 func (x *LedgerQuery) GetOperatorActions() *OperatorActionsQuery {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerQuery_OperatorActions); ok {
@@ -3313,6 +3414,16 @@ type LedgerQuery_Deposits struct {
 	Deposits *DepositsQuery `protobuf:"bytes,36,opt,name=deposits,proto3,oneof"`
 }
 
+type LedgerQuery_Withdrawals struct {
+	// Answered with withdrawals.
+	Withdrawals *PendingQuery `protobuf:"bytes,250,opt,name=withdrawals,proto3,oneof"`
+}
+
+type LedgerQuery_Approvals struct {
+	// Answered with approvals.
+	Approvals *PendingQuery `protobuf:"bytes,251,opt,name=approvals,proto3,oneof"`
+}
+
 type LedgerQuery_OperatorActions struct {
 	// Answered with operator_actions.
 	OperatorActions *OperatorActionsQuery `protobuf:"bytes,70,opt,name=operator_actions,json=operatorActions,proto3,oneof"`
@@ -3395,6 +3506,10 @@ func (*LedgerQuery_Positions) isLedgerQuery_Kind() {}
 func (*LedgerQuery_Posts) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Deposits) isLedgerQuery_Kind() {}
+
+func (*LedgerQuery_Withdrawals) isLedgerQuery_Kind() {}
+
+func (*LedgerQuery_Approvals) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_OperatorActions) isLedgerQuery_Kind() {}
 
@@ -4911,6 +5026,8 @@ type LedgerQueryResult struct {
 	Position              *Position         `protobuf:"bytes,22,opt,name=position,proto3" json:"position,omitempty"`
 	CounterpartyPositions []*Position       `protobuf:"bytes,23,rep,name=counterparty_positions,json=counterpartyPositions,proto3" json:"counterparty_positions,omitempty"`
 	PostResults           []*LedgerResult   `protobuf:"bytes,35,rep,name=post_results,json=postResults,proto3" json:"post_results,omitempty"`
+	Withdrawals           []*Withdrawal     `protobuf:"bytes,250,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	Approvals             []*Approval       `protobuf:"bytes,251,rep,name=approvals,proto3" json:"approvals,omitempty"`
 	OperatorActions       []*OperatorAction `protobuf:"bytes,70,rep,name=operator_actions,json=operatorActions,proto3" json:"operator_actions,omitempty"`
 	MemberNotes           []*MemberNotes    `protobuf:"bytes,71,rep,name=member_notes,json=memberNotes,proto3" json:"member_notes,omitempty"`
 	Day                   *DayResult        `protobuf:"bytes,60,opt,name=day,proto3" json:"day,omitempty"`
@@ -5099,6 +5216,20 @@ func (x *LedgerQueryResult) GetPostResults() []*LedgerResult {
 	return nil
 }
 
+func (x *LedgerQueryResult) GetWithdrawals() []*Withdrawal {
+	if x != nil {
+		return x.Withdrawals
+	}
+	return nil
+}
+
+func (x *LedgerQueryResult) GetApprovals() []*Approval {
+	if x != nil {
+		return x.Approvals
+	}
+	return nil
+}
+
 func (x *LedgerQueryResult) GetOperatorActions() []*OperatorAction {
 	if x != nil {
 		return x.OperatorActions
@@ -5234,7 +5365,12 @@ type LedgerStatus struct {
 	// Meanwhile it moves no money and closes no day.
 	AwaitsCompletion bool `protobuf:"varint,190,opt,name=awaits_completion,json=awaitsCompletion,proto3" json:"awaits_completion,omitempty"`
 	// The time at which an operator has retired the ledger, or 0.
-	RetiredAtMs int64 `protobuf:"varint,210,opt,name=retired_at_ms,json=retiredAtMs,proto3" json:"retired_at_ms,omitempty"`
+	RetiredAtMs            int64  `protobuf:"varint,210,opt,name=retired_at_ms,json=retiredAtMs,proto3" json:"retired_at_ms,omitempty"`
+	PendingWithdrawalCount uint64 `protobuf:"varint,250,opt,name=pending_withdrawal_count,json=pendingWithdrawalCount,proto3" json:"pending_withdrawal_count,omitempty"`
+	PendingWithdrawalTotal int64  `protobuf:"varint,251,opt,name=pending_withdrawal_total,json=pendingWithdrawalTotal,proto3" json:"pending_withdrawal_total,omitempty"`
+	PendingApprovalCount   uint64 `protobuf:"varint,252,opt,name=pending_approval_count,json=pendingApprovalCount,proto3" json:"pending_approval_count,omitempty"`
+	// An operator's write with a greater amount awaits a second operator. 0 means no threshold.
+	ApprovalThreshold int64 `protobuf:"varint,253,opt,name=approval_threshold,json=approvalThreshold,proto3" json:"approval_threshold,omitempty"`
 	// The business days retain history from this time on. -1 before the first close, and absent from an earlier release.
 	DayRetentionFromMs *int64 `protobuf:"varint,95,opt,name=day_retention_from_ms,json=dayRetentionFromMs,proto3,oneof" json:"day_retention_from_ms,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -5442,6 +5578,34 @@ func (x *LedgerStatus) GetAwaitsCompletion() bool {
 func (x *LedgerStatus) GetRetiredAtMs() int64 {
 	if x != nil {
 		return x.RetiredAtMs
+	}
+	return 0
+}
+
+func (x *LedgerStatus) GetPendingWithdrawalCount() uint64 {
+	if x != nil {
+		return x.PendingWithdrawalCount
+	}
+	return 0
+}
+
+func (x *LedgerStatus) GetPendingWithdrawalTotal() int64 {
+	if x != nil {
+		return x.PendingWithdrawalTotal
+	}
+	return 0
+}
+
+func (x *LedgerStatus) GetPendingApprovalCount() uint64 {
+	if x != nil {
+		return x.PendingApprovalCount
+	}
+	return 0
+}
+
+func (x *LedgerStatus) GetApprovalThreshold() int64 {
+	if x != nil {
+		return x.ApprovalThreshold
 	}
 	return 0
 }
@@ -5767,7 +5931,7 @@ var File_cervane_v1_ledger_proto protoreflect.FileDescriptor
 const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x17cervane/v1/ledger.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x16cervane/v1/types.proto\"F\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x18cervane/v1/funding.proto\x1a\x16cervane/v1/types.proto\"F\n" +
 	"\rLedgerRequest\x125\n" +
 	"\bcommands\x18\x01 \x03(\v2\x19.cervane.v1.LedgerCommandR\bcommands\"\xbd\x01\n" +
 	"\x0eLedgerResponse\x122\n" +
@@ -5776,7 +5940,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xbb\r\n" +
+	"writeCount\"\xc1\x0f\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -5789,7 +5953,10 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\frevoke_token\x18\a \x01(\v2\x18.cervane.v1.RevokedTokenH\x00R\vrevokeToken\x126\n" +
 	"\aabandon\x18\b \x01(\v2\x1a.cervane.v1.AbandonCommandH\x00R\aabandon\x12I\n" +
 	"\x0epay_obligation\x18\x0e \x01(\v2 .cervane.v1.PayObligationCommandH\x00R\rpayObligation\x12L\n" +
-	"\x0fhold_obligation\x18\x0f \x01(\v2!.cervane.v1.HoldObligationCommandH\x00R\x0eholdObligation\x12)\n" +
+	"\x0fhold_obligation\x18\x0f \x01(\v2!.cervane.v1.HoldObligationCommandH\x00R\x0eholdObligation\x12S\n" +
+	"\x11decide_withdrawal\x18\xfa\x01 \x01(\v2#.cervane.v1.DecideWithdrawalRequestH\x00R\x10decideWithdrawal\x12M\n" +
+	"\x0fdecide_approval\x18\xfb\x01 \x01(\v2!.cervane.v1.DecideApprovalRequestH\x00R\x0edecideApproval\x12`\n" +
+	"\x16set_approval_threshold\x18\xfc\x01 \x01(\v2'.cervane.v1.SetApprovalThresholdRequestH\x00R\x14setApprovalThreshold\x12)\n" +
 	"\x0fannounce_ledger\x182 \x01(\rH\x00R\x0eannounceLedger\x12O\n" +
 	"\x10inherit_controls\x183 \x01(\v2\".cervane.v1.InheritControlsCommandH\x00R\x0finheritControls\x12<\n" +
 	"\fnote_members\x18G \x01(\v2\x17.cervane.v1.MemberNotesH\x00R\vnoteMembers\x12*\n" +
@@ -5817,7 +5984,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\rhas_no_effect\x18\x03 \x01(\bR\vhasNoEffect\x12,\n" +
 	"\x12awaited_request_id\x18\x04 \x01(\tR\x10awaitedRequestId\x12!\n" +
 	"\fis_inherited\x18\x05 \x01(\bR\visInherited\x124\n" +
-	"\x16keeps_changed_controls\x18\x06 \x01(\bR\x14keepsChangedControls\"\xf0\x03\n" +
+	"\x16keeps_changed_controls\x18\x06 \x01(\bR\x14keepsChangedControls\"\xdc\x04\n" +
 	"\fLedgerResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x126\n" +
@@ -5831,7 +5998,11 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x03day\x18< \x01(\v2\x15.cervane.v1.DayResultR\x03day\x12\x16\n" +
 	"\x06resent\x18F \x01(\bR\x06resent\x12,\n" +
 	"\x12first_ledger_count\x18G \x01(\rR\x10firstLedgerCount\x12\x1b\n" +
-	"\tstores_id\x18H \x01(\bR\bstoresId\"\xb6\x02\n" +
+	"\tstores_id\x18H \x01(\bR\bstoresId\x127\n" +
+	"\n" +
+	"withdrawal\x18\xfa\x01 \x01(\v2\x16.cervane.v1.WithdrawalR\n" +
+	"withdrawal\x121\n" +
+	"\bapproval\x18\xfb\x01 \x01(\v2\x14.cervane.v1.ApprovalR\bapproval\"\xb6\x02\n" +
 	"\vPostCommand\x12\x16\n" +
 	"\x06debtor\x18\x01 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
@@ -5874,13 +6045,15 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x14\n" +
 	"\x05party\x18\x04 \x01(\tR\x05party\x12\x12\n" +
 	"\x04held\x18\x05 \x01(\bR\x04held\x12\x1a\n" +
-	"\boperator\x18\x06 \x01(\tR\boperator\"t\n" +
+	"\boperator\x18\x06 \x01(\tR\boperator\"\xb4\x01\n" +
 	"\x0fTransferCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05payer\x18\x02 \x01(\tR\x05payer\x12\x14\n" +
 	"\x05payee\x18\x03 \x01(\tR\x05payee\x12\x16\n" +
-	"\x06amount\x18\x04 \x01(\x03R\x06amount\"\x9a\x02\n" +
+	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12 \n" +
+	"\vbeneficiary\x18\x05 \x01(\tR\vbeneficiary\x12\x1c\n" +
+	"\treference\x18\x06 \x01(\tR\treference\"\x9a\x02\n" +
 	"\x17ConfigureAccountCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12 \n" +
@@ -6003,7 +6176,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\vlocked_legs\x18\x01 \x01(\rR\n" +
 	"lockedLegs\x12,\n" +
 	"\x12has_missing_report\x18\x02 \x01(\bR\x10hasMissingReport\x123\n" +
-	"\arefusal\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\"\x9e\f\n" +
+	"\arefusal\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\"\x98\r\n" +
 	"\vLedgerQuery\x127\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.cervane.v1.LedgerStatusQueryH\x00R\x06status\x127\n" +
 	"\baccounts\x18\x02 \x01(\v2\x19.cervane.v1.AccountsQueryH\x00R\baccounts\x12@\n" +
@@ -6020,7 +6193,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\bpayments\x18\x15 \x01(\v2\x19.cervane.v1.PaymentsQueryH\x00R\bpayments\x12:\n" +
 	"\tpositions\x18\x16 \x01(\v2\x1a.cervane.v1.PositionsQueryH\x00R\tpositions\x12.\n" +
 	"\x05posts\x18# \x01(\v2\x16.cervane.v1.PostsQueryH\x00R\x05posts\x127\n" +
-	"\bdeposits\x18$ \x01(\v2\x19.cervane.v1.DepositsQueryH\x00R\bdeposits\x12M\n" +
+	"\bdeposits\x18$ \x01(\v2\x19.cervane.v1.DepositsQueryH\x00R\bdeposits\x12=\n" +
+	"\vwithdrawals\x18\xfa\x01 \x01(\v2\x18.cervane.v1.PendingQueryH\x00R\vwithdrawals\x129\n" +
+	"\tapprovals\x18\xfb\x01 \x01(\v2\x18.cervane.v1.PendingQueryH\x00R\tapprovals\x12M\n" +
 	"\x10operator_actions\x18F \x01(\v2 .cervane.v1.OperatorActionsQueryH\x00R\x0foperatorActions\x12J\n" +
 	"\x0fobligation_keys\x18G \x01(\v2\x1f.cervane.v1.ObligationKeysQueryH\x00R\x0eobligationKeys\x12(\n" +
 	"\x03day\x18< \x01(\v2\x14.cervane.v1.DayQueryH\x00R\x03day\x12A\n" +
@@ -6143,7 +6318,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xa6\r\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\x96\x0e\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -6165,7 +6340,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x16expired_payment_amount\x18\x1d \x01(\x03R\x14expiredPaymentAmount\x120\n" +
 	"\bposition\x18\x16 \x01(\v2\x14.cervane.v1.PositionR\bposition\x12K\n" +
 	"\x16counterparty_positions\x18\x17 \x03(\v2\x14.cervane.v1.PositionR\x15counterpartyPositions\x12;\n" +
-	"\fpost_results\x18# \x03(\v2\x18.cervane.v1.LedgerResultR\vpostResults\x12E\n" +
+	"\fpost_results\x18# \x03(\v2\x18.cervane.v1.LedgerResultR\vpostResults\x129\n" +
+	"\vwithdrawals\x18\xfa\x01 \x03(\v2\x16.cervane.v1.WithdrawalR\vwithdrawals\x123\n" +
+	"\tapprovals\x18\xfb\x01 \x03(\v2\x14.cervane.v1.ApprovalR\tapprovals\x12E\n" +
 	"\x10operator_actions\x18F \x03(\v2\x1a.cervane.v1.OperatorActionR\x0foperatorActions\x12:\n" +
 	"\fmember_notes\x18G \x03(\v2\x17.cervane.v1.MemberNotesR\vmemberNotes\x12'\n" +
 	"\x03day\x18< \x01(\v2\x15.cervane.v1.DayResultR\x03day\x12\x18\n" +
@@ -6180,7 +6357,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x17loss_accepted_before_ms\x18\x83\x01 \x01(\x03R\x14lossAcceptedBeforeMs\x123\n" +
 	"\arefunds\x18\xb4\x01 \x03(\v2\x18.cervane.v1.RefundRecordR\arefunds\x12\x19\n" +
 	"\aversion\x18\xb5\x01 \x01(\rR\aversion\x12;\n" +
-	"\rclaimed_swaps\x18\xbe\x01 \x03(\v2\x15.cervane.v1.SwapTermsR\fclaimedSwaps\"\xdb\t\n" +
+	"\rclaimed_swaps\x18\xbe\x01 \x03(\v2\x15.cervane.v1.SwapTermsR\fclaimedSwaps\"\xb8\v\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -6207,7 +6384,11 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x12payments_suspended\x18\x1e \x01(\bR\x11paymentsSuspended\x12'\n" +
 	"\x0fawaits_controls\x182 \x01(\bR\x0eawaitsControls\x12,\n" +
 	"\x11awaits_completion\x18\xbe\x01 \x01(\bR\x10awaitsCompletion\x12#\n" +
-	"\rretired_at_ms\x18\xd2\x01 \x01(\x03R\vretiredAtMs\x126\n" +
+	"\rretired_at_ms\x18\xd2\x01 \x01(\x03R\vretiredAtMs\x129\n" +
+	"\x18pending_withdrawal_count\x18\xfa\x01 \x01(\x04R\x16pendingWithdrawalCount\x129\n" +
+	"\x18pending_withdrawal_total\x18\xfb\x01 \x01(\x03R\x16pendingWithdrawalTotal\x125\n" +
+	"\x16pending_approval_count\x18\xfc\x01 \x01(\x04R\x14pendingApprovalCount\x12.\n" +
+	"\x12approval_threshold\x18\xfd\x01 \x01(\x03R\x11approvalThreshold\x126\n" +
 	"\x15day_retention_from_ms\x18_ \x01(\x03H\x00R\x12dayRetentionFromMs\x88\x01\x01\x1a?\n" +
 	"\x11WatermarksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -6260,92 +6441,98 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 
 var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_cervane_v1_ledger_proto_goTypes = []any{
-	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
-	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
-	(*LedgerCommand)(nil),           // 2: cervane.v1.LedgerCommand
-	(*Reapplication)(nil),           // 3: cervane.v1.Reapplication
-	(*LedgerResult)(nil),            // 4: cervane.v1.LedgerResult
-	(*PostCommand)(nil),             // 5: cervane.v1.PostCommand
-	(*AmendCommand)(nil),            // 6: cervane.v1.AmendCommand
-	(*CancelObligationCommand)(nil), // 7: cervane.v1.CancelObligationCommand
-	(*PayObligationCommand)(nil),    // 8: cervane.v1.PayObligationCommand
-	(*HoldObligationCommand)(nil),   // 9: cervane.v1.HoldObligationCommand
-	(*TransferCommand)(nil),         // 10: cervane.v1.TransferCommand
-	(*ConfigureAccountCommand)(nil), // 11: cervane.v1.ConfigureAccountCommand
-	(*InheritControlsCommand)(nil),  // 12: cervane.v1.InheritControlsCommand
-	(*MemberNotes)(nil),             // 13: cervane.v1.MemberNotes
-	(*RetireCommand)(nil),           // 14: cervane.v1.RetireCommand
-	(*SetPausedCommand)(nil),        // 15: cervane.v1.SetPausedCommand
-	(*RevokedToken)(nil),            // 16: cervane.v1.RevokedToken
-	(*AbandonCommand)(nil),          // 17: cervane.v1.AbandonCommand
-	(*CompletionCommand)(nil),       // 18: cervane.v1.CompletionCommand
-	(*LostLegs)(nil),                // 19: cervane.v1.LostLegs
-	(*RecordAnswersCommand)(nil),    // 20: cervane.v1.RecordAnswersCommand
-	(*ConflictRecord)(nil),          // 21: cervane.v1.ConflictRecord
-	(*RefundRecord)(nil),            // 22: cervane.v1.RefundRecord
-	(*SettlementRecord)(nil),        // 23: cervane.v1.SettlementRecord
-	(*RecordDigestsCommand)(nil),    // 24: cervane.v1.RecordDigestsCommand
-	(*LegacyMarkers)(nil),           // 25: cervane.v1.LegacyMarkers
-	(*RefusalPosition)(nil),         // 26: cervane.v1.RefusalPosition
-	(*RefusalQueueRecord)(nil),      // 27: cervane.v1.RefusalQueueRecord
-	(*RetainCommand)(nil),           // 28: cervane.v1.RetainCommand
-	(*LockCommand)(nil),             // 29: cervane.v1.LockCommand
-	(*ClaimCommand)(nil),            // 30: cervane.v1.ClaimCommand
-	(*RelayCommand)(nil),            // 31: cervane.v1.RelayCommand
-	(*ReleaseHeldCommand)(nil),      // 32: cervane.v1.ReleaseHeldCommand
-	(*LockEvidence)(nil),            // 33: cervane.v1.LockEvidence
-	(*LedgerQuery)(nil),             // 34: cervane.v1.LedgerQuery
-	(*HeldSwapsQuery)(nil),          // 35: cervane.v1.HeldSwapsQuery
-	(*HeldSwap)(nil),                // 36: cervane.v1.HeldSwap
-	(*HeldSwapsAnswer)(nil),         // 37: cervane.v1.HeldSwapsAnswer
-	(*SwapEvidence)(nil),            // 38: cervane.v1.SwapEvidence
-	(*ForwardedQuery)(nil),          // 39: cervane.v1.ForwardedQuery
-	(*LegProgressQuery)(nil),        // 40: cervane.v1.LegProgressQuery
-	(*LedgerStatusQuery)(nil),       // 41: cervane.v1.LedgerStatusQuery
-	(*PostsQuery)(nil),              // 42: cervane.v1.PostsQuery
-	(*DepositsQuery)(nil),           // 43: cervane.v1.DepositsQuery
-	(*OpenStateQuery)(nil),          // 44: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 45: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 46: cervane.v1.ObligationsQuery
-	(*ObligationKey)(nil),           // 47: cervane.v1.ObligationKey
-	(*ObligationKeysQuery)(nil),     // 48: cervane.v1.ObligationKeysQuery
-	(*SubmissionsQuery)(nil),        // 49: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 50: cervane.v1.OpenSwapsQuery
-	(*ClaimedSwapsQuery)(nil),       // 51: cervane.v1.ClaimedSwapsQuery
-	(*RevealsQuery)(nil),            // 52: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 53: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 54: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 55: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 56: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),          // 57: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),       // 58: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 59: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 60: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 61: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 62: cervane.v1.LegRecord
-	nil,                             // 63: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*DayCommand)(nil),              // 64: cervane.v1.DayCommand
-	(*Error)(nil),                   // 65: cervane.v1.Error
-	(*Actor)(nil),                   // 66: cervane.v1.Actor
-	(*Obligation)(nil),              // 67: cervane.v1.Obligation
-	(*Account)(nil),                 // 68: cervane.v1.Account
-	(*LegStatus)(nil),               // 69: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 70: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 71: cervane.v1.ObligationState
-	(*DayResult)(nil),               // 72: cervane.v1.DayResult
-	(*OperatorAction)(nil),          // 73: cervane.v1.OperatorAction
-	(*CycleSubmission)(nil),         // 74: cervane.v1.CycleSubmission
-	(*SwapTerms)(nil),               // 75: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 76: cervane.v1.Leg
-	(*OperatorActionsQuery)(nil),    // 77: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                // 78: cervane.v1.DayQuery
-	(ObligationEligibility)(0),      // 79: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),        // 80: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 81: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 82: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 83: cervane.v1.Position
-	(*DerivedRefusal)(nil),          // 84: cervane.v1.DerivedRefusal
-	(CycleStatus)(0),                // 85: cervane.v1.CycleStatus
+	(*LedgerRequest)(nil),               // 0: cervane.v1.LedgerRequest
+	(*LedgerResponse)(nil),              // 1: cervane.v1.LedgerResponse
+	(*LedgerCommand)(nil),               // 2: cervane.v1.LedgerCommand
+	(*Reapplication)(nil),               // 3: cervane.v1.Reapplication
+	(*LedgerResult)(nil),                // 4: cervane.v1.LedgerResult
+	(*PostCommand)(nil),                 // 5: cervane.v1.PostCommand
+	(*AmendCommand)(nil),                // 6: cervane.v1.AmendCommand
+	(*CancelObligationCommand)(nil),     // 7: cervane.v1.CancelObligationCommand
+	(*PayObligationCommand)(nil),        // 8: cervane.v1.PayObligationCommand
+	(*HoldObligationCommand)(nil),       // 9: cervane.v1.HoldObligationCommand
+	(*TransferCommand)(nil),             // 10: cervane.v1.TransferCommand
+	(*ConfigureAccountCommand)(nil),     // 11: cervane.v1.ConfigureAccountCommand
+	(*InheritControlsCommand)(nil),      // 12: cervane.v1.InheritControlsCommand
+	(*MemberNotes)(nil),                 // 13: cervane.v1.MemberNotes
+	(*RetireCommand)(nil),               // 14: cervane.v1.RetireCommand
+	(*SetPausedCommand)(nil),            // 15: cervane.v1.SetPausedCommand
+	(*RevokedToken)(nil),                // 16: cervane.v1.RevokedToken
+	(*AbandonCommand)(nil),              // 17: cervane.v1.AbandonCommand
+	(*CompletionCommand)(nil),           // 18: cervane.v1.CompletionCommand
+	(*LostLegs)(nil),                    // 19: cervane.v1.LostLegs
+	(*RecordAnswersCommand)(nil),        // 20: cervane.v1.RecordAnswersCommand
+	(*ConflictRecord)(nil),              // 21: cervane.v1.ConflictRecord
+	(*RefundRecord)(nil),                // 22: cervane.v1.RefundRecord
+	(*SettlementRecord)(nil),            // 23: cervane.v1.SettlementRecord
+	(*RecordDigestsCommand)(nil),        // 24: cervane.v1.RecordDigestsCommand
+	(*LegacyMarkers)(nil),               // 25: cervane.v1.LegacyMarkers
+	(*RefusalPosition)(nil),             // 26: cervane.v1.RefusalPosition
+	(*RefusalQueueRecord)(nil),          // 27: cervane.v1.RefusalQueueRecord
+	(*RetainCommand)(nil),               // 28: cervane.v1.RetainCommand
+	(*LockCommand)(nil),                 // 29: cervane.v1.LockCommand
+	(*ClaimCommand)(nil),                // 30: cervane.v1.ClaimCommand
+	(*RelayCommand)(nil),                // 31: cervane.v1.RelayCommand
+	(*ReleaseHeldCommand)(nil),          // 32: cervane.v1.ReleaseHeldCommand
+	(*LockEvidence)(nil),                // 33: cervane.v1.LockEvidence
+	(*LedgerQuery)(nil),                 // 34: cervane.v1.LedgerQuery
+	(*HeldSwapsQuery)(nil),              // 35: cervane.v1.HeldSwapsQuery
+	(*HeldSwap)(nil),                    // 36: cervane.v1.HeldSwap
+	(*HeldSwapsAnswer)(nil),             // 37: cervane.v1.HeldSwapsAnswer
+	(*SwapEvidence)(nil),                // 38: cervane.v1.SwapEvidence
+	(*ForwardedQuery)(nil),              // 39: cervane.v1.ForwardedQuery
+	(*LegProgressQuery)(nil),            // 40: cervane.v1.LegProgressQuery
+	(*LedgerStatusQuery)(nil),           // 41: cervane.v1.LedgerStatusQuery
+	(*PostsQuery)(nil),                  // 42: cervane.v1.PostsQuery
+	(*DepositsQuery)(nil),               // 43: cervane.v1.DepositsQuery
+	(*OpenStateQuery)(nil),              // 44: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),               // 45: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),            // 46: cervane.v1.ObligationsQuery
+	(*ObligationKey)(nil),               // 47: cervane.v1.ObligationKey
+	(*ObligationKeysQuery)(nil),         // 48: cervane.v1.ObligationKeysQuery
+	(*SubmissionsQuery)(nil),            // 49: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),              // 50: cervane.v1.OpenSwapsQuery
+	(*ClaimedSwapsQuery)(nil),           // 51: cervane.v1.ClaimedSwapsQuery
+	(*RevealsQuery)(nil),                // 52: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),      // 53: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),              // 54: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),           // 55: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),               // 56: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),              // 57: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),           // 58: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),                // 59: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),            // 60: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),                  // 61: cervane.v1.SwapRecord
+	(*LegRecord)(nil),                   // 62: cervane.v1.LegRecord
+	nil,                                 // 63: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*DecideWithdrawalRequest)(nil),     // 64: cervane.v1.DecideWithdrawalRequest
+	(*DecideApprovalRequest)(nil),       // 65: cervane.v1.DecideApprovalRequest
+	(*SetApprovalThresholdRequest)(nil), // 66: cervane.v1.SetApprovalThresholdRequest
+	(*DayCommand)(nil),                  // 67: cervane.v1.DayCommand
+	(*Error)(nil),                       // 68: cervane.v1.Error
+	(*Actor)(nil),                       // 69: cervane.v1.Actor
+	(*Obligation)(nil),                  // 70: cervane.v1.Obligation
+	(*Account)(nil),                     // 71: cervane.v1.Account
+	(*LegStatus)(nil),                   // 72: cervane.v1.LegStatus
+	(RefusalReason)(0),                  // 73: cervane.v1.RefusalReason
+	(ObligationState)(0),                // 74: cervane.v1.ObligationState
+	(*DayResult)(nil),                   // 75: cervane.v1.DayResult
+	(*Withdrawal)(nil),                  // 76: cervane.v1.Withdrawal
+	(*Approval)(nil),                    // 77: cervane.v1.Approval
+	(*OperatorAction)(nil),              // 78: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),             // 79: cervane.v1.CycleSubmission
+	(*SwapTerms)(nil),                   // 80: cervane.v1.SwapTerms
+	(*Leg)(nil),                         // 81: cervane.v1.Leg
+	(*PendingQuery)(nil),                // 82: cervane.v1.PendingQuery
+	(*OperatorActionsQuery)(nil),        // 83: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                    // 84: cervane.v1.DayQuery
+	(ObligationEligibility)(0),          // 85: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),            // 86: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),                   // 87: cervane.v1.Statement
+	(*ObligationPayment)(nil),           // 88: cervane.v1.ObligationPayment
+	(*Position)(nil),                    // 89: cervane.v1.Position
+	(*DerivedRefusal)(nil),              // 90: cervane.v1.DerivedRefusal
+	(CycleStatus)(0),                    // 91: cervane.v1.CycleStatus
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -6361,110 +6548,119 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	17,  // 10: cervane.v1.LedgerCommand.abandon:type_name -> cervane.v1.AbandonCommand
 	8,   // 11: cervane.v1.LedgerCommand.pay_obligation:type_name -> cervane.v1.PayObligationCommand
 	9,   // 12: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
-	12,  // 13: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
-	13,  // 14: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
-	64,  // 15: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
-	26,  // 16: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
-	25,  // 17: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
-	20,  // 18: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
-	29,  // 19: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	30,  // 20: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	31,  // 21: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	32,  // 22: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
-	28,  // 23: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	24,  // 24: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
-	18,  // 25: cervane.v1.LedgerCommand.completion:type_name -> cervane.v1.CompletionCommand
-	65,  // 26: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
-	3,   // 27: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
-	66,  // 28: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
-	2,   // 29: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
-	65,  // 30: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	67,  // 31: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	68,  // 32: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	69,  // 33: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	70,  // 34: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	71,  // 35: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	72,  // 36: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	65,  // 37: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	68,  // 38: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	73,  // 39: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
-	70,  // 40: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	74,  // 41: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
-	5,   // 42: cervane.v1.CompletionCommand.restore_debt:type_name -> cervane.v1.PostCommand
-	19,  // 43: cervane.v1.CompletionCommand.complete_legs:type_name -> cervane.v1.LostLegs
-	75,  // 44: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
-	76,  // 45: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
-	23,  // 46: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
-	22,  // 47: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
-	21,  // 48: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
-	33,  // 49: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
-	70,  // 50: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
-	41,  // 51: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	45,  // 52: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	46,  // 53: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	49,  // 54: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	50,  // 55: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	52,  // 56: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	44,  // 57: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	53,  // 58: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	54,  // 59: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	55,  // 60: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	56,  // 61: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	57,  // 62: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	42,  // 63: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	43,  // 64: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	77,  // 65: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	48,  // 66: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	78,  // 67: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	40,  // 68: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	11,  // 69: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
-	13,  // 70: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
-	35,  // 71: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
-	39,  // 72: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
-	51,  // 73: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
-	36,  // 74: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
-	38,  // 75: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
-	33,  // 76: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
-	5,   // 77: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10,  // 78: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	71,  // 79: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	79,  // 80: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	47,  // 81: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	65,  // 82: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	59,  // 83: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	68,  // 84: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	67,  // 85: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	60,  // 86: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	31,  // 87: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	80,  // 88: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	81,  // 89: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	82,  // 90: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	83,  // 91: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	83,  // 92: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,   // 93: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	73,  // 94: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13,  // 95: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	72,  // 96: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	84,  // 97: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	26,  // 98: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	25,  // 99: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
-	37,  // 100: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
-	22,  // 101: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
-	75,  // 102: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
-	63,  // 103: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	16,  // 104: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	61,  // 105: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	70,  // 106: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	85,  // 107: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
-	75,  // 108: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	62,  // 109: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	76,  // 110: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	69,  // 111: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	112, // [112:112] is the sub-list for method output_type
-	112, // [112:112] is the sub-list for method input_type
-	112, // [112:112] is the sub-list for extension type_name
-	112, // [112:112] is the sub-list for extension extendee
-	0,   // [0:112] is the sub-list for field type_name
+	64,  // 13: cervane.v1.LedgerCommand.decide_withdrawal:type_name -> cervane.v1.DecideWithdrawalRequest
+	65,  // 14: cervane.v1.LedgerCommand.decide_approval:type_name -> cervane.v1.DecideApprovalRequest
+	66,  // 15: cervane.v1.LedgerCommand.set_approval_threshold:type_name -> cervane.v1.SetApprovalThresholdRequest
+	12,  // 16: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
+	13,  // 17: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
+	67,  // 18: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	26,  // 19: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
+	25,  // 20: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
+	20,  // 21: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
+	29,  // 22: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	30,  // 23: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	31,  // 24: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	32,  // 25: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
+	28,  // 26: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	24,  // 27: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
+	18,  // 28: cervane.v1.LedgerCommand.completion:type_name -> cervane.v1.CompletionCommand
+	68,  // 29: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	3,   // 30: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
+	69,  // 31: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
+	2,   // 32: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
+	68,  // 33: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	70,  // 34: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	71,  // 35: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	72,  // 36: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	73,  // 37: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	74,  // 38: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	75,  // 39: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	76,  // 40: cervane.v1.LedgerResult.withdrawal:type_name -> cervane.v1.Withdrawal
+	77,  // 41: cervane.v1.LedgerResult.approval:type_name -> cervane.v1.Approval
+	68,  // 42: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	71,  // 43: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	78,  // 44: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	73,  // 45: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	79,  // 46: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	5,   // 47: cervane.v1.CompletionCommand.restore_debt:type_name -> cervane.v1.PostCommand
+	19,  // 48: cervane.v1.CompletionCommand.complete_legs:type_name -> cervane.v1.LostLegs
+	80,  // 49: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
+	81,  // 50: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
+	23,  // 51: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
+	22,  // 52: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
+	21,  // 53: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
+	33,  // 54: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
+	73,  // 55: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
+	41,  // 56: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	45,  // 57: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	46,  // 58: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	49,  // 59: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	50,  // 60: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	52,  // 61: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	44,  // 62: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	53,  // 63: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	54,  // 64: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	55,  // 65: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	56,  // 66: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	57,  // 67: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	42,  // 68: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	43,  // 69: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	82,  // 70: cervane.v1.LedgerQuery.withdrawals:type_name -> cervane.v1.PendingQuery
+	82,  // 71: cervane.v1.LedgerQuery.approvals:type_name -> cervane.v1.PendingQuery
+	83,  // 72: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	48,  // 73: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	84,  // 74: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	40,  // 75: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	11,  // 76: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	13,  // 77: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
+	35,  // 78: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
+	39,  // 79: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
+	51,  // 80: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
+	36,  // 81: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
+	38,  // 82: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
+	33,  // 83: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
+	5,   // 84: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10,  // 85: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	74,  // 86: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	85,  // 87: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	47,  // 88: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	68,  // 89: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	59,  // 90: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	71,  // 91: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	70,  // 92: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	60,  // 93: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	31,  // 94: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	86,  // 95: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	87,  // 96: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	88,  // 97: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	89,  // 98: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	89,  // 99: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,   // 100: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	76,  // 101: cervane.v1.LedgerQueryResult.withdrawals:type_name -> cervane.v1.Withdrawal
+	77,  // 102: cervane.v1.LedgerQueryResult.approvals:type_name -> cervane.v1.Approval
+	78,  // 103: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13,  // 104: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	75,  // 105: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	90,  // 106: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	26,  // 107: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	25,  // 108: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
+	37,  // 109: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
+	22,  // 110: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
+	80,  // 111: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
+	63,  // 112: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	16,  // 113: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	61,  // 114: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	73,  // 115: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	91,  // 116: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
+	80,  // 117: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	62,  // 118: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	81,  // 119: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	72,  // 120: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	121, // [121:121] is the sub-list for method output_type
+	121, // [121:121] is the sub-list for method input_type
+	121, // [121:121] is the sub-list for extension type_name
+	121, // [121:121] is the sub-list for extension extendee
+	0,   // [0:121] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -6476,6 +6672,7 @@ func file_cervane_v1_ledger_proto_init() {
 	file_cervane_v1_coordinator_proto_init()
 	file_cervane_v1_days_proto_init()
 	file_cervane_v1_events_proto_init()
+	file_cervane_v1_funding_proto_init()
 	file_cervane_v1_types_proto_init()
 	file_cervane_v1_ledger_proto_msgTypes[2].OneofWrappers = []any{
 		(*LedgerCommand_Post)(nil),
@@ -6489,6 +6686,9 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_Abandon)(nil),
 		(*LedgerCommand_PayObligation)(nil),
 		(*LedgerCommand_HoldObligation)(nil),
+		(*LedgerCommand_DecideWithdrawal)(nil),
+		(*LedgerCommand_DecideApproval)(nil),
+		(*LedgerCommand_SetApprovalThreshold)(nil),
 		(*LedgerCommand_AnnounceLedger)(nil),
 		(*LedgerCommand_InheritControls)(nil),
 		(*LedgerCommand_NoteMembers)(nil),
@@ -6526,6 +6726,8 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_Positions)(nil),
 		(*LedgerQuery_Posts)(nil),
 		(*LedgerQuery_Deposits)(nil),
+		(*LedgerQuery_Withdrawals)(nil),
+		(*LedgerQuery_Approvals)(nil),
 		(*LedgerQuery_OperatorActions)(nil),
 		(*LedgerQuery_ObligationKeys)(nil),
 		(*LedgerQuery_Day)(nil),

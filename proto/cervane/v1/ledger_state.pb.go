@@ -133,8 +133,11 @@ type LedgerSnapshotHeader struct {
 	// The end of a backup's lease, or 0. Like resume_at_ms, it applies only in the cluster with cluster_id.
 	BackupResumeAtMs int64          `protobuf:"varint,80,opt,name=backup_resume_at_ms,json=backupResumeAtMs,proto3" json:"backup_resume_at_ms,omitempty"`
 	ClosePayments    *ClosePayments `protobuf:"bytes,61,opt,name=close_payments,json=closePayments,proto3" json:"close_payments,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Both are oldest first.
+	PendingWithdrawals []*Withdrawal      `protobuf:"bytes,250,rep,name=pending_withdrawals,json=pendingWithdrawals,proto3" json:"pending_withdrawals,omitempty"`
+	PendingApprovals   []*PendingApproval `protobuf:"bytes,251,rep,name=pending_approvals,json=pendingApprovals,proto3" json:"pending_approvals,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshotHeader) Reset() {
@@ -272,6 +275,82 @@ func (x *LedgerSnapshotHeader) GetClosePayments() *ClosePayments {
 	return nil
 }
 
+func (x *LedgerSnapshotHeader) GetPendingWithdrawals() []*Withdrawal {
+	if x != nil {
+		return x.PendingWithdrawals
+	}
+	return nil
+}
+
+func (x *LedgerSnapshotHeader) GetPendingApprovals() []*PendingApproval {
+	if x != nil {
+		return x.PendingApprovals
+	}
+	return nil
+}
+
+// PendingApproval is a write that awaits a second operator.
+type PendingApproval struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Approval *Approval              `protobuf:"bytes,1,opt,name=approval,proto3" json:"approval,omitempty"`
+	Command  *LedgerCommand         `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	// That of the write's batch.
+	RevocationSequence uint64 `protobuf:"varint,3,opt,name=revocation_sequence,json=revocationSequence,proto3" json:"revocation_sequence,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *PendingApproval) Reset() {
+	*x = PendingApproval{}
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingApproval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingApproval) ProtoMessage() {}
+
+func (x *PendingApproval) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingApproval.ProtoReflect.Descriptor instead.
+func (*PendingApproval) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PendingApproval) GetApproval() *Approval {
+	if x != nil {
+		return x.Approval
+	}
+	return nil
+}
+
+func (x *PendingApproval) GetCommand() *LedgerCommand {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *PendingApproval) GetRevocationSequence() uint64 {
+	if x != nil {
+		return x.RevocationSequence
+	}
+	return 0
+}
+
 type PeerSnapshot struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	WatermarkMs int64                  `protobuf:"varint,1,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
@@ -286,7 +365,7 @@ type PeerSnapshot struct {
 
 func (x *PeerSnapshot) Reset() {
 	*x = PeerSnapshot{}
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[2]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +377,7 @@ func (x *PeerSnapshot) String() string {
 func (*PeerSnapshot) ProtoMessage() {}
 
 func (x *PeerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[2]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +390,7 @@ func (x *PeerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerSnapshot.ProtoReflect.Descriptor instead.
 func (*PeerSnapshot) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{2}
+	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PeerSnapshot) GetWatermarkMs() int64 {
@@ -354,7 +433,7 @@ type TombstoneBucket struct {
 
 func (x *TombstoneBucket) Reset() {
 	*x = TombstoneBucket{}
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[3]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +445,7 @@ func (x *TombstoneBucket) String() string {
 func (*TombstoneBucket) ProtoMessage() {}
 
 func (x *TombstoneBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[3]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +458,7 @@ func (x *TombstoneBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneBucket.ProtoReflect.Descriptor instead.
 func (*TombstoneBucket) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TombstoneBucket) GetNumber() int64 {
@@ -413,7 +492,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[4]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +504,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[4]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +517,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RequestRecord) GetResult() *LedgerResult {
@@ -461,7 +540,7 @@ type TimeIndexRecord struct {
 
 func (x *TimeIndexRecord) Reset() {
 	*x = TimeIndexRecord{}
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[5]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +552,7 @@ func (x *TimeIndexRecord) String() string {
 func (*TimeIndexRecord) ProtoMessage() {}
 
 func (x *TimeIndexRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[5]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +565,7 @@ func (x *TimeIndexRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeIndexRecord.ProtoReflect.Descriptor instead.
 func (*TimeIndexRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TimeIndexRecord) GetPreviousCursor() uint64 {
@@ -508,14 +587,14 @@ var File_cervane_v1_ledger_state_proto protoreflect.FileDescriptor
 const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1dcervane/v1/ledger_state.proto\x12\n" +
-	"cervane.v1\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/types.proto\"\xcc\x02\n" +
+	"cervane.v1\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/types.proto\"\xcc\x02\n" +
 	"\x0eLedgerSnapshot\x128\n" +
 	"\x06header\x18\x01 \x01(\v2 .cervane.v1.LedgerSnapshotHeaderR\x06header\x12/\n" +
 	"\baccounts\x18\x02 \x03(\v2\x13.cervane.v1.AccountR\baccounts\x12+\n" +
 	"\x11obligation_blocks\x18\x03 \x03(\fR\x10obligationBlocks\x12>\n" +
 	"\vsubmissions\x18\x04 \x03(\v2\x1c.cervane.v1.SubmissionRecordR\vsubmissions\x12H\n" +
 	"\x11tombstone_buckets\x18\x05 \x03(\v2\x1b.cervane.v1.TombstoneBucketR\x10tombstoneBuckets\x12\x18\n" +
-	"\ajournal\x18\x06 \x01(\fR\ajournal\"\xe1\x05\n" +
+	"\ajournal\x18\x06 \x01(\fR\ajournal\"\xf6\x06\n" +
 	"\x14LedgerSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.cervane.v1.LedgerStatusR\x06status\x12%\n" +
@@ -533,7 +612,13 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\x15has_begun_inheritance\x183 \x01(\bR\x13hasBegunInheritance\x128\n" +
 	"\x18has_finished_inheritance\x184 \x01(\bR\x16hasFinishedInheritance\x12-\n" +
 	"\x13backup_resume_at_ms\x18P \x01(\x03R\x10backupResumeAtMs\x12@\n" +
-	"\x0eclose_payments\x18= \x01(\v2\x19.cervane.v1.ClosePaymentsR\rclosePayments\"|\n" +
+	"\x0eclose_payments\x18= \x01(\v2\x19.cervane.v1.ClosePaymentsR\rclosePayments\x12H\n" +
+	"\x13pending_withdrawals\x18\xfa\x01 \x03(\v2\x16.cervane.v1.WithdrawalR\x12pendingWithdrawals\x12I\n" +
+	"\x11pending_approvals\x18\xfb\x01 \x03(\v2\x1b.cervane.v1.PendingApprovalR\x10pendingApprovals\"\xa9\x01\n" +
+	"\x0fPendingApproval\x120\n" +
+	"\bapproval\x18\x01 \x01(\v2\x14.cervane.v1.ApprovalR\bapproval\x123\n" +
+	"\acommand\x18\x02 \x01(\v2\x19.cervane.v1.LedgerCommandR\acommand\x12/\n" +
+	"\x13revocation_sequence\x18\x03 \x01(\x04R\x12revocationSequence\"|\n" +
 	"\fPeerSnapshot\x12!\n" +
 	"\fwatermark_ms\x18\x01 \x01(\x03R\vwatermarkMs\x12\x18\n" +
 	"\areveals\x18\x02 \x01(\fR\areveals\x12\x16\n" +
@@ -567,38 +652,46 @@ func file_cervane_v1_ledger_state_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_state_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_cervane_v1_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_cervane_v1_ledger_state_proto_goTypes = []any{
 	(*LedgerSnapshot)(nil),       // 0: cervane.v1.LedgerSnapshot
 	(*LedgerSnapshotHeader)(nil), // 1: cervane.v1.LedgerSnapshotHeader
-	(*PeerSnapshot)(nil),         // 2: cervane.v1.PeerSnapshot
-	(*TombstoneBucket)(nil),      // 3: cervane.v1.TombstoneBucket
-	(*RequestRecord)(nil),        // 4: cervane.v1.RequestRecord
-	(*TimeIndexRecord)(nil),      // 5: cervane.v1.TimeIndexRecord
-	(*Account)(nil),              // 6: cervane.v1.Account
-	(*SubmissionRecord)(nil),     // 7: cervane.v1.SubmissionRecord
-	(*LedgerStatus)(nil),         // 8: cervane.v1.LedgerStatus
-	(*DayState)(nil),             // 9: cervane.v1.DayState
-	(*LaterChange)(nil),          // 10: cervane.v1.LaterChange
-	(*ClosePayments)(nil),        // 11: cervane.v1.ClosePayments
-	(*LedgerResult)(nil),         // 12: cervane.v1.LedgerResult
+	(*PendingApproval)(nil),      // 2: cervane.v1.PendingApproval
+	(*PeerSnapshot)(nil),         // 3: cervane.v1.PeerSnapshot
+	(*TombstoneBucket)(nil),      // 4: cervane.v1.TombstoneBucket
+	(*RequestRecord)(nil),        // 5: cervane.v1.RequestRecord
+	(*TimeIndexRecord)(nil),      // 6: cervane.v1.TimeIndexRecord
+	(*Account)(nil),              // 7: cervane.v1.Account
+	(*SubmissionRecord)(nil),     // 8: cervane.v1.SubmissionRecord
+	(*LedgerStatus)(nil),         // 9: cervane.v1.LedgerStatus
+	(*DayState)(nil),             // 10: cervane.v1.DayState
+	(*LaterChange)(nil),          // 11: cervane.v1.LaterChange
+	(*ClosePayments)(nil),        // 12: cervane.v1.ClosePayments
+	(*Withdrawal)(nil),           // 13: cervane.v1.Withdrawal
+	(*Approval)(nil),             // 14: cervane.v1.Approval
+	(*LedgerCommand)(nil),        // 15: cervane.v1.LedgerCommand
+	(*LedgerResult)(nil),         // 16: cervane.v1.LedgerResult
 }
 var file_cervane_v1_ledger_state_proto_depIdxs = []int32{
 	1,  // 0: cervane.v1.LedgerSnapshot.header:type_name -> cervane.v1.LedgerSnapshotHeader
-	6,  // 1: cervane.v1.LedgerSnapshot.accounts:type_name -> cervane.v1.Account
-	7,  // 2: cervane.v1.LedgerSnapshot.submissions:type_name -> cervane.v1.SubmissionRecord
-	3,  // 3: cervane.v1.LedgerSnapshot.tombstone_buckets:type_name -> cervane.v1.TombstoneBucket
-	8,  // 4: cervane.v1.LedgerSnapshotHeader.status:type_name -> cervane.v1.LedgerStatus
-	2,  // 5: cervane.v1.LedgerSnapshotHeader.peers:type_name -> cervane.v1.PeerSnapshot
-	9,  // 6: cervane.v1.LedgerSnapshotHeader.days:type_name -> cervane.v1.DayState
-	10, // 7: cervane.v1.LedgerSnapshotHeader.later_changes:type_name -> cervane.v1.LaterChange
-	11, // 8: cervane.v1.LedgerSnapshotHeader.close_payments:type_name -> cervane.v1.ClosePayments
-	12, // 9: cervane.v1.RequestRecord.result:type_name -> cervane.v1.LedgerResult
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 1: cervane.v1.LedgerSnapshot.accounts:type_name -> cervane.v1.Account
+	8,  // 2: cervane.v1.LedgerSnapshot.submissions:type_name -> cervane.v1.SubmissionRecord
+	4,  // 3: cervane.v1.LedgerSnapshot.tombstone_buckets:type_name -> cervane.v1.TombstoneBucket
+	9,  // 4: cervane.v1.LedgerSnapshotHeader.status:type_name -> cervane.v1.LedgerStatus
+	3,  // 5: cervane.v1.LedgerSnapshotHeader.peers:type_name -> cervane.v1.PeerSnapshot
+	10, // 6: cervane.v1.LedgerSnapshotHeader.days:type_name -> cervane.v1.DayState
+	11, // 7: cervane.v1.LedgerSnapshotHeader.later_changes:type_name -> cervane.v1.LaterChange
+	12, // 8: cervane.v1.LedgerSnapshotHeader.close_payments:type_name -> cervane.v1.ClosePayments
+	13, // 9: cervane.v1.LedgerSnapshotHeader.pending_withdrawals:type_name -> cervane.v1.Withdrawal
+	2,  // 10: cervane.v1.LedgerSnapshotHeader.pending_approvals:type_name -> cervane.v1.PendingApproval
+	14, // 11: cervane.v1.PendingApproval.approval:type_name -> cervane.v1.Approval
+	15, // 12: cervane.v1.PendingApproval.command:type_name -> cervane.v1.LedgerCommand
+	16, // 13: cervane.v1.RequestRecord.result:type_name -> cervane.v1.LedgerResult
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_state_proto_init() }
@@ -607,16 +700,17 @@ func file_cervane_v1_ledger_state_proto_init() {
 		return
 	}
 	file_cervane_v1_days_proto_init()
+	file_cervane_v1_events_proto_init()
 	file_cervane_v1_ledger_proto_init()
 	file_cervane_v1_types_proto_init()
-	file_cervane_v1_ledger_state_proto_msgTypes[5].OneofWrappers = []any{}
+	file_cervane_v1_ledger_state_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_state_proto_rawDesc), len(file_cervane_v1_ledger_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -56,13 +56,16 @@ const (
 
 // The fields of LedgerEvent.
 const (
-	LedgerEventTimeMS     = 1
-	LedgerEventObligation = 2
-	LedgerEventTransfer   = 3
-	LedgerEventLeg        = 4
-	LedgerEventAccount    = 5
-	LedgerEventPaused     = 6
-	LedgerEventActor      = 7
+	LedgerEventTimeMS            = 1
+	LedgerEventObligation        = 2
+	LedgerEventTransfer          = 3
+	LedgerEventLeg               = 4
+	LedgerEventAccount           = 5
+	LedgerEventPaused            = 6
+	LedgerEventWithdrawal        = 8
+	LedgerEventApproval          = 9
+	LedgerEventApprovalThreshold = 10
+	LedgerEventActor             = 7
 )
 
 // The fields of LedgerEventBatch.
@@ -97,6 +100,8 @@ const (
 	LedgerQueryResultPosition              = 22
 	LedgerQueryResultCounterpartyPositions = 23
 	LedgerQueryResultPostResults           = 35
+	LedgerQueryResultWithdrawals           = 250
+	LedgerQueryResultApprovals             = 251
 	LedgerQueryResultOperatorActions       = 70
 	LedgerQueryResultMemberNotes           = 71
 	LedgerQueryResultDay                   = 60
@@ -234,6 +239,7 @@ const (
 	TransferEventObligationID = 7
 	TransferEventHiddenParty  = 8
 	TransferEventSetOff       = 9
+	TransferEventIsReturn     = 10
 )
 
 // The fields of CoordinatorSnapshot.
