@@ -15,8 +15,8 @@ type obligationKey struct {
 	debtor, id string
 }
 
-// newOrderKeyFunction returns a function that gives the writes of one obligation the same key, and any other
-// write 0. A collision only delays a write. A write without a debtor means a hold's party, or else the
+// newOrderKeyFunction returns a function that gives the writes of one obligation, or of one account's settings, the same
+// key, and any other write 0. A collision only delays a write. A write without a debtor means a hold's party, or else the
 // subject of token.
 func newOrderKeyFunction(token string) func(*pb.Write) uint64 {
 	var claims jwt.RegisteredClaims
@@ -40,6 +40,12 @@ func newOrderKeyFunction(token string) func(*pb.Write) uint64 {
 			request = kind.Pay
 		case *pb.Write_Hold:
 			request = kind.Hold
+		case *pb.Write_Confirm:
+			request = kind.Confirm
+		case *pb.Write_Settings:
+			// No obligation has an empty ID.
+			key := obligationKey{kind.Settings.GetLedger(), cmp.Or(kind.Settings.GetParticipant(), claims.Subject), ""}
+			return maphash.Comparable(seed, key) | 1
 		default:
 			return 0
 		}

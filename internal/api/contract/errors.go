@@ -24,6 +24,8 @@ var statusCodes = map[pb.ErrorCode]connect.Code{
 	pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS: connect.CodeFailedPrecondition,
 	pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED:  connect.CodeFailedPrecondition,
 	pb.ErrorCode_ERROR_CODE_DISPUTED:           connect.CodeFailedPrecondition,
+	pb.ErrorCode_ERROR_CODE_CONFIRMED:          connect.CodeFailedPrecondition,
+	pb.ErrorCode_ERROR_CODE_TERMS_MISMATCH:     connect.CodeFailedPrecondition,
 	pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED:   connect.CodeFailedPrecondition,
 	pb.ErrorCode_ERROR_CODE_SUSPENDED:          connect.CodeFailedPrecondition,
 	pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED: connect.CodeFailedPrecondition,

@@ -57,6 +57,7 @@ func newAccountCommand() *cobra.Command {
 			(*client.Client).Deposit),
 		newFundsCommand(connection, "withdraw", "Return free funds to the issuer", (*client.Client).Withdraw),
 		newAccountTransferCommand(connection),
+		newAccountSettingsCommand(connection),
 	)
 	return group
 }

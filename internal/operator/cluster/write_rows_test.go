@@ -121,6 +121,30 @@ var writeRows = []writeRow{
 		expected: "1000 0 | debt 0/500",
 	},
 	{
+		name:     "confirm",
+		kinds:    []string{"ConfirmObligation", "Write.confirm", "LedgerCommand.confirm_obligation"},
+		write:    func(s *writeSubject) error { return s.confirmDebt(writeID, 500) },
+		revert:   func(s *writeSubject) error { return s.confirmDebt("back", 0) },
+		expected: "1000 0 | debt 0/500 confirmed",
+	},
+	{
+		name:     "settings",
+		kinds:    []string{"UpdateAccountSettings", "Write.settings", "LedgerCommand.update_settings"},
+		write:    func(s *writeSubject) error { return s.reserveCash(writeID, 10) },
+		revert:   func(s *writeSubject) error { return s.reserveCash("back", 0) },
+		expected: "1000 0 cash_reserve | debt 0/500",
+	},
+	{
+		name:  "urgent post",
+		kinds: []string{"PostCommand.urgent", "PostCommand.deadline_ms"},
+		write: func(s *writeSubject) error {
+			request := s.buildPost(writeID, 70)
+			request.Urgent, request.DeadlineMs = true, 4_102_444_800_000
+			return dropResult(s.api.PostObligation(s.ctx, request))
+		},
+		expected: "1000 0 | debt 0/500 | -id 0/70",
+	},
+	{
 		name:  "transfer",
 		kinds: []string{"Transfer", "Write.transfer", "LedgerCommand.transfer"},
 		write: func(s *writeSubject) error {
@@ -306,6 +330,18 @@ func (s *writeSubject) holdDebt(requestID, party string, isHeld bool) error {
 	}))
 }
 
+func (s *writeSubject) confirmDebt(requestID string, minAmount int64) error {
+	return dropResult(s.api.ConfirmObligation(s.ctx, &pb.ConfirmObligationRequest{
+		Ledger: 1, Debtor: s.debtor, Id: "debt", Creditor: s.creditor, Amount: 500, MinAmount: &minAmount, RequestId: requestID,
+	}))
+}
+
+func (s *writeSubject) reserveCash(requestID string, amount int64) error {
+	return dropResult(s.api.UpdateAccountSettings(s.ctx, &pb.UpdateAccountSettingsRequest{
+		Ledger: 1, Participant: s.debtor, Settings: &pb.AccountSettings{CashReserve: &amount}, RequestId: requestID,
+	}))
+}
+
 func (s *writeSubject) configureDebtor(request *pb.ConfigureParticipantRequest) error {
 	request.Participant = s.debtor
 	return dropResult(s.api.ConfigureParticipant(s.ctx, request))
@@ -326,6 +362,7 @@ func describeFlag(name string, isSet bool) string {
 func describeControls(account *pb.Account) string {
 	return joinWords(describeFlag("suspended", account.GetSuspended()),
 		describeFlag("self_locking", account.GetSelfLocking()),
+		describeFlag("cash_reserve", account.GetSettings().GetCashReserve() > 0),
 		describeFlag("escrow_cap", account.GetEscrowCap() == 10))
 }
 
@@ -342,7 +379,7 @@ func (s *writeSubject) describeState() string {
 	for debt, err := range s.api.IterateObligations(s.ctx, request) {
 		requireNoError(s.t, err)
 		parts = append(parts, joinWords(debt.Id, fmt.Sprintf("%d/%d", debt.Settled, debt.Amount), debt.ValueDate,
-			debt.Reference, debt.CounterpartyId,
+			debt.Reference, debt.CounterpartyId, describeFlag("confirmed", debt.Confirmation.GetMinAmount() > 0),
 			describeFlag("held_by_debtor", debt.HeldByDebtor), describeFlag("held_by_creditor", debt.HeldByCreditor)))
 	}
 	for member, err := range s.api.IterateMembers(s.ctx, &pb.ListMembersRequest{}) {

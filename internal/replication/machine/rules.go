@@ -181,6 +181,14 @@ const (
 	VersionWholeSecondRetention = 7
 )
 
+// Account settings, intraday payments and confirmed debts.
+const (
+	// VersionAccountSettings: a ledger applies pb.UpdateSettingsCommand.
+	VersionAccountSettings = 7
+	// VersionObligationExtensions: an obligation may be urgent, have a deadline and be confirmed; see wire.Extension.
+	VersionObligationExtensions = 7
+)
+
 // Submissions and outcomes.
 const (
 	// VersionContentKeys: a shard's commands carry the digest of a client's submission. A ledger stores it with the

@@ -59,6 +59,7 @@ var participantMethods = map[string]permissionSet{
 
 	"Transfer": permissionFunds, "Withdraw": permissionFunds,
 	"ConfigureParticipant": permissionConfigure,
+	"ConfirmObligation":    permissionPost, "UpdateAccountSettings": permissionFunds,
 	// AuthorizeWrite checks each item.
 	"WriteBatch": permissionPost | permissionFunds, "WriteStream": permissionPost | permissionFunds,
 }
@@ -113,6 +114,8 @@ func (c *Caller) AuthorizeWrite(write *pb.Write) *pb.Error {
 	switch write.GetKind().(type) {
 	case *pb.Write_Transfer, *pb.Write_Withdraw:
 		permission, description = permissionFunds, "a transfer or a withdrawal"
+	case *pb.Write_Settings:
+		permission, description = permissionFunds, "a change of an account's settings"
 	case *pb.Write_Deposit:
 		permission, description = permissionOperate, "a deposit"
 	}

@@ -106,9 +106,12 @@ func (e *Encoder) AddAccount(account *Account) {
 		flat.SelectFlag(account.SelfLocking, flagSelfLocking)|flat.SelectFlag(account.Suspended, flagSuspended)|
 			flat.SelectFlag(account.HasLockRecord, flagLockRecord)|
 			flat.SelectFlag(account.Unresponsive, flagUnresponsive)|
-			flat.SelectFlag(account.IsResumed, flagResumed))
+			flat.SelectFlag(account.IsResumed, flagResumed)|flat.SelectFlag(account.Settings != "", flagSettings))
 	buffer = appendUint(appendUint(buffer, account.Balance), account.Reserved)
 	buffer = appendUint(appendUint(buffer, account.Escrowed), account.EscrowCap)
+	if account.Settings != "" {
+		buffer = appendString(buffer, account.Settings)
+	}
 	if account.HasLockRecord {
 		buffer = appendUint(appendUint(buffer, account.MissCount), account.MissedAtMS)
 		for _, ageMS := range account.EarlierMisses.ListAges() {
@@ -205,10 +208,7 @@ func (e *Encoder) appendObligation(buffer []byte, o *Obligation, reference int64
 	}
 	buffer = closeWindow(buffer, size)
 	if extra&flagAttributes != 0 {
-		buffer = appendString(
-			appendString(appendUint(appendUint(buffer, o.ValueDate), o.DueAtMS), o.Reference),
-			o.CounterpartyID,
-		)
+		buffer = o.AppendFields(buffer)
 	}
 	return buffer
 }

@@ -126,6 +126,9 @@ func (r *Reader) DecodeAccount(account *Account) {
 		HasLockRecord: flags&flagLockRecord != 0, Unresponsive: flags&flagUnresponsive != 0,
 		IsResumed: flags&flagResumed != 0,
 	}
+	if flags&flagSettings != 0 {
+		account.Settings = d.ReadString()
+	}
 	if account.HasLockRecord {
 		account.MissCount, account.MissedAtMS = uint32(d.ReadUint()), d.ReadInt()
 		for index := 0; index < len(account.EarlierMisses) && d.HasMore(); index++ {
@@ -198,8 +201,7 @@ func (r *Reader) readObligation(o *Obligation, reference int64, isComplete bool)
 		o.PostedAmount, o.Cancelled = d.ReadInt(), d.ReadInt()
 	}
 	if extra&flagAttributes != 0 {
-		o.ValueDate, o.DueAtMS = uint32(d.ReadUint()), d.ReadInt()
-		o.Reference, o.CounterpartyID = d.ReadString(), d.ReadString()
+		o.Attributes = wire.ReadAttributes(d)
 	}
 }
 

@@ -159,6 +159,8 @@ type Account struct {
 	EarlierMisses swap.EarlierMisses
 	// IsResumed marks the record of an operator's resumption, which also ends the back-offs that only finders know.
 	IsResumed bool
+	// Settings is the encoded pb.AccountSettings.
+	Settings string
 }
 
 // schedule holds the terms that consecutive legs usually share.
@@ -208,6 +210,7 @@ const (
 	flagLockRecord
 	flagUnresponsive
 	flagResumed
+	flagSettings
 
 	actionMask, flagChangeExtra = 0x7f, 1 << 7
 )

@@ -149,7 +149,7 @@ func (r *Renderer) appendObligation(buffer []byte, debtor, creditor uint32, o *O
 	appendLongField(appendStringField(scratch[:0], field.ObligationCounterpartyID, o.CounterpartyID))
 	appendLongField(appendBoolField(scratch[:0], field.ObligationHeldByDebtor, o.IsHeldByDebtor))
 	appendLongField(appendBoolField(scratch[:0], field.ObligationHeldByCreditor, o.IsHeldByCreditor))
-	return buffer
+	return append(buffer, o.Extension...)
 }
 
 // GetState returns OPEN, SETTLED or CANCELLED.
@@ -188,6 +188,7 @@ func (r *Renderer) appendAccount(buffer []byte, reader *Reader) []byte {
 	buffer = appendBoolField(buffer, field.AccountSelfLocking, account.SelfLocking)
 	buffer = appendBoolField(buffer, field.AccountSuspended, account.Suspended)
 	buffer = appendIntField(buffer, field.AccountEscrowCap, account.EscrowCap)
+	buffer = appendStringField(buffer, field.AccountSettings, account.Settings)
 	if !account.HasLockRecord {
 		return buffer
 	}

@@ -34,6 +34,10 @@ func encodeFullBatch() []byte {
 		IsHeldByCreditor: true, Sequence: 1, PostedAmount: 10, PostedAtMS: 1, Cancelled: 1,
 		Attributes: wire.Attributes{Reference: "rent", CounterpartyID: "bill", DueAtMS: 1, ValueDate: 1},
 	}
+	obligation.Extension = wire.EncodeExtension(&pb.Obligation{
+		Urgent: true, DeadlineMs: 1, DeadlineMissed: true,
+		Confirmation: &pb.Confirmation{MinAmount: 1, LatestValueDate: "2027-01-02"},
+	})
 	encoder.AddObligation(&ObligationChange{
 		Creditor: 1, Action: pb.ObligationAction_OBLIGATION_ACTION_PAID, Obligation: obligation, Operator: "olga", Paid: 1,
 	})
@@ -53,6 +57,7 @@ func encodeFullBatch() []byte {
 	encoder.AddAccount(&Account{
 		Balance: 1, Reserved: 1, Escrowed: 1, EscrowCap: 1, SelfLocking: true, Suspended: true, HasLockRecord: true,
 		Unresponsive: true, MissCount: 1, MissedAtMS: 1,
+		Settings: string(pb.Encode(&pb.AccountSettings{IntradayPayments: new(true), CashReserve: new(int64(1))})),
 	})
 	encoder.AddPaused(true)
 	encoder.AddEvent(1, 1, pb.Encode(&pb.LedgerEvent{Kind: &pb.LedgerEvent_ApprovalThreshold{ApprovalThreshold: 1}}))

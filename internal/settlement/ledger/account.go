@@ -137,5 +137,5 @@ func (l *Ledger) configureAccount(command *pb.ConfigureAccountCommand, isInherit
 }
 
 func (l *Ledger) describeAccount(number int32) *pb.Account {
-	return l.accounts.GetAccount(number).FillMessage(&pb.Account{}, l.config.ID, l.accounts.GetName(number))
+	return l.accounts.FillMessage(&pb.Account{}, l.config.ID, number)
 }

@@ -40,6 +40,9 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 			"amount=%d is below pending=%d plus settled=%d of id=%q",
 			amount, target.GetPending(), target.GetSettled(), command.Id)
 	}
+	if rejection := l.checkConfirmedBounds(found, amount, command.ValueDate); rejection != nil {
+		return rejection
+	}
 	// As with a hold, a leg that has already reserved a part continues after a postponement.
 	l.changeObligation(found, debts.Change{
 		Action: pb.ObligationAction_OBLIGATION_ACTION_AMENDED, Operator: command.Operator,
@@ -62,6 +65,10 @@ func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.Ledge
 	}
 	if l.isDisputed(target, command.Operator) {
 		return rejectDisputed(command.Debtor, command.Id)
+	}
+	// A pending part is written off too if its leg is released.
+	if rejection := l.checkConfirmedBounds(found, target.GetSettled(), 0); rejection != nil {
+		return rejection
 	}
 	l.changeObligation(found, debts.Change{
 		Action: pb.ObligationAction_OBLIGATION_ACTION_CANCELLED, Operator: command.Operator,

@@ -27,6 +27,9 @@ func (l *Ledger) holdObligation(command *pb.HoldObligationCommand) *pb.LedgerRes
 	if target.HasFlag(flag) != command.Held {
 		change := debts.Change{Action: pb.ObligationAction_OBLIGATION_ACTION_RELEASED, ClearedFlags: flag}
 		if command.Held {
+			if rejection := l.checkDebtorHold(found); rejection != nil && flag == debts.FlagHeldByDebtor {
+				return rejection
+			}
 			change = debts.Change{Action: pb.ObligationAction_OBLIGATION_ACTION_HELD, SetFlags: flag}
 		}
 		change.Operator = command.Operator

@@ -14,7 +14,7 @@ func (l *Ledger) emitAccountOpened(number int32) {
 
 // emitAccount takes journal.Account.IsResumed.
 func (l *Ledger) emitAccount(number int32, isResumed bool) {
-	described := l.accounts.GetAccount(number).BuildJournalAccount(number)
+	described := l.accounts.BuildJournalAccount(number)
 	described.IsResumed = isResumed
 	l.records.addCall(func(writer *journal.Writer) { writer.AddAccount(&described) })
 }

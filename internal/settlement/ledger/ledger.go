@@ -259,6 +259,12 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 	case *pb.LedgerCommand_HoldObligation:
 		return l.applyOnce(kind.HoldObligation.Party, kind.HoldObligation.RequestId, command,
 			func() *pb.LedgerResult { return l.changeHold(command) })
+	case *pb.LedgerCommand_ConfirmObligation:
+		return l.applyOnce(kind.ConfirmObligation.Creditor, kind.ConfirmObligation.RequestId, command,
+			func() *pb.LedgerResult { return l.confirmObligation(kind.ConfirmObligation) })
+	case *pb.LedgerCommand_UpdateSettings:
+		return l.applyOnce(kind.UpdateSettings.Participant, kind.UpdateSettings.RequestId, command,
+			func() *pb.LedgerResult { return l.updateSettings(kind.UpdateSettings) })
 	case *pb.LedgerCommand_Transfer:
 		return l.applyOnce(kind.Transfer.Payer, kind.Transfer.RequestId, command,
 			func() *pb.LedgerResult { return l.transferFunds(kind.Transfer) })

@@ -70,7 +70,7 @@ func (s *openState) encodeQueryResult(history machine.HistoryReader) ([]byte, er
 	encoded := make([]byte, 0, encodedElementBytes*(accountCount+s.openCount))
 	accountMessage, obligationMessage := &pb.Account{}, &pb.Obligation{}
 	for number, source := range s.accounts.ListAccounts() {
-		source.FillMessage(accountMessage, s.ledger, s.accounts.GetName(number))
+		s.accounts.FillMessage(accountMessage, s.ledger, number, source)
 		encoded, _ = pb.AppendField(encoded, field.LedgerQueryResultAccounts, accountMessage)
 	}
 	for source := range s.obligations.ListFrom(0, debts.Filter{}) {
@@ -97,7 +97,7 @@ func (l *Ledger) readDebtGraph(result *pb.LedgerQueryResult) historyStep {
 		var encoder journal.Encoder
 		encoder.BeginBatch(header)
 		for number, source := range accountView.ListAccounts() {
-			described := source.BuildJournalAccount(number)
+			described := accountView.BuildJournalAccount(number, source)
 			described.EarlierMisses = source.EarlierMisses
 			encoder.AddAccountOpened(uint32(number), accountView.GetName(number))
 			encoder.AddAccount(&described)

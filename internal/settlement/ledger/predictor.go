@@ -141,11 +141,13 @@ func (p *Predictor) addCommand(command *pb.LedgerCommand, cursor uint64) {
 		p.addObligationChange(kind.HoldObligation.Debtor, kind.HoldObligation.Id, cursor)
 	case *pb.LedgerCommand_ConfigureAccount:
 		p.addKey(writeKey{kind: keyOfAccount, debtor: kind.ConfigureAccount.Participant}, cursor)
+	case *pb.LedgerCommand_UpdateSettings:
+		p.addKey(writeKey{kind: keyOfAccount, debtor: kind.UpdateSettings.Participant}, cursor)
 	case *pb.LedgerCommand_Transfer:
 		// It may open an account, and so counts toward the pending keys.
 		p.addKey(writeKey{kind: keyOfPair, debtor: kind.Transfer.Payee}, cursor)
 	case *pb.LedgerCommand_Lock, *pb.LedgerCommand_Claim, *pb.LedgerCommand_Abandon, *pb.LedgerCommand_NoteMembers,
-		*pb.LedgerCommand_RecordDigests, *pb.LedgerCommand_RecordAnswers:
+		*pb.LedgerCommand_RecordDigests, *pb.LedgerCommand_RecordAnswers, *pb.LedgerCommand_ConfirmObligation:
 	default:
 		p.blockingCursor = max(p.blockingCursor, cursor)
 	}

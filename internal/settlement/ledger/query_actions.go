@@ -17,6 +17,7 @@ var obligationActionKinds = map[pb.ObligationAction]pb.ActionKind{
 	pb.ObligationAction_OBLIGATION_ACTION_PAID:      pb.ActionKind_ACTION_KIND_PAY,
 	pb.ObligationAction_OBLIGATION_ACTION_HELD:      pb.ActionKind_ACTION_KIND_HOLD,
 	pb.ObligationAction_OBLIGATION_ACTION_RELEASED:  pb.ActionKind_ACTION_KIND_RELEASE,
+	pb.ObligationAction_OBLIGATION_ACTION_CONFIRMED: pb.ActionKind_ACTION_KIND_CONFIRM,
 }
 
 var legActionKinds = map[pb.LegState]pb.ActionKind{

@@ -12,7 +12,7 @@ func (l *Ledger) checkConfiguration(change *pb.ConfigureAccountCommand, result *
 	ledgerID := l.config.ID
 	var account *pb.Account
 	if number := l.accounts.FindNumber(change.Participant); number != compact.None {
-		account = l.accounts.GetAccount(number).FillMessage(&pb.Account{}, ledgerID, change.Participant)
+		account = l.describeAccount(number)
 	}
 	return func(history machine.HistoryReader) error {
 		record, isUsed, err := history.GetID(machine.NewIDKey(idRequest, change.Participant, change.RequestId))

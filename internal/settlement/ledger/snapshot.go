@@ -55,7 +55,7 @@ func (l *Ledger) Snapshot() func(io.Writer) error {
 		writer.writeMessage(field.LedgerSnapshotHeader, header)
 		message := &pb.Account{}
 		for number, source := range open.accounts.ListAccounts() {
-			source.FillMessage(message, 0, open.accounts.GetName(number))
+			open.accounts.FillMessage(message, 0, number, source)
 			writer.writeMessage(field.LedgerSnapshotAccounts, message)
 		}
 		// Each view is released as early as possible, because the ledger logs its changes for an open one.

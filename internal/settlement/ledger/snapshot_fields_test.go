@@ -33,7 +33,7 @@ var unstoredFields = []string{
 	"Obligation.debtor",
 	// Indexes and sums that Restore rebuilds.
 	"Obligation.debtDigest", "Partition.pairs", "Ledger.timers", "Ledger.heldSwaps", "Ledger.queues",
-	"Account.HasQueue", "Table.index", "Table.counterpartyLists", "dueIndex.queues",
+	"Account.HasQueue", "Account.hasCashReserve", "Table.areSettingsShared", "Table.index", "Table.counterpartyLists", "dueIndex.queues",
 	// It is stored as part of closePayments.pending.
 	"dueIndex.changedDebtors",
 	"obligationTable.dueTimers", "obligationTable.openCount", "orderEntry.hints", "Submission.OpenLegCount",

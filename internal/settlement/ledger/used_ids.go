@@ -53,6 +53,8 @@ func computeRequestDigest(command *pb.LedgerCommand) uint64 {
 		operator = &kind.PayObligation.Operator
 	case *pb.LedgerCommand_HoldObligation:
 		operator = &kind.HoldObligation.Operator
+	case *pb.LedgerCommand_ConfirmObligation:
+		operator = &kind.ConfirmObligation.Operator
 	}
 	defer func(name string) { *operator = name }(*operator)
 	*operator = ""
@@ -170,6 +172,12 @@ func (l *Ledger) rebuildResult(requestID string, command *pb.LedgerCommand, code
 		reported = l.accounts.FindNumber(kind.PayObligation.Debtor)
 	case *pb.LedgerCommand_HoldObligation:
 		result.Obligation, result.ObligationState = l.findObligation(kind.HoldObligation.Debtor, kind.HoldObligation.Id)
+	case *pb.LedgerCommand_ConfirmObligation:
+		if change := kind.ConfirmObligation; l.isCreditor(change.Creditor, change.Debtor, change.Id) {
+			result.Obligation, result.ObligationState = l.findObligation(change.Debtor, change.Id)
+		}
+	case *pb.LedgerCommand_UpdateSettings:
+		reported = l.accounts.FindNumber(kind.UpdateSettings.Participant)
 	case *pb.LedgerCommand_ConfigureAccount:
 		reported = l.accounts.FindNumber(kind.ConfigureAccount.Participant)
 	case *pb.LedgerCommand_Transfer:
@@ -218,6 +226,9 @@ func (l *Ledger) rejectOtherDebt(command *wire.Post, existing *pb.Obligation) *p
 	if existing.Creditor == command.Creditor && existing.PostedAmount == command.Amount {
 		result.Error.Message += fmt.Sprintf(", but with value_date=%q, reference=%q and counterparty_id=%q",
 			existing.ValueDate, existing.Reference, existing.CounterpartyId)
+		if existing.Urgent || existing.DeadlineMs != 0 || command.Attributes.Extension != "" {
+			result.Error.Message += fmt.Sprintf(", and urgent=%t and deadline_ms=%d", existing.Urgent, existing.DeadlineMs)
+		}
 	}
 	return result
 }

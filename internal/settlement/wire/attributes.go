@@ -5,6 +5,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -15,13 +16,17 @@ const MaxReferenceBytes = 512
 // Attributes are the optional fields of an obligation, which pb.PostCommand documents.
 type Attributes struct {
 	Reference, CounterpartyID string
+	Extension                 Extension
 	DueAtMS                   int64
 	ValueDate                 uint32
 }
 
+// extensionFlag in the encoded ValueDate announces an Extension after CounterpartyID.
+const extensionFlag = 1 << 32
+
 // IsEmpty reports whether no field is set.
 func (a *Attributes) IsEmpty() bool {
-	return a.ValueDate == 0 && a.DueAtMS == 0 && a.Reference == "" && a.CounterpartyID == ""
+	return a.ValueDate == 0 && a.DueAtMS == 0 && a.Reference == "" && a.CounterpartyID == "" && a.Extension == ""
 }
 
 // AppendFields appends the encoding of a, which is empty if a is.
@@ -29,8 +34,16 @@ func (a *Attributes) AppendFields(buffer []byte) []byte {
 	if a.IsEmpty() {
 		return buffer
 	}
-	buffer = appendInt(appendInt(buffer, int64(a.ValueDate)), a.DueAtMS)
-	return appendBytes(appendBytes(buffer, a.Reference), a.CounterpartyID)
+	valueDate := int64(a.ValueDate)
+	if a.Extension != "" {
+		valueDate |= extensionFlag
+	}
+	buffer = appendInt(appendInt(buffer, valueDate), a.DueAtMS)
+	buffer = appendBytes(appendBytes(buffer, a.Reference), a.CounterpartyID)
+	if a.Extension != "" {
+		buffer = appendBytes(buffer, string(a.Extension))
+	}
+	return buffer
 }
 
 // DecodeAttributes is the inverse of AppendFields. The strings alias encoded. A field that is cut off is zero.
@@ -42,29 +55,37 @@ func DecodeAttributes(encoded []byte) Attributes {
 	return d.readAttributes()
 }
 
-// AppendAmendedFields is AppendFields for attributes whose ValueDate, which is not 0, has replaced postedValueDate.
+// AppendAmendedFields is AppendFields for attributes that are not empty, and have replaced those with postedValueDate.
 func (a *Attributes) AppendAmendedFields(buffer []byte, postedValueDate uint32) []byte {
 	return appendInt(a.AppendFields(buffer), int64(postedValueDate))
 }
 
-// DecodePostedAttributes is DecodeAttributes, except that ValueDate is the one before any amendment.
+// DecodePostedAttributes is DecodeAttributes, except that ValueDate and Extension are those of the post.
 func DecodePostedAttributes(encoded []byte) Attributes {
 	if len(encoded) == 0 {
 		return Attributes{}
 	}
 	d := newFieldDecoder(encoded)
 	attributes := d.readAttributes()
+	attributes.Extension = attributes.Extension.GetPosted()
 	if d.HasMore() {
 		attributes.ValueDate = uint32(d.ReadUint())
 	}
 	return attributes
 }
 
-func (d *decoder) readAttributes() Attributes {
-	return Attributes{
-		ValueDate: uint32(d.ReadUint()), DueAtMS: d.ReadInt(), Reference: d.ReadString(),
-		CounterpartyID: d.ReadString(),
+func (d *decoder) readAttributes() Attributes { return ReadAttributes(&d.Decoder) }
+
+// ReadAttributes reads what AppendFields has appended for attributes that are not empty.
+func ReadAttributes(d *flat.Decoder) Attributes {
+	valueDate := d.ReadUint()
+	attributes := Attributes{
+		ValueDate: uint32(valueDate), DueAtMS: d.ReadInt(), Reference: d.ReadString(), CounterpartyID: d.ReadString(),
 	}
+	if valueDate&extensionFlag != 0 {
+		attributes.Extension = Extension(d.ReadString())
+	}
+	return attributes
 }
 
 // Validate checks each field that is set.
@@ -84,7 +105,9 @@ func (a *Attributes) Validate() *pb.Error {
 	case !utf8.ValidString(a.Reference) || strings.ContainsFunc(a.Reference, unicode.IsControl):
 		return pb.NewError(code, "reference=%q, expected UTF-8 without control characters", a.Reference)
 	case a.CounterpartyID != "":
-		return swap.ValidateID("counterparty_id", a.CounterpartyID)
+		if err := swap.ValidateID("counterparty_id", a.CounterpartyID); err != nil {
+			return err
+		}
 	}
-	return nil
+	return a.Extension.validatePosted()
 }

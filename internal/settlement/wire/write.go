@@ -35,16 +35,19 @@ func ConvertPost(message *pb.PostCommand) Post {
 		Attributes: Attributes{
 			ValueDate: message.ValueDate, DueAtMS: message.DueAtMs,
 			Reference: message.Reference, CounterpartyID: message.CounterpartyId,
+			Extension: NewPostedExtension(message.Urgent, message.DeadlineMs),
 		},
 	}
 }
 
 // BuildMessage returns a message whose strings alias those of p.
 func (p *Post) BuildMessage() *pb.PostCommand {
+	extension := p.Attributes.Extension.DecodeFields()
 	return &pb.PostCommand{
 		Debtor: p.Debtor, Id: p.ID, Creditor: p.Creditor, Amount: p.Amount, Attempt: p.Attempt,
 		ValueDate: p.Attributes.ValueDate, DueAtMs: p.Attributes.DueAtMS,
 		Reference: p.Attributes.Reference, CounterpartyId: p.Attributes.CounterpartyID,
+		Urgent: extension.GetUrgent(), DeadlineMs: extension.GetDeadlineMs(),
 	}
 }
 

@@ -36,7 +36,7 @@ const (
 	ActionKind_ACTION_KIND_DEPOSIT     ActionKind = 7
 	ActionKind_ACTION_KIND_WITHDRAW    ActionKind = 8
 	ActionKind_ACTION_KIND_TRANSFER    ActionKind = 9
-	// Opens an account, or changes its suspension, escrow cap or mandate.
+	// Opens an account, or changes its suspension, escrow cap, mandate or settings.
 	ActionKind_ACTION_KIND_CONFIGURE ActionKind = 10
 	ActionKind_ACTION_KIND_LOCK      ActionKind = 11
 	ActionKind_ACTION_KIND_CLAIM     ActionKind = 12
@@ -64,6 +64,7 @@ const (
 	ActionKind_ACTION_KIND_APPROVE                ActionKind = 28
 	ActionKind_ACTION_KIND_REJECT                 ActionKind = 29
 	ActionKind_ACTION_KIND_SET_APPROVAL_THRESHOLD ActionKind = 30
+	ActionKind_ACTION_KIND_CONFIRM                ActionKind = 40
 )
 
 // Enum value maps for ActionKind.
@@ -100,6 +101,7 @@ var (
 		28: "ACTION_KIND_APPROVE",
 		29: "ACTION_KIND_REJECT",
 		30: "ACTION_KIND_SET_APPROVAL_THRESHOLD",
+		40: "ACTION_KIND_CONFIRM",
 	}
 	ActionKind_value = map[string]int32{
 		"ACTION_KIND_UNSPECIFIED":            0,
@@ -133,6 +135,7 @@ var (
 		"ACTION_KIND_APPROVE":                28,
 		"ACTION_KIND_REJECT":                 29,
 		"ACTION_KIND_SET_APPROVAL_THRESHOLD": 30,
+		"ACTION_KIND_CONFIRM":                40,
 	}
 )
 
@@ -638,7 +641,7 @@ const file_cervane_v1_actions_proto_rawDesc = "" +
 	"\x14OperatorActionsQuery\x12>\n" +
 	"\x06filter\x18\x01 \x01(\v2&.cervane.v1.ListOperatorActionsRequestR\x06filter\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\fR\tpageToken*\xd5\x06\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken*\xee\x06\n" +
 	"\n" +
 	"ActionKind\x12\x1b\n" +
 	"\x17ACTION_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -672,7 +675,8 @@ const file_cervane_v1_actions_proto_rawDesc = "" +
 	"\x1cACTION_KIND_REQUEST_APPROVAL\x10\x1b\x12\x17\n" +
 	"\x13ACTION_KIND_APPROVE\x10\x1c\x12\x16\n" +
 	"\x12ACTION_KIND_REJECT\x10\x1d\x12&\n" +
-	"\"ACTION_KIND_SET_APPROVAL_THRESHOLD\x10\x1eB\x9e\x01\n" +
+	"\"ACTION_KIND_SET_APPROVAL_THRESHOLD\x10\x1e\x12\x17\n" +
+	"\x13ACTION_KIND_CONFIRM\x10(B\x9e\x01\n" +
 	"\x0ecom.cervane.v1B\fActionsProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
 	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1b\x06proto3"

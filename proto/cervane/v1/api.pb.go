@@ -160,8 +160,11 @@ type PostObligationRequest struct {
 	// Free text, and the creditor's own ID of the debt.
 	Reference      string `protobuf:"bytes,12,opt,name=reference,proto3" json:"reference,omitempty"`
 	CounterpartyId string `protobuf:"bytes,13,opt,name=counterparty_id,json=counterpartyId,proto3" json:"counterparty_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// See Obligation. Neither can be amended.
+	Urgent        bool  `protobuf:"varint,21,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	DeadlineMs    int64 `protobuf:"varint,22,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PostObligationRequest) Reset() {
@@ -262,6 +265,20 @@ func (x *PostObligationRequest) GetCounterpartyId() string {
 		return x.CounterpartyId
 	}
 	return ""
+}
+
+func (x *PostObligationRequest) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
+}
+
+func (x *PostObligationRequest) GetDeadlineMs() int64 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
 }
 
 type PostObligationsRequest struct {
@@ -825,6 +842,8 @@ type Write struct {
 	//	*Write_Withdraw
 	//	*Write_Pay
 	//	*Write_Hold
+	//	*Write_Settings
+	//	*Write_Confirm
 	Kind          isWrite_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -939,6 +958,24 @@ func (x *Write) GetHold() *HoldObligationRequest {
 	return nil
 }
 
+func (x *Write) GetSettings() *UpdateAccountSettingsRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Write_Settings); ok {
+			return x.Settings
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetConfirm() *ConfirmObligationRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Write_Confirm); ok {
+			return x.Confirm
+		}
+	}
+	return nil
+}
+
 type isWrite_Kind interface {
 	isWrite_Kind()
 }
@@ -975,6 +1012,14 @@ type Write_Hold struct {
 	Hold *HoldObligationRequest `protobuf:"bytes,8,opt,name=hold,proto3,oneof"`
 }
 
+type Write_Settings struct {
+	Settings *UpdateAccountSettingsRequest `protobuf:"bytes,30,opt,name=settings,proto3,oneof"`
+}
+
+type Write_Confirm struct {
+	Confirm *ConfirmObligationRequest `protobuf:"bytes,31,opt,name=confirm,proto3,oneof"`
+}
+
 func (*Write_Post) isWrite_Kind() {}
 
 func (*Write_Amend) isWrite_Kind() {}
@@ -990,6 +1035,10 @@ func (*Write_Withdraw) isWrite_Kind() {}
 func (*Write_Pay) isWrite_Kind() {}
 
 func (*Write_Hold) isWrite_Kind() {}
+
+func (*Write_Settings) isWrite_Kind() {}
+
+func (*Write_Confirm) isWrite_Kind() {}
 
 type WriteResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -6255,7 +6304,7 @@ var File_cervane_v1_api_proto protoreflect.FileDescriptor
 const file_cervane_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14cervane/v1/api.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x17cervane/v1/ledger.proto\x1a\x1fcervane/v1/machine_report.proto\x1a\x16cervane/v1/types.proto\"\xa7\x02\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1dcervane/v1/confirmation.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x17cervane/v1/ledger.proto\x1a\x1fcervane/v1/machine_report.proto\x1a\x19cervane/v1/settings.proto\x1a\x16cervane/v1/types.proto\"\xe0\x02\n" +
 	"\x15PostObligationRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
@@ -6268,7 +6317,10 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"value_date\x18\v \x01(\tR\tvalueDate\x12\x1c\n" +
 	"\treference\x18\f \x01(\tR\treference\x12'\n" +
-	"\x0fcounterparty_id\x18\r \x01(\tR\x0ecounterpartyId\"]\n" +
+	"\x0fcounterparty_id\x18\r \x01(\tR\x0ecounterpartyId\x12\x16\n" +
+	"\x06urgent\x18\x15 \x01(\bR\x06urgent\x12\x1f\n" +
+	"\vdeadline_ms\x18\x16 \x01(\x03R\n" +
+	"deadlineMs\"]\n" +
 	"\x16PostObligationsRequest\x12C\n" +
 	"\vobligations\x18\x01 \x03(\v2!.cervane.v1.PostObligationRequestR\vobligations\"\xca\x01\n" +
 	"\x16AmendObligationRequest\x12\x16\n" +
@@ -6318,7 +6370,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12\x1a\n" +
-	"\bcurrency\x18\x05 \x01(\tR\bcurrency\"\xdb\x03\n" +
+	"\bcurrency\x18\x05 \x01(\tR\bcurrency\"\xe5\x04\n" +
 	"\x05Write\x127\n" +
 	"\x04post\x18\x01 \x01(\v2!.cervane.v1.PostObligationRequestH\x00R\x04post\x12:\n" +
 	"\x05amend\x18\x02 \x01(\v2\".cervane.v1.AmendObligationRequestH\x00R\x05amend\x12=\n" +
@@ -6327,7 +6379,9 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\adeposit\x18\x05 \x01(\v2\x18.cervane.v1.FundsRequestH\x00R\adeposit\x126\n" +
 	"\bwithdraw\x18\x06 \x01(\v2\x18.cervane.v1.FundsRequestH\x00R\bwithdraw\x124\n" +
 	"\x03pay\x18\a \x01(\v2 .cervane.v1.PayObligationRequestH\x00R\x03pay\x127\n" +
-	"\x04hold\x18\b \x01(\v2!.cervane.v1.HoldObligationRequestH\x00R\x04holdB\x06\n" +
+	"\x04hold\x18\b \x01(\v2!.cervane.v1.HoldObligationRequestH\x00R\x04hold\x12F\n" +
+	"\bsettings\x18\x1e \x01(\v2(.cervane.v1.UpdateAccountSettingsRequestH\x00R\bsettings\x12@\n" +
+	"\aconfirm\x18\x1f \x01(\v2$.cervane.v1.ConfirmObligationRequestH\x00R\aconfirmB\x06\n" +
 	"\x04kind\"\xe2\x02\n" +
 	"\vWriteResult\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12'\n" +
@@ -6751,7 +6805,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TOKEN_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +
 	"\x13TOKEN_ROLE_OPERATOR\x10\x02\x12\x16\n" +
-	"\x12TOKEN_ROLE_AUDITOR\x10\x032\x9b&\n" +
+	"\x12TOKEN_ROLE_AUDITOR\x10\x032\xd5'\n" +
 	"\x0fClearingService\x12Q\n" +
 	"\x0ePostObligation\x12!.cervane.v1.PostObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Z\n" +
 	"\x0fPostObligations\x12\".cervane.v1.PostObligationsRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12[\n" +
@@ -6759,7 +6813,9 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x0fAmendObligation\x12\".cervane.v1.AmendObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12U\n" +
 	"\x10CancelObligation\x12#.cervane.v1.CancelObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12O\n" +
 	"\rPayObligation\x12 .cervane.v1.PayObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Q\n" +
-	"\x0eHoldObligation\x12!.cervane.v1.HoldObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12E\n" +
+	"\x0eHoldObligation\x12!.cervane.v1.HoldObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12W\n" +
+	"\x11ConfirmObligation\x12$.cervane.v1.ConfirmObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12_\n" +
+	"\x15UpdateAccountSettings\x12(.cervane.v1.UpdateAccountSettingsRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12E\n" +
 	"\bTransfer\x12\x1b.cervane.v1.TransferRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12A\n" +
 	"\aDeposit\x12\x18.cervane.v1.FundsRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12B\n" +
 	"\bWithdraw\x12\x18.cervane.v1.FundsRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12P\n" +
@@ -6932,38 +6988,40 @@ var file_cervane_v1_api_proto_goTypes = []any{
 	(*InjectFaultRequest)(nil),             // 90: cervane.v1.InjectFaultRequest
 	(*InjectFaultResponse)(nil),            // 91: cervane.v1.InjectFaultResponse
 	nil,                                    // 92: cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	(*Error)(nil),                          // 93: cervane.v1.Error
-	(*Obligation)(nil),                     // 94: cervane.v1.Obligation
-	(*Account)(nil),                        // 95: cervane.v1.Account
-	(ObligationState)(0),                   // 96: cervane.v1.ObligationState
-	(*CycleSubmission)(nil),                // 97: cervane.v1.CycleSubmission
-	(*Cycle)(nil),                          // 98: cervane.v1.Cycle
-	(CycleStatus)(0),                       // 99: cervane.v1.CycleStatus
-	(ObligationEligibility)(0),             // 100: cervane.v1.ObligationEligibility
-	(*ObligationPayment)(nil),              // 101: cervane.v1.ObligationPayment
-	(*Position)(nil),                       // 102: cervane.v1.Position
-	(*ObligationExplanation)(nil),          // 103: cervane.v1.ObligationExplanation
-	(*Statement)(nil),                      // 104: cervane.v1.Statement
-	(*BusinessDay)(nil),                    // 105: cervane.v1.BusinessDay
-	(*CloseSchedule)(nil),                  // 106: cervane.v1.CloseSchedule
-	(*TimeGap)(nil),                        // 107: cervane.v1.TimeGap
-	(StatementFormat)(0),                   // 108: cervane.v1.StatementFormat
-	(*AccountStatement)(nil),               // 109: cervane.v1.AccountStatement
-	(*SwapTerms)(nil),                      // 110: cervane.v1.SwapTerms
-	(*Leg)(nil),                            // 111: cervane.v1.Leg
-	(*LegStatus)(nil),                      // 112: cervane.v1.LegStatus
-	(*AcceptedLoss)(nil),                   // 113: cervane.v1.AcceptedLoss
-	(*LedgerStatus)(nil),                   // 114: cervane.v1.LedgerStatus
-	(*CoordinatorStatus)(nil),              // 115: cervane.v1.CoordinatorStatus
-	(*FinderStatus)(nil),                   // 116: cervane.v1.FinderStatus
-	(*MachineReport)(nil),                  // 117: cervane.v1.MachineReport
-	(*GetFundingAdviceRequest)(nil),        // 118: cervane.v1.GetFundingAdviceRequest
-	(*ListOperatorActionsRequest)(nil),     // 119: cervane.v1.ListOperatorActionsRequest
-	(*SetCloseScheduleRequest)(nil),        // 120: cervane.v1.SetCloseScheduleRequest
-	(*ConfirmTimeRequest)(nil),             // 121: cervane.v1.ConfirmTimeRequest
-	(*FundingAdvice)(nil),                  // 122: cervane.v1.FundingAdvice
-	(*ListOperatorActionsResponse)(nil),    // 123: cervane.v1.ListOperatorActionsResponse
-	(*LedgerEventBatch)(nil),               // 124: cervane.v1.LedgerEventBatch
+	(*UpdateAccountSettingsRequest)(nil),   // 93: cervane.v1.UpdateAccountSettingsRequest
+	(*ConfirmObligationRequest)(nil),       // 94: cervane.v1.ConfirmObligationRequest
+	(*Error)(nil),                          // 95: cervane.v1.Error
+	(*Obligation)(nil),                     // 96: cervane.v1.Obligation
+	(*Account)(nil),                        // 97: cervane.v1.Account
+	(ObligationState)(0),                   // 98: cervane.v1.ObligationState
+	(*CycleSubmission)(nil),                // 99: cervane.v1.CycleSubmission
+	(*Cycle)(nil),                          // 100: cervane.v1.Cycle
+	(CycleStatus)(0),                       // 101: cervane.v1.CycleStatus
+	(ObligationEligibility)(0),             // 102: cervane.v1.ObligationEligibility
+	(*ObligationPayment)(nil),              // 103: cervane.v1.ObligationPayment
+	(*Position)(nil),                       // 104: cervane.v1.Position
+	(*ObligationExplanation)(nil),          // 105: cervane.v1.ObligationExplanation
+	(*Statement)(nil),                      // 106: cervane.v1.Statement
+	(*BusinessDay)(nil),                    // 107: cervane.v1.BusinessDay
+	(*CloseSchedule)(nil),                  // 108: cervane.v1.CloseSchedule
+	(*TimeGap)(nil),                        // 109: cervane.v1.TimeGap
+	(StatementFormat)(0),                   // 110: cervane.v1.StatementFormat
+	(*AccountStatement)(nil),               // 111: cervane.v1.AccountStatement
+	(*SwapTerms)(nil),                      // 112: cervane.v1.SwapTerms
+	(*Leg)(nil),                            // 113: cervane.v1.Leg
+	(*LegStatus)(nil),                      // 114: cervane.v1.LegStatus
+	(*AcceptedLoss)(nil),                   // 115: cervane.v1.AcceptedLoss
+	(*LedgerStatus)(nil),                   // 116: cervane.v1.LedgerStatus
+	(*CoordinatorStatus)(nil),              // 117: cervane.v1.CoordinatorStatus
+	(*FinderStatus)(nil),                   // 118: cervane.v1.FinderStatus
+	(*MachineReport)(nil),                  // 119: cervane.v1.MachineReport
+	(*GetFundingAdviceRequest)(nil),        // 120: cervane.v1.GetFundingAdviceRequest
+	(*ListOperatorActionsRequest)(nil),     // 121: cervane.v1.ListOperatorActionsRequest
+	(*SetCloseScheduleRequest)(nil),        // 122: cervane.v1.SetCloseScheduleRequest
+	(*ConfirmTimeRequest)(nil),             // 123: cervane.v1.ConfirmTimeRequest
+	(*FundingAdvice)(nil),                  // 124: cervane.v1.FundingAdvice
+	(*ListOperatorActionsResponse)(nil),    // 125: cervane.v1.ListOperatorActionsResponse
+	(*LedgerEventBatch)(nil),               // 126: cervane.v1.LedgerEventBatch
 }
 var file_cervane_v1_api_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.PostObligationsRequest.obligations:type_name -> cervane.v1.PostObligationRequest
@@ -6975,183 +7033,189 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	9,   // 6: cervane.v1.Write.withdraw:type_name -> cervane.v1.FundsRequest
 	6,   // 7: cervane.v1.Write.pay:type_name -> cervane.v1.PayObligationRequest
 	7,   // 8: cervane.v1.Write.hold:type_name -> cervane.v1.HoldObligationRequest
-	93,  // 9: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
-	94,  // 10: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
-	95,  // 11: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
-	96,  // 12: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
-	10,  // 13: cervane.v1.WriteBatchRequest.writes:type_name -> cervane.v1.Write
-	11,  // 14: cervane.v1.WriteBatchResponse.results:type_name -> cervane.v1.WriteResult
-	97,  // 15: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
-	93,  // 16: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
-	98,  // 17: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
-	15,  // 18: cervane.v1.SubmitCyclesResponse.results:type_name -> cervane.v1.SubmitResult
-	99,  // 19: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
-	0,   // 20: cervane.v1.ListCyclesRequest.selection:type_name -> cervane.v1.CycleSelection
-	98,  // 21: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
-	96,  // 22: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
-	100, // 23: cervane.v1.ListObligationsRequest.eligibility:type_name -> cervane.v1.ObligationEligibility
-	94,  // 24: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
-	101, // 25: cervane.v1.ListPaymentsResponse.payments:type_name -> cervane.v1.ObligationPayment
-	102, // 26: cervane.v1.ListPositionsResponse.positions:type_name -> cervane.v1.Position
-	94,  // 27: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
-	103, // 28: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
-	95,  // 29: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
-	104, // 30: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
-	105, // 31: cervane.v1.ListDaysResponse.days:type_name -> cervane.v1.BusinessDay
-	106, // 32: cervane.v1.ListDaysResponse.schedule:type_name -> cervane.v1.CloseSchedule
-	107, // 33: cervane.v1.ListDaysResponse.unconfirmed_time_gap:type_name -> cervane.v1.TimeGap
-	108, // 34: cervane.v1.GetDayStatementRequest.format:type_name -> cervane.v1.StatementFormat
-	109, // 35: cervane.v1.GetDayStatementResponse.accounts:type_name -> cervane.v1.AccountStatement
-	110, // 36: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
-	111, // 37: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
-	112, // 38: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
-	45,  // 39: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
-	112, // 40: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
-	92,  // 41: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	98,  // 42: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
-	1,   // 43: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
-	57,  // 44: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
-	113, // 45: cervane.v1.ReplicaInfo.accepted_losses:type_name -> cervane.v1.AcceptedLoss
-	61,  // 46: cervane.v1.ReplicaInfo.log_archive:type_name -> cervane.v1.LogArchiveInfo
-	57,  // 47: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
-	60,  // 48: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	114, // 49: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
-	60,  // 50: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	115, // 51: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
-	116, // 52: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
-	62,  // 53: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
-	63,  // 54: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
-	64,  // 55: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
-	117, // 56: cervane.v1.ClusterStatus.machines:type_name -> cervane.v1.MachineReport
-	93,  // 57: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
-	69,  // 58: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
-	74,  // 59: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
-	95,  // 60: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
-	1,   // 61: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
-	55,  // 62: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
-	55,  // 63: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
-	86,  // 64: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
-	2,   // 65: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
-	3,   // 66: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
-	3,   // 67: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
-	4,   // 68: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
-	5,   // 69: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
-	6,   // 70: cervane.v1.ClearingService.PayObligation:input_type -> cervane.v1.PayObligationRequest
-	7,   // 71: cervane.v1.ClearingService.HoldObligation:input_type -> cervane.v1.HoldObligationRequest
-	8,   // 72: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
-	9,   // 73: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
-	9,   // 74: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
-	12,  // 75: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
-	12,  // 76: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
-	97,  // 77: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
-	14,  // 78: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
-	14,  // 79: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
-	17,  // 80: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
-	18,  // 81: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
-	17,  // 82: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
-	20,  // 83: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
-	21,  // 84: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
-	20,  // 85: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
-	23,  // 86: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
-	25,  // 87: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
-	118, // 88: cervane.v1.ClearingService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
-	20,  // 89: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
-	28,  // 90: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
-	29,  // 91: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
-	28,  // 92: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
-	31,  // 93: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
-	119, // 94: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
-	33,  // 95: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
-	120, // 96: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
-	121, // 97: cervane.v1.ClearingService.ConfirmTime:input_type -> cervane.v1.ConfirmTimeRequest
-	36,  // 98: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
-	38,  // 99: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
-	40,  // 100: cervane.v1.ClearingService.GetArchiveSignature:input_type -> cervane.v1.GetArchiveSignatureRequest
-	42,  // 101: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
-	44,  // 102: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
-	47,  // 103: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
-	48,  // 104: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
-	50,  // 105: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
-	51,  // 106: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
-	52,  // 107: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
-	54,  // 108: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
-	56,  // 109: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
-	59,  // 110: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
-	66,  // 111: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
-	68,  // 112: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
-	71,  // 113: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
-	73,  // 114: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
-	76,  // 115: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
-	78,  // 116: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
-	80,  // 117: cervane.v1.ClearingService.RetireLedger:input_type -> cervane.v1.RetireLedgerRequest
-	82,  // 118: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
-	84,  // 119: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
-	85,  // 120: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
-	88,  // 121: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
-	90,  // 122: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
-	11,  // 123: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
-	13,  // 124: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 125: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
-	11,  // 126: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
-	11,  // 127: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
-	11,  // 128: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
-	11,  // 129: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
-	11,  // 130: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
-	11,  // 131: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
-	11,  // 132: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
-	13,  // 133: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 134: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
-	98,  // 135: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
-	16,  // 136: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
-	16,  // 137: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
-	98,  // 138: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
-	19,  // 139: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
-	98,  // 140: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
-	94,  // 141: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
-	22,  // 142: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
-	94,  // 143: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
-	24,  // 144: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
-	26,  // 145: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
-	122, // 146: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
-	27,  // 147: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
-	95,  // 148: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
-	30,  // 149: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
-	95,  // 150: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
-	32,  // 151: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
-	123, // 152: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
-	105, // 153: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
-	34,  // 154: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
-	35,  // 155: cervane.v1.ClearingService.ConfirmTime:output_type -> cervane.v1.ConfirmTimeResponse
-	37,  // 156: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
-	39,  // 157: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
-	41,  // 158: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
-	43,  // 159: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
-	46,  // 160: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
-	49,  // 161: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
-	49,  // 162: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
-	124, // 163: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
-	124, // 164: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
-	53,  // 165: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
-	55,  // 166: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
-	58,  // 167: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
-	65,  // 168: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
-	67,  // 169: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
-	70,  // 170: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
-	72,  // 171: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
-	75,  // 172: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
-	77,  // 173: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
-	79,  // 174: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
-	81,  // 175: cervane.v1.ClearingService.RetireLedger:output_type -> cervane.v1.RetireLedgerResponse
-	83,  // 176: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
-	83,  // 177: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
-	87,  // 178: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
-	89,  // 179: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
-	91,  // 180: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
-	123, // [123:181] is the sub-list for method output_type
-	65,  // [65:123] is the sub-list for method input_type
-	65,  // [65:65] is the sub-list for extension type_name
-	65,  // [65:65] is the sub-list for extension extendee
-	0,   // [0:65] is the sub-list for field type_name
+	93,  // 9: cervane.v1.Write.settings:type_name -> cervane.v1.UpdateAccountSettingsRequest
+	94,  // 10: cervane.v1.Write.confirm:type_name -> cervane.v1.ConfirmObligationRequest
+	95,  // 11: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
+	96,  // 12: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
+	97,  // 13: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
+	98,  // 14: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
+	10,  // 15: cervane.v1.WriteBatchRequest.writes:type_name -> cervane.v1.Write
+	11,  // 16: cervane.v1.WriteBatchResponse.results:type_name -> cervane.v1.WriteResult
+	99,  // 17: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
+	95,  // 18: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
+	100, // 19: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
+	15,  // 20: cervane.v1.SubmitCyclesResponse.results:type_name -> cervane.v1.SubmitResult
+	101, // 21: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
+	0,   // 22: cervane.v1.ListCyclesRequest.selection:type_name -> cervane.v1.CycleSelection
+	100, // 23: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	98,  // 24: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
+	102, // 25: cervane.v1.ListObligationsRequest.eligibility:type_name -> cervane.v1.ObligationEligibility
+	96,  // 26: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
+	103, // 27: cervane.v1.ListPaymentsResponse.payments:type_name -> cervane.v1.ObligationPayment
+	104, // 28: cervane.v1.ListPositionsResponse.positions:type_name -> cervane.v1.Position
+	96,  // 29: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
+	105, // 30: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
+	97,  // 31: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
+	106, // 32: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
+	107, // 33: cervane.v1.ListDaysResponse.days:type_name -> cervane.v1.BusinessDay
+	108, // 34: cervane.v1.ListDaysResponse.schedule:type_name -> cervane.v1.CloseSchedule
+	109, // 35: cervane.v1.ListDaysResponse.unconfirmed_time_gap:type_name -> cervane.v1.TimeGap
+	110, // 36: cervane.v1.GetDayStatementRequest.format:type_name -> cervane.v1.StatementFormat
+	111, // 37: cervane.v1.GetDayStatementResponse.accounts:type_name -> cervane.v1.AccountStatement
+	112, // 38: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
+	113, // 39: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
+	114, // 40: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
+	45,  // 41: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
+	114, // 42: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
+	92,  // 43: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	100, // 44: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	1,   // 45: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
+	57,  // 46: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
+	115, // 47: cervane.v1.ReplicaInfo.accepted_losses:type_name -> cervane.v1.AcceptedLoss
+	61,  // 48: cervane.v1.ReplicaInfo.log_archive:type_name -> cervane.v1.LogArchiveInfo
+	57,  // 49: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
+	60,  // 50: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	116, // 51: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
+	60,  // 52: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	117, // 53: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
+	118, // 54: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
+	62,  // 55: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
+	63,  // 56: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
+	64,  // 57: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
+	119, // 58: cervane.v1.ClusterStatus.machines:type_name -> cervane.v1.MachineReport
+	95,  // 59: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
+	69,  // 60: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
+	74,  // 61: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
+	97,  // 62: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
+	1,   // 63: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
+	55,  // 64: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
+	55,  // 65: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
+	86,  // 66: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
+	2,   // 67: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
+	3,   // 68: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
+	3,   // 69: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
+	4,   // 70: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
+	5,   // 71: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
+	6,   // 72: cervane.v1.ClearingService.PayObligation:input_type -> cervane.v1.PayObligationRequest
+	7,   // 73: cervane.v1.ClearingService.HoldObligation:input_type -> cervane.v1.HoldObligationRequest
+	94,  // 74: cervane.v1.ClearingService.ConfirmObligation:input_type -> cervane.v1.ConfirmObligationRequest
+	93,  // 75: cervane.v1.ClearingService.UpdateAccountSettings:input_type -> cervane.v1.UpdateAccountSettingsRequest
+	8,   // 76: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
+	9,   // 77: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
+	9,   // 78: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
+	12,  // 79: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
+	12,  // 80: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
+	99,  // 81: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
+	14,  // 82: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
+	14,  // 83: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
+	17,  // 84: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
+	18,  // 85: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
+	17,  // 86: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
+	20,  // 87: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
+	21,  // 88: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
+	20,  // 89: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
+	23,  // 90: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
+	25,  // 91: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
+	120, // 92: cervane.v1.ClearingService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
+	20,  // 93: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
+	28,  // 94: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
+	29,  // 95: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
+	28,  // 96: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
+	31,  // 97: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
+	121, // 98: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
+	33,  // 99: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
+	122, // 100: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
+	123, // 101: cervane.v1.ClearingService.ConfirmTime:input_type -> cervane.v1.ConfirmTimeRequest
+	36,  // 102: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
+	38,  // 103: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
+	40,  // 104: cervane.v1.ClearingService.GetArchiveSignature:input_type -> cervane.v1.GetArchiveSignatureRequest
+	42,  // 105: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
+	44,  // 106: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
+	47,  // 107: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
+	48,  // 108: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
+	50,  // 109: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
+	51,  // 110: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
+	52,  // 111: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
+	54,  // 112: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
+	56,  // 113: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
+	59,  // 114: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
+	66,  // 115: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
+	68,  // 116: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
+	71,  // 117: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
+	73,  // 118: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
+	76,  // 119: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
+	78,  // 120: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
+	80,  // 121: cervane.v1.ClearingService.RetireLedger:input_type -> cervane.v1.RetireLedgerRequest
+	82,  // 122: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
+	84,  // 123: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
+	85,  // 124: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
+	88,  // 125: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
+	90,  // 126: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
+	11,  // 127: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
+	13,  // 128: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 129: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
+	11,  // 130: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
+	11,  // 131: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
+	11,  // 132: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
+	11,  // 133: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
+	11,  // 134: cervane.v1.ClearingService.ConfirmObligation:output_type -> cervane.v1.WriteResult
+	11,  // 135: cervane.v1.ClearingService.UpdateAccountSettings:output_type -> cervane.v1.WriteResult
+	11,  // 136: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
+	11,  // 137: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
+	11,  // 138: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
+	13,  // 139: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 140: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
+	100, // 141: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
+	16,  // 142: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
+	16,  // 143: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
+	100, // 144: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
+	19,  // 145: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
+	100, // 146: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
+	96,  // 147: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
+	22,  // 148: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
+	96,  // 149: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
+	24,  // 150: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
+	26,  // 151: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
+	124, // 152: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
+	27,  // 153: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
+	97,  // 154: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
+	30,  // 155: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
+	97,  // 156: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
+	32,  // 157: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
+	125, // 158: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
+	107, // 159: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
+	34,  // 160: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
+	35,  // 161: cervane.v1.ClearingService.ConfirmTime:output_type -> cervane.v1.ConfirmTimeResponse
+	37,  // 162: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
+	39,  // 163: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
+	41,  // 164: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
+	43,  // 165: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
+	46,  // 166: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
+	49,  // 167: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
+	49,  // 168: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
+	126, // 169: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
+	126, // 170: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
+	53,  // 171: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
+	55,  // 172: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
+	58,  // 173: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
+	65,  // 174: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
+	67,  // 175: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
+	70,  // 176: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
+	72,  // 177: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
+	75,  // 178: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
+	77,  // 179: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
+	79,  // 180: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
+	81,  // 181: cervane.v1.ClearingService.RetireLedger:output_type -> cervane.v1.RetireLedgerResponse
+	83,  // 182: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
+	83,  // 183: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
+	87,  // 184: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
+	89,  // 185: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
+	91,  // 186: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
+	127, // [127:187] is the sub-list for method output_type
+	67,  // [67:127] is the sub-list for method input_type
+	67,  // [67:67] is the sub-list for extension type_name
+	67,  // [67:67] is the sub-list for extension extendee
+	0,   // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_api_proto_init() }
@@ -7160,12 +7224,14 @@ func file_cervane_v1_api_proto_init() {
 		return
 	}
 	file_cervane_v1_actions_proto_init()
+	file_cervane_v1_confirmation_proto_init()
 	file_cervane_v1_coordinator_proto_init()
 	file_cervane_v1_days_proto_init()
 	file_cervane_v1_events_proto_init()
 	file_cervane_v1_finder_proto_init()
 	file_cervane_v1_ledger_proto_init()
 	file_cervane_v1_machine_report_proto_init()
+	file_cervane_v1_settings_proto_init()
 	file_cervane_v1_types_proto_init()
 	file_cervane_v1_api_proto_msgTypes[8].OneofWrappers = []any{
 		(*Write_Post)(nil),
@@ -7176,6 +7242,8 @@ func file_cervane_v1_api_proto_init() {
 		(*Write_Withdraw)(nil),
 		(*Write_Pay)(nil),
 		(*Write_Hold)(nil),
+		(*Write_Settings)(nil),
+		(*Write_Confirm)(nil),
 	}
 	file_cervane_v1_api_proto_msgTypes[40].OneofWrappers = []any{}
 	file_cervane_v1_api_proto_msgTypes[74].OneofWrappers = []any{}

@@ -88,6 +88,10 @@ const (
 	// A party has placed or released its hold.
 	ObligationAction_OBLIGATION_ACTION_HELD     ObligationAction = 5
 	ObligationAction_OBLIGATION_ACTION_RELEASED ObligationAction = 6
+	// The creditor has confirmed the obligation, or changed the bounds of its confirmation.
+	ObligationAction_OBLIGATION_ACTION_CONFIRMED ObligationAction = 7
+	// The obligation is still open at its deadline_ms. It stays payable.
+	ObligationAction_OBLIGATION_ACTION_DEADLINE_MISSED ObligationAction = 8
 )
 
 // Enum value maps for ObligationAction.
@@ -100,15 +104,19 @@ var (
 		4: "OBLIGATION_ACTION_PAID",
 		5: "OBLIGATION_ACTION_HELD",
 		6: "OBLIGATION_ACTION_RELEASED",
+		7: "OBLIGATION_ACTION_CONFIRMED",
+		8: "OBLIGATION_ACTION_DEADLINE_MISSED",
 	}
 	ObligationAction_value = map[string]int32{
-		"OBLIGATION_ACTION_UNSPECIFIED": 0,
-		"OBLIGATION_ACTION_POSTED":      1,
-		"OBLIGATION_ACTION_AMENDED":     2,
-		"OBLIGATION_ACTION_CANCELLED":   3,
-		"OBLIGATION_ACTION_PAID":        4,
-		"OBLIGATION_ACTION_HELD":        5,
-		"OBLIGATION_ACTION_RELEASED":    6,
+		"OBLIGATION_ACTION_UNSPECIFIED":     0,
+		"OBLIGATION_ACTION_POSTED":          1,
+		"OBLIGATION_ACTION_AMENDED":         2,
+		"OBLIGATION_ACTION_CANCELLED":       3,
+		"OBLIGATION_ACTION_PAID":            4,
+		"OBLIGATION_ACTION_HELD":            5,
+		"OBLIGATION_ACTION_RELEASED":        6,
+		"OBLIGATION_ACTION_CONFIRMED":       7,
+		"OBLIGATION_ACTION_DEADLINE_MISSED": 8,
 	}
 )
 
@@ -766,7 +774,7 @@ type TransferEvent struct {
 	// Set if the transfer pays this obligation of the payer.
 	ObligationId string      `protobuf:"bytes,7,opt,name=obligation_id,json=obligationId,proto3" json:"obligation_id,omitempty"`
 	HiddenParty  HiddenParty `protobuf:"varint,8,opt,name=hidden_party,json=hiddenParty,proto3,enum=cervane.v1.HiddenParty" json:"hidden_party,omitempty"`
-	// True if a close pays the obligation by set-off, which moves no funds: payer_balance and payee_balance are
+	// True if the ledger pays the obligation by set-off, which moves no funds: payer_balance and payee_balance are
 	// unchanged. In the set-offs of one batch, each participant receives as much as it pays.
 	SetOff bool `protobuf:"varint,9,opt,name=set_off,json=setOff,proto3" json:"set_off,omitempty"`
 	// True if the issuer returns the funds of a voided withdrawal, whose ID is request_id.
@@ -1802,7 +1810,7 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\vHiddenParty\x12\x1c\n" +
 	"\x18HIDDEN_PARTY_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12HIDDEN_PARTY_PAYER\x10\x01\x12\x16\n" +
-	"\x12HIDDEN_PARTY_PAYEE\x10\x02*\xeb\x01\n" +
+	"\x12HIDDEN_PARTY_PAYEE\x10\x02*\xb3\x02\n" +
 	"\x10ObligationAction\x12!\n" +
 	"\x1dOBLIGATION_ACTION_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18OBLIGATION_ACTION_POSTED\x10\x01\x12\x1d\n" +
@@ -1810,7 +1818,9 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\x1bOBLIGATION_ACTION_CANCELLED\x10\x03\x12\x1a\n" +
 	"\x16OBLIGATION_ACTION_PAID\x10\x04\x12\x1a\n" +
 	"\x16OBLIGATION_ACTION_HELD\x10\x05\x12\x1e\n" +
-	"\x1aOBLIGATION_ACTION_RELEASED\x10\x06*\x8e\x01\n" +
+	"\x1aOBLIGATION_ACTION_RELEASED\x10\x06\x12\x1f\n" +
+	"\x1bOBLIGATION_ACTION_CONFIRMED\x10\a\x12%\n" +
+	"!OBLIGATION_ACTION_DEADLINE_MISSED\x10\b*\x8e\x01\n" +
 	"\x0fWithdrawalState\x12 \n" +
 	"\x1cWITHDRAWAL_STATE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18WITHDRAWAL_STATE_PENDING\x10\x01\x12\x1e\n" +

@@ -163,6 +163,8 @@ type LedgerCommand struct {
 	//	*LedgerCommand_DecideWithdrawal
 	//	*LedgerCommand_DecideApproval
 	//	*LedgerCommand_SetApprovalThreshold
+	//	*LedgerCommand_UpdateSettings
+	//	*LedgerCommand_ConfirmObligation
 	//	*LedgerCommand_AnnounceLedger
 	//	*LedgerCommand_InheritControls
 	//	*LedgerCommand_NoteMembers
@@ -345,6 +347,24 @@ func (x *LedgerCommand) GetSetApprovalThreshold() *SetApprovalThresholdRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerCommand_SetApprovalThreshold); ok {
 			return x.SetApprovalThreshold
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetUpdateSettings() *UpdateSettingsCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_UpdateSettings); ok {
+			return x.UpdateSettings
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetConfirmObligation() *ConfirmObligationCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_ConfirmObligation); ok {
+			return x.ConfirmObligation
 		}
 	}
 	return nil
@@ -551,6 +571,14 @@ type LedgerCommand_SetApprovalThreshold struct {
 	SetApprovalThreshold *SetApprovalThresholdRequest `protobuf:"bytes,252,opt,name=set_approval_threshold,json=setApprovalThreshold,proto3,oneof"`
 }
 
+type LedgerCommand_UpdateSettings struct {
+	UpdateSettings *UpdateSettingsCommand `protobuf:"bytes,300,opt,name=update_settings,json=updateSettings,proto3,oneof"`
+}
+
+type LedgerCommand_ConfirmObligation struct {
+	ConfirmObligation *ConfirmObligationCommand `protobuf:"bytes,301,opt,name=confirm_obligation,json=confirmObligation,proto3,oneof"`
+}
+
 type LedgerCommand_AnnounceLedger struct {
 	// The number of an added ledger. From then on, a change for all ledgers must include it.
 	AnnounceLedger uint32 `protobuf:"varint,50,opt,name=announce_ledger,json=announceLedger,proto3,oneof"`
@@ -643,6 +671,10 @@ func (*LedgerCommand_DecideWithdrawal) isLedgerCommand_Kind() {}
 func (*LedgerCommand_DecideApproval) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_SetApprovalThreshold) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_UpdateSettings) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_ConfirmObligation) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_AnnounceLedger) isLedgerCommand_Kind() {}
 
@@ -933,6 +965,8 @@ type PostCommand struct {
 	DueAtMs        int64  `protobuf:"varint,8,opt,name=due_at_ms,json=dueAtMs,proto3" json:"due_at_ms,omitempty"`
 	Reference      string `protobuf:"bytes,9,opt,name=reference,proto3" json:"reference,omitempty"`
 	CounterpartyId string `protobuf:"bytes,10,opt,name=counterparty_id,json=counterpartyId,proto3" json:"counterparty_id,omitempty"`
+	Urgent         bool   `protobuf:"varint,21,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	DeadlineMs     int64  `protobuf:"varint,22,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1035,6 +1069,20 @@ func (x *PostCommand) GetCounterpartyId() string {
 		return x.CounterpartyId
 	}
 	return ""
+}
+
+func (x *PostCommand) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
+}
+
+func (x *PostCommand) GetDeadlineMs() int64 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
 }
 
 // A request_id is scoped to the participant that acts. Its first result, a rejection included, is final.
@@ -5371,6 +5419,10 @@ type LedgerStatus struct {
 	PendingApprovalCount   uint64 `protobuf:"varint,252,opt,name=pending_approval_count,json=pendingApprovalCount,proto3" json:"pending_approval_count,omitempty"`
 	// An operator's write with a greater amount awaits a second operator. 0 means no threshold.
 	ApprovalThreshold int64 `protobuf:"varint,253,opt,name=approval_threshold,json=approvalThreshold,proto3" json:"approval_threshold,omitempty"`
+	// Totals since genesis: the payments and set-offs outside a close that the ledger has made itself, and the debts that
+	// were open at their deadline.
+	IntradayPaymentCount uint64 `protobuf:"varint,300,opt,name=intraday_payment_count,json=intradayPaymentCount,proto3" json:"intraday_payment_count,omitempty"`
+	MissedDeadlineCount  uint64 `protobuf:"varint,301,opt,name=missed_deadline_count,json=missedDeadlineCount,proto3" json:"missed_deadline_count,omitempty"`
 	// The business days retain history from this time on. -1 before the first close, and absent from an earlier release.
 	DayRetentionFromMs *int64 `protobuf:"varint,95,opt,name=day_retention_from_ms,json=dayRetentionFromMs,proto3,oneof" json:"day_retention_from_ms,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -5606,6 +5658,20 @@ func (x *LedgerStatus) GetPendingApprovalCount() uint64 {
 func (x *LedgerStatus) GetApprovalThreshold() int64 {
 	if x != nil {
 		return x.ApprovalThreshold
+	}
+	return 0
+}
+
+func (x *LedgerStatus) GetIntradayPaymentCount() uint64 {
+	if x != nil {
+		return x.IntradayPaymentCount
+	}
+	return 0
+}
+
+func (x *LedgerStatus) GetMissedDeadlineCount() uint64 {
+	if x != nil {
+		return x.MissedDeadlineCount
 	}
 	return 0
 }
@@ -5931,7 +5997,7 @@ var File_cervane_v1_ledger_proto protoreflect.FileDescriptor
 const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x17cervane/v1/ledger.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x18cervane/v1/funding.proto\x1a\x16cervane/v1/types.proto\"F\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1dcervane/v1/confirmation.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x18cervane/v1/funding.proto\x1a\x19cervane/v1/settings.proto\x1a\x16cervane/v1/types.proto\"F\n" +
 	"\rLedgerRequest\x125\n" +
 	"\bcommands\x18\x01 \x03(\v2\x19.cervane.v1.LedgerCommandR\bcommands\"\xbd\x01\n" +
 	"\x0eLedgerResponse\x122\n" +
@@ -5940,7 +6006,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xc1\x0f\n" +
+	"writeCount\"\xe8\x10\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -5956,7 +6022,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fhold_obligation\x18\x0f \x01(\v2!.cervane.v1.HoldObligationCommandH\x00R\x0eholdObligation\x12S\n" +
 	"\x11decide_withdrawal\x18\xfa\x01 \x01(\v2#.cervane.v1.DecideWithdrawalRequestH\x00R\x10decideWithdrawal\x12M\n" +
 	"\x0fdecide_approval\x18\xfb\x01 \x01(\v2!.cervane.v1.DecideApprovalRequestH\x00R\x0edecideApproval\x12`\n" +
-	"\x16set_approval_threshold\x18\xfc\x01 \x01(\v2'.cervane.v1.SetApprovalThresholdRequestH\x00R\x14setApprovalThreshold\x12)\n" +
+	"\x16set_approval_threshold\x18\xfc\x01 \x01(\v2'.cervane.v1.SetApprovalThresholdRequestH\x00R\x14setApprovalThreshold\x12M\n" +
+	"\x0fupdate_settings\x18\xac\x02 \x01(\v2!.cervane.v1.UpdateSettingsCommandH\x00R\x0eupdateSettings\x12V\n" +
+	"\x12confirm_obligation\x18\xad\x02 \x01(\v2$.cervane.v1.ConfirmObligationCommandH\x00R\x11confirmObligation\x12)\n" +
 	"\x0fannounce_ledger\x182 \x01(\rH\x00R\x0eannounceLedger\x12O\n" +
 	"\x10inherit_controls\x183 \x01(\v2\".cervane.v1.InheritControlsCommandH\x00R\x0finheritControls\x12<\n" +
 	"\fnote_members\x18G \x01(\v2\x17.cervane.v1.MemberNotesH\x00R\vnoteMembers\x12*\n" +
@@ -6002,7 +6070,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"withdrawal\x18\xfa\x01 \x01(\v2\x16.cervane.v1.WithdrawalR\n" +
 	"withdrawal\x121\n" +
-	"\bapproval\x18\xfb\x01 \x01(\v2\x14.cervane.v1.ApprovalR\bapproval\"\xb6\x02\n" +
+	"\bapproval\x18\xfb\x01 \x01(\v2\x14.cervane.v1.ApprovalR\bapproval\"\xef\x02\n" +
 	"\vPostCommand\x12\x16\n" +
 	"\x06debtor\x18\x01 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
@@ -6015,7 +6083,10 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\tdue_at_ms\x18\b \x01(\x03R\adueAtMs\x12\x1c\n" +
 	"\treference\x18\t \x01(\tR\treference\x12'\n" +
 	"\x0fcounterparty_id\x18\n" +
-	" \x01(\tR\x0ecounterpartyId\"\xa8\x01\n" +
+	" \x01(\tR\x0ecounterpartyId\x12\x16\n" +
+	"\x06urgent\x18\x15 \x01(\bR\x06urgent\x12\x1f\n" +
+	"\vdeadline_ms\x18\x16 \x01(\x03R\n" +
+	"deadlineMs\"\xa8\x01\n" +
 	"\fAmendCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
@@ -6357,7 +6428,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x17loss_accepted_before_ms\x18\x83\x01 \x01(\x03R\x14lossAcceptedBeforeMs\x123\n" +
 	"\arefunds\x18\xb4\x01 \x03(\v2\x18.cervane.v1.RefundRecordR\arefunds\x12\x19\n" +
 	"\aversion\x18\xb5\x01 \x01(\rR\aversion\x12;\n" +
-	"\rclaimed_swaps\x18\xbe\x01 \x03(\v2\x15.cervane.v1.SwapTermsR\fclaimedSwaps\"\xb8\v\n" +
+	"\rclaimed_swaps\x18\xbe\x01 \x03(\v2\x15.cervane.v1.SwapTermsR\fclaimedSwaps\"\xa4\f\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -6388,7 +6459,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x18pending_withdrawal_count\x18\xfa\x01 \x01(\x04R\x16pendingWithdrawalCount\x129\n" +
 	"\x18pending_withdrawal_total\x18\xfb\x01 \x01(\x03R\x16pendingWithdrawalTotal\x125\n" +
 	"\x16pending_approval_count\x18\xfc\x01 \x01(\x04R\x14pendingApprovalCount\x12.\n" +
-	"\x12approval_threshold\x18\xfd\x01 \x01(\x03R\x11approvalThreshold\x126\n" +
+	"\x12approval_threshold\x18\xfd\x01 \x01(\x03R\x11approvalThreshold\x125\n" +
+	"\x16intraday_payment_count\x18\xac\x02 \x01(\x04R\x14intradayPaymentCount\x123\n" +
+	"\x15missed_deadline_count\x18\xad\x02 \x01(\x04R\x13missedDeadlineCount\x126\n" +
 	"\x15day_retention_from_ms\x18_ \x01(\x03H\x00R\x12dayRetentionFromMs\x88\x01\x01\x1a?\n" +
 	"\x11WatermarksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -6508,31 +6581,33 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*DecideWithdrawalRequest)(nil),     // 64: cervane.v1.DecideWithdrawalRequest
 	(*DecideApprovalRequest)(nil),       // 65: cervane.v1.DecideApprovalRequest
 	(*SetApprovalThresholdRequest)(nil), // 66: cervane.v1.SetApprovalThresholdRequest
-	(*DayCommand)(nil),                  // 67: cervane.v1.DayCommand
-	(*Error)(nil),                       // 68: cervane.v1.Error
-	(*Actor)(nil),                       // 69: cervane.v1.Actor
-	(*Obligation)(nil),                  // 70: cervane.v1.Obligation
-	(*Account)(nil),                     // 71: cervane.v1.Account
-	(*LegStatus)(nil),                   // 72: cervane.v1.LegStatus
-	(RefusalReason)(0),                  // 73: cervane.v1.RefusalReason
-	(ObligationState)(0),                // 74: cervane.v1.ObligationState
-	(*DayResult)(nil),                   // 75: cervane.v1.DayResult
-	(*Withdrawal)(nil),                  // 76: cervane.v1.Withdrawal
-	(*Approval)(nil),                    // 77: cervane.v1.Approval
-	(*OperatorAction)(nil),              // 78: cervane.v1.OperatorAction
-	(*CycleSubmission)(nil),             // 79: cervane.v1.CycleSubmission
-	(*SwapTerms)(nil),                   // 80: cervane.v1.SwapTerms
-	(*Leg)(nil),                         // 81: cervane.v1.Leg
-	(*PendingQuery)(nil),                // 82: cervane.v1.PendingQuery
-	(*OperatorActionsQuery)(nil),        // 83: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                    // 84: cervane.v1.DayQuery
-	(ObligationEligibility)(0),          // 85: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),            // 86: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),                   // 87: cervane.v1.Statement
-	(*ObligationPayment)(nil),           // 88: cervane.v1.ObligationPayment
-	(*Position)(nil),                    // 89: cervane.v1.Position
-	(*DerivedRefusal)(nil),              // 90: cervane.v1.DerivedRefusal
-	(CycleStatus)(0),                    // 91: cervane.v1.CycleStatus
+	(*UpdateSettingsCommand)(nil),       // 67: cervane.v1.UpdateSettingsCommand
+	(*ConfirmObligationCommand)(nil),    // 68: cervane.v1.ConfirmObligationCommand
+	(*DayCommand)(nil),                  // 69: cervane.v1.DayCommand
+	(*Error)(nil),                       // 70: cervane.v1.Error
+	(*Actor)(nil),                       // 71: cervane.v1.Actor
+	(*Obligation)(nil),                  // 72: cervane.v1.Obligation
+	(*Account)(nil),                     // 73: cervane.v1.Account
+	(*LegStatus)(nil),                   // 74: cervane.v1.LegStatus
+	(RefusalReason)(0),                  // 75: cervane.v1.RefusalReason
+	(ObligationState)(0),                // 76: cervane.v1.ObligationState
+	(*DayResult)(nil),                   // 77: cervane.v1.DayResult
+	(*Withdrawal)(nil),                  // 78: cervane.v1.Withdrawal
+	(*Approval)(nil),                    // 79: cervane.v1.Approval
+	(*OperatorAction)(nil),              // 80: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),             // 81: cervane.v1.CycleSubmission
+	(*SwapTerms)(nil),                   // 82: cervane.v1.SwapTerms
+	(*Leg)(nil),                         // 83: cervane.v1.Leg
+	(*PendingQuery)(nil),                // 84: cervane.v1.PendingQuery
+	(*OperatorActionsQuery)(nil),        // 85: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                    // 86: cervane.v1.DayQuery
+	(ObligationEligibility)(0),          // 87: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),            // 88: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),                   // 89: cervane.v1.Statement
+	(*ObligationPayment)(nil),           // 90: cervane.v1.ObligationPayment
+	(*Position)(nil),                    // 91: cervane.v1.Position
+	(*DerivedRefusal)(nil),              // 92: cervane.v1.DerivedRefusal
+	(CycleStatus)(0),                    // 93: cervane.v1.CycleStatus
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -6551,116 +6626,118 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	64,  // 13: cervane.v1.LedgerCommand.decide_withdrawal:type_name -> cervane.v1.DecideWithdrawalRequest
 	65,  // 14: cervane.v1.LedgerCommand.decide_approval:type_name -> cervane.v1.DecideApprovalRequest
 	66,  // 15: cervane.v1.LedgerCommand.set_approval_threshold:type_name -> cervane.v1.SetApprovalThresholdRequest
-	12,  // 16: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
-	13,  // 17: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
-	67,  // 18: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
-	26,  // 19: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
-	25,  // 20: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
-	20,  // 21: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
-	29,  // 22: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	30,  // 23: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	31,  // 24: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	32,  // 25: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
-	28,  // 26: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	24,  // 27: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
-	18,  // 28: cervane.v1.LedgerCommand.completion:type_name -> cervane.v1.CompletionCommand
-	68,  // 29: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
-	3,   // 30: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
-	69,  // 31: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
-	2,   // 32: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
-	68,  // 33: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	70,  // 34: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	71,  // 35: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	72,  // 36: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	73,  // 37: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	74,  // 38: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	75,  // 39: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	76,  // 40: cervane.v1.LedgerResult.withdrawal:type_name -> cervane.v1.Withdrawal
-	77,  // 41: cervane.v1.LedgerResult.approval:type_name -> cervane.v1.Approval
-	68,  // 42: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	71,  // 43: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	78,  // 44: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
-	73,  // 45: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	79,  // 46: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
-	5,   // 47: cervane.v1.CompletionCommand.restore_debt:type_name -> cervane.v1.PostCommand
-	19,  // 48: cervane.v1.CompletionCommand.complete_legs:type_name -> cervane.v1.LostLegs
-	80,  // 49: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
-	81,  // 50: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
-	23,  // 51: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
-	22,  // 52: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
-	21,  // 53: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
-	33,  // 54: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
-	73,  // 55: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
-	41,  // 56: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	45,  // 57: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	46,  // 58: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	49,  // 59: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	50,  // 60: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	52,  // 61: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	44,  // 62: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	53,  // 63: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	54,  // 64: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	55,  // 65: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	56,  // 66: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	57,  // 67: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	42,  // 68: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	43,  // 69: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	82,  // 70: cervane.v1.LedgerQuery.withdrawals:type_name -> cervane.v1.PendingQuery
-	82,  // 71: cervane.v1.LedgerQuery.approvals:type_name -> cervane.v1.PendingQuery
-	83,  // 72: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	48,  // 73: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	84,  // 74: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	40,  // 75: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	11,  // 76: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
-	13,  // 77: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
-	35,  // 78: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
-	39,  // 79: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
-	51,  // 80: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
-	36,  // 81: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
-	38,  // 82: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
-	33,  // 83: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
-	5,   // 84: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10,  // 85: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	74,  // 86: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	85,  // 87: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	47,  // 88: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	68,  // 89: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	59,  // 90: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	71,  // 91: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	70,  // 92: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	60,  // 93: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	31,  // 94: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	86,  // 95: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	87,  // 96: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	88,  // 97: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	89,  // 98: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	89,  // 99: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,   // 100: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	76,  // 101: cervane.v1.LedgerQueryResult.withdrawals:type_name -> cervane.v1.Withdrawal
-	77,  // 102: cervane.v1.LedgerQueryResult.approvals:type_name -> cervane.v1.Approval
-	78,  // 103: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13,  // 104: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	75,  // 105: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	90,  // 106: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	26,  // 107: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	25,  // 108: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
-	37,  // 109: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
-	22,  // 110: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
-	80,  // 111: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
-	63,  // 112: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	16,  // 113: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	61,  // 114: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	73,  // 115: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	91,  // 116: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
-	80,  // 117: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	62,  // 118: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	81,  // 119: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	72,  // 120: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	121, // [121:121] is the sub-list for method output_type
-	121, // [121:121] is the sub-list for method input_type
-	121, // [121:121] is the sub-list for extension type_name
-	121, // [121:121] is the sub-list for extension extendee
-	0,   // [0:121] is the sub-list for field type_name
+	67,  // 16: cervane.v1.LedgerCommand.update_settings:type_name -> cervane.v1.UpdateSettingsCommand
+	68,  // 17: cervane.v1.LedgerCommand.confirm_obligation:type_name -> cervane.v1.ConfirmObligationCommand
+	12,  // 18: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
+	13,  // 19: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
+	69,  // 20: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	26,  // 21: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
+	25,  // 22: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
+	20,  // 23: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
+	29,  // 24: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	30,  // 25: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	31,  // 26: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	32,  // 27: cervane.v1.LedgerCommand.release_held:type_name -> cervane.v1.ReleaseHeldCommand
+	28,  // 28: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	24,  // 29: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
+	18,  // 30: cervane.v1.LedgerCommand.completion:type_name -> cervane.v1.CompletionCommand
+	70,  // 31: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	3,   // 32: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
+	71,  // 33: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
+	2,   // 34: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
+	70,  // 35: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	72,  // 36: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	73,  // 37: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	74,  // 38: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	75,  // 39: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	76,  // 40: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	77,  // 41: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	78,  // 42: cervane.v1.LedgerResult.withdrawal:type_name -> cervane.v1.Withdrawal
+	79,  // 43: cervane.v1.LedgerResult.approval:type_name -> cervane.v1.Approval
+	70,  // 44: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	73,  // 45: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	80,  // 46: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	75,  // 47: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	81,  // 48: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	5,   // 49: cervane.v1.CompletionCommand.restore_debt:type_name -> cervane.v1.PostCommand
+	19,  // 50: cervane.v1.CompletionCommand.complete_legs:type_name -> cervane.v1.LostLegs
+	82,  // 51: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
+	83,  // 52: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
+	23,  // 53: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
+	22,  // 54: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
+	21,  // 55: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
+	33,  // 56: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
+	75,  // 57: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
+	41,  // 58: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	45,  // 59: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	46,  // 60: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	49,  // 61: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	50,  // 62: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	52,  // 63: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	44,  // 64: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	53,  // 65: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	54,  // 66: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	55,  // 67: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	56,  // 68: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	57,  // 69: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	42,  // 70: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	43,  // 71: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	84,  // 72: cervane.v1.LedgerQuery.withdrawals:type_name -> cervane.v1.PendingQuery
+	84,  // 73: cervane.v1.LedgerQuery.approvals:type_name -> cervane.v1.PendingQuery
+	85,  // 74: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	48,  // 75: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	86,  // 76: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	40,  // 77: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	11,  // 78: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	13,  // 79: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
+	35,  // 80: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
+	39,  // 81: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
+	51,  // 82: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
+	36,  // 83: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
+	38,  // 84: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
+	33,  // 85: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
+	5,   // 86: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10,  // 87: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	76,  // 88: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	87,  // 89: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	47,  // 90: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	70,  // 91: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	59,  // 92: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	73,  // 93: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	72,  // 94: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	60,  // 95: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	31,  // 96: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	88,  // 97: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	89,  // 98: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	90,  // 99: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	91,  // 100: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	91,  // 101: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,   // 102: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	78,  // 103: cervane.v1.LedgerQueryResult.withdrawals:type_name -> cervane.v1.Withdrawal
+	79,  // 104: cervane.v1.LedgerQueryResult.approvals:type_name -> cervane.v1.Approval
+	80,  // 105: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13,  // 106: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	77,  // 107: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	92,  // 108: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	26,  // 109: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	25,  // 110: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
+	37,  // 111: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
+	22,  // 112: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
+	82,  // 113: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
+	63,  // 114: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	16,  // 115: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	61,  // 116: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	75,  // 117: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	93,  // 118: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
+	82,  // 119: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	62,  // 120: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	83,  // 121: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	74,  // 122: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	123, // [123:123] is the sub-list for method output_type
+	123, // [123:123] is the sub-list for method input_type
+	123, // [123:123] is the sub-list for extension type_name
+	123, // [123:123] is the sub-list for extension extendee
+	0,   // [0:123] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -6669,10 +6746,12 @@ func file_cervane_v1_ledger_proto_init() {
 		return
 	}
 	file_cervane_v1_actions_proto_init()
+	file_cervane_v1_confirmation_proto_init()
 	file_cervane_v1_coordinator_proto_init()
 	file_cervane_v1_days_proto_init()
 	file_cervane_v1_events_proto_init()
 	file_cervane_v1_funding_proto_init()
+	file_cervane_v1_settings_proto_init()
 	file_cervane_v1_types_proto_init()
 	file_cervane_v1_ledger_proto_msgTypes[2].OneofWrappers = []any{
 		(*LedgerCommand_Post)(nil),
@@ -6689,6 +6768,8 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_DecideWithdrawal)(nil),
 		(*LedgerCommand_DecideApproval)(nil),
 		(*LedgerCommand_SetApprovalThreshold)(nil),
+		(*LedgerCommand_UpdateSettings)(nil),
+		(*LedgerCommand_ConfirmObligation)(nil),
 		(*LedgerCommand_AnnounceLedger)(nil),
 		(*LedgerCommand_InheritControls)(nil),
 		(*LedgerCommand_NoteMembers)(nil),

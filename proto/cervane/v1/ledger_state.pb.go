@@ -295,7 +295,8 @@ type PendingApproval struct {
 	Approval *Approval              `protobuf:"bytes,1,opt,name=approval,proto3" json:"approval,omitempty"`
 	Command  *LedgerCommand         `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	// That of the write's batch.
-	RevocationSequence uint64 `protobuf:"varint,3,opt,name=revocation_sequence,json=revocationSequence,proto3" json:"revocation_sequence,omitempty"`
+	RevocationSequence uint64            `protobuf:"varint,3,opt,name=revocation_sequence,json=revocationSequence,proto3" json:"revocation_sequence,omitempty"`
+	IntradayPayments   *IntradayPayments `protobuf:"bytes,300,opt,name=intraday_payments,json=intradayPayments,proto3" json:"intraday_payments,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -351,6 +352,67 @@ func (x *PendingApproval) GetRevocationSequence() uint64 {
 	return 0
 }
 
+func (x *PendingApproval) GetIntradayPayments() *IntradayPayments {
+	if x != nil {
+		return x.IntradayPayments
+	}
+	return nil
+}
+
+// IntradayPayments has two bit sets of account numbers.
+type IntradayPayments struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The accounts that have ever opted in or posted an urgent debt, and those of them that the next round reads.
+	Debtors         []uint64 `protobuf:"fixed64,1,rep,packed,name=debtors,proto3" json:"debtors,omitempty"`
+	PendingAccounts []uint64 `protobuf:"fixed64,2,rep,packed,name=pending_accounts,json=pendingAccounts,proto3" json:"pending_accounts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *IntradayPayments) Reset() {
+	*x = IntradayPayments{}
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IntradayPayments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IntradayPayments) ProtoMessage() {}
+
+func (x *IntradayPayments) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IntradayPayments.ProtoReflect.Descriptor instead.
+func (*IntradayPayments) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *IntradayPayments) GetDebtors() []uint64 {
+	if x != nil {
+		return x.Debtors
+	}
+	return nil
+}
+
+func (x *IntradayPayments) GetPendingAccounts() []uint64 {
+	if x != nil {
+		return x.PendingAccounts
+	}
+	return nil
+}
+
 type PeerSnapshot struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	WatermarkMs int64                  `protobuf:"varint,1,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
@@ -365,7 +427,7 @@ type PeerSnapshot struct {
 
 func (x *PeerSnapshot) Reset() {
 	*x = PeerSnapshot{}
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[3]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +439,7 @@ func (x *PeerSnapshot) String() string {
 func (*PeerSnapshot) ProtoMessage() {}
 
 func (x *PeerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[3]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +452,7 @@ func (x *PeerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerSnapshot.ProtoReflect.Descriptor instead.
 func (*PeerSnapshot) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PeerSnapshot) GetWatermarkMs() int64 {
@@ -433,7 +495,7 @@ type TombstoneBucket struct {
 
 func (x *TombstoneBucket) Reset() {
 	*x = TombstoneBucket{}
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[4]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +507,7 @@ func (x *TombstoneBucket) String() string {
 func (*TombstoneBucket) ProtoMessage() {}
 
 func (x *TombstoneBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[4]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +520,7 @@ func (x *TombstoneBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneBucket.ProtoReflect.Descriptor instead.
 func (*TombstoneBucket) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TombstoneBucket) GetNumber() int64 {
@@ -492,7 +554,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[5]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +566,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[5]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +579,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RequestRecord) GetResult() *LedgerResult {
@@ -540,7 +602,7 @@ type TimeIndexRecord struct {
 
 func (x *TimeIndexRecord) Reset() {
 	*x = TimeIndexRecord{}
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[6]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +614,7 @@ func (x *TimeIndexRecord) String() string {
 func (*TimeIndexRecord) ProtoMessage() {}
 
 func (x *TimeIndexRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[6]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +627,7 @@ func (x *TimeIndexRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeIndexRecord.ProtoReflect.Descriptor instead.
 func (*TimeIndexRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TimeIndexRecord) GetPreviousCursor() uint64 {
@@ -614,11 +676,15 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\x13backup_resume_at_ms\x18P \x01(\x03R\x10backupResumeAtMs\x12@\n" +
 	"\x0eclose_payments\x18= \x01(\v2\x19.cervane.v1.ClosePaymentsR\rclosePayments\x12H\n" +
 	"\x13pending_withdrawals\x18\xfa\x01 \x03(\v2\x16.cervane.v1.WithdrawalR\x12pendingWithdrawals\x12I\n" +
-	"\x11pending_approvals\x18\xfb\x01 \x03(\v2\x1b.cervane.v1.PendingApprovalR\x10pendingApprovals\"\xa9\x01\n" +
+	"\x11pending_approvals\x18\xfb\x01 \x03(\v2\x1b.cervane.v1.PendingApprovalR\x10pendingApprovals\"\xf5\x01\n" +
 	"\x0fPendingApproval\x120\n" +
 	"\bapproval\x18\x01 \x01(\v2\x14.cervane.v1.ApprovalR\bapproval\x123\n" +
 	"\acommand\x18\x02 \x01(\v2\x19.cervane.v1.LedgerCommandR\acommand\x12/\n" +
-	"\x13revocation_sequence\x18\x03 \x01(\x04R\x12revocationSequence\"|\n" +
+	"\x13revocation_sequence\x18\x03 \x01(\x04R\x12revocationSequence\x12J\n" +
+	"\x11intraday_payments\x18\xac\x02 \x01(\v2\x1c.cervane.v1.IntradayPaymentsR\x10intradayPayments\"W\n" +
+	"\x10IntradayPayments\x12\x18\n" +
+	"\adebtors\x18\x01 \x03(\x06R\adebtors\x12)\n" +
+	"\x10pending_accounts\x18\x02 \x03(\x06R\x0fpendingAccounts\"|\n" +
 	"\fPeerSnapshot\x12!\n" +
 	"\fwatermark_ms\x18\x01 \x01(\x03R\vwatermarkMs\x12\x18\n" +
 	"\areveals\x18\x02 \x01(\fR\areveals\x12\x16\n" +
@@ -652,46 +718,48 @@ func file_cervane_v1_ledger_state_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_state_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_cervane_v1_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_cervane_v1_ledger_state_proto_goTypes = []any{
 	(*LedgerSnapshot)(nil),       // 0: cervane.v1.LedgerSnapshot
 	(*LedgerSnapshotHeader)(nil), // 1: cervane.v1.LedgerSnapshotHeader
 	(*PendingApproval)(nil),      // 2: cervane.v1.PendingApproval
-	(*PeerSnapshot)(nil),         // 3: cervane.v1.PeerSnapshot
-	(*TombstoneBucket)(nil),      // 4: cervane.v1.TombstoneBucket
-	(*RequestRecord)(nil),        // 5: cervane.v1.RequestRecord
-	(*TimeIndexRecord)(nil),      // 6: cervane.v1.TimeIndexRecord
-	(*Account)(nil),              // 7: cervane.v1.Account
-	(*SubmissionRecord)(nil),     // 8: cervane.v1.SubmissionRecord
-	(*LedgerStatus)(nil),         // 9: cervane.v1.LedgerStatus
-	(*DayState)(nil),             // 10: cervane.v1.DayState
-	(*LaterChange)(nil),          // 11: cervane.v1.LaterChange
-	(*ClosePayments)(nil),        // 12: cervane.v1.ClosePayments
-	(*Withdrawal)(nil),           // 13: cervane.v1.Withdrawal
-	(*Approval)(nil),             // 14: cervane.v1.Approval
-	(*LedgerCommand)(nil),        // 15: cervane.v1.LedgerCommand
-	(*LedgerResult)(nil),         // 16: cervane.v1.LedgerResult
+	(*IntradayPayments)(nil),     // 3: cervane.v1.IntradayPayments
+	(*PeerSnapshot)(nil),         // 4: cervane.v1.PeerSnapshot
+	(*TombstoneBucket)(nil),      // 5: cervane.v1.TombstoneBucket
+	(*RequestRecord)(nil),        // 6: cervane.v1.RequestRecord
+	(*TimeIndexRecord)(nil),      // 7: cervane.v1.TimeIndexRecord
+	(*Account)(nil),              // 8: cervane.v1.Account
+	(*SubmissionRecord)(nil),     // 9: cervane.v1.SubmissionRecord
+	(*LedgerStatus)(nil),         // 10: cervane.v1.LedgerStatus
+	(*DayState)(nil),             // 11: cervane.v1.DayState
+	(*LaterChange)(nil),          // 12: cervane.v1.LaterChange
+	(*ClosePayments)(nil),        // 13: cervane.v1.ClosePayments
+	(*Withdrawal)(nil),           // 14: cervane.v1.Withdrawal
+	(*Approval)(nil),             // 15: cervane.v1.Approval
+	(*LedgerCommand)(nil),        // 16: cervane.v1.LedgerCommand
+	(*LedgerResult)(nil),         // 17: cervane.v1.LedgerResult
 }
 var file_cervane_v1_ledger_state_proto_depIdxs = []int32{
 	1,  // 0: cervane.v1.LedgerSnapshot.header:type_name -> cervane.v1.LedgerSnapshotHeader
-	7,  // 1: cervane.v1.LedgerSnapshot.accounts:type_name -> cervane.v1.Account
-	8,  // 2: cervane.v1.LedgerSnapshot.submissions:type_name -> cervane.v1.SubmissionRecord
-	4,  // 3: cervane.v1.LedgerSnapshot.tombstone_buckets:type_name -> cervane.v1.TombstoneBucket
-	9,  // 4: cervane.v1.LedgerSnapshotHeader.status:type_name -> cervane.v1.LedgerStatus
-	3,  // 5: cervane.v1.LedgerSnapshotHeader.peers:type_name -> cervane.v1.PeerSnapshot
-	10, // 6: cervane.v1.LedgerSnapshotHeader.days:type_name -> cervane.v1.DayState
-	11, // 7: cervane.v1.LedgerSnapshotHeader.later_changes:type_name -> cervane.v1.LaterChange
-	12, // 8: cervane.v1.LedgerSnapshotHeader.close_payments:type_name -> cervane.v1.ClosePayments
-	13, // 9: cervane.v1.LedgerSnapshotHeader.pending_withdrawals:type_name -> cervane.v1.Withdrawal
+	8,  // 1: cervane.v1.LedgerSnapshot.accounts:type_name -> cervane.v1.Account
+	9,  // 2: cervane.v1.LedgerSnapshot.submissions:type_name -> cervane.v1.SubmissionRecord
+	5,  // 3: cervane.v1.LedgerSnapshot.tombstone_buckets:type_name -> cervane.v1.TombstoneBucket
+	10, // 4: cervane.v1.LedgerSnapshotHeader.status:type_name -> cervane.v1.LedgerStatus
+	4,  // 5: cervane.v1.LedgerSnapshotHeader.peers:type_name -> cervane.v1.PeerSnapshot
+	11, // 6: cervane.v1.LedgerSnapshotHeader.days:type_name -> cervane.v1.DayState
+	12, // 7: cervane.v1.LedgerSnapshotHeader.later_changes:type_name -> cervane.v1.LaterChange
+	13, // 8: cervane.v1.LedgerSnapshotHeader.close_payments:type_name -> cervane.v1.ClosePayments
+	14, // 9: cervane.v1.LedgerSnapshotHeader.pending_withdrawals:type_name -> cervane.v1.Withdrawal
 	2,  // 10: cervane.v1.LedgerSnapshotHeader.pending_approvals:type_name -> cervane.v1.PendingApproval
-	14, // 11: cervane.v1.PendingApproval.approval:type_name -> cervane.v1.Approval
-	15, // 12: cervane.v1.PendingApproval.command:type_name -> cervane.v1.LedgerCommand
-	16, // 13: cervane.v1.RequestRecord.result:type_name -> cervane.v1.LedgerResult
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 11: cervane.v1.PendingApproval.approval:type_name -> cervane.v1.Approval
+	16, // 12: cervane.v1.PendingApproval.command:type_name -> cervane.v1.LedgerCommand
+	3,  // 13: cervane.v1.PendingApproval.intraday_payments:type_name -> cervane.v1.IntradayPayments
+	17, // 14: cervane.v1.RequestRecord.result:type_name -> cervane.v1.LedgerResult
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_state_proto_init() }
@@ -703,14 +771,14 @@ func file_cervane_v1_ledger_state_proto_init() {
 	file_cervane_v1_events_proto_init()
 	file_cervane_v1_ledger_proto_init()
 	file_cervane_v1_types_proto_init()
-	file_cervane_v1_ledger_state_proto_msgTypes[6].OneofWrappers = []any{}
+	file_cervane_v1_ledger_state_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_state_proto_rawDesc), len(file_cervane_v1_ledger_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -67,6 +67,10 @@ const (
 	ErrorCode_ERROR_CODE_APPROVAL_PENDING ErrorCode = 26
 	// The withdrawal or the approval has had the opposite decision.
 	ErrorCode_ERROR_CODE_ALREADY_DECIDED ErrorCode = 27
+	// The change goes beyond the creditor's confirmation.
+	ErrorCode_ERROR_CODE_CONFIRMED ErrorCode = 40
+	// The obligation does not have the terms that the confirmation names.
+	ErrorCode_ERROR_CODE_TERMS_MISMATCH ErrorCode = 41
 )
 
 // Enum value maps for ErrorCode.
@@ -100,6 +104,8 @@ var (
 		25: "ERROR_CODE_DISPUTED",
 		26: "ERROR_CODE_APPROVAL_PENDING",
 		27: "ERROR_CODE_ALREADY_DECIDED",
+		40: "ERROR_CODE_CONFIRMED",
+		41: "ERROR_CODE_TERMS_MISMATCH",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":        0,
@@ -130,6 +136,8 @@ var (
 		"ERROR_CODE_DISPUTED":           25,
 		"ERROR_CODE_APPROVAL_PENDING":   26,
 		"ERROR_CODE_ALREADY_DECIDED":    27,
+		"ERROR_CODE_CONFIRMED":          40,
+		"ERROR_CODE_TERMS_MISMATCH":     41,
 	}
 )
 
@@ -707,8 +715,17 @@ type Obligation struct {
 	// The obligation is not netted while either party holds it.
 	HeldByDebtor   bool `protobuf:"varint,19,opt,name=held_by_debtor,json=heldByDebtor,proto3" json:"held_by_debtor,omitempty"`
 	HeldByCreditor bool `protobuf:"varint,20,opt,name=held_by_creditor,json=heldByCreditor,proto3" json:"held_by_creditor,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// wire.Extension stores the following fields. Those below 30 are part of the post.
+	// The ledger pays an urgent debt as soon as it is due, from any free funds and before the debtor's other debts.
+	Urgent bool `protobuf:"varint,21,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// The ledger time by which the debt should be settled, or 0.
+	DeadlineMs int64 `protobuf:"varint,22,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// True if the debt was still open at deadline_ms.
+	DeadlineMissed bool `protobuf:"varint,30,opt,name=deadline_missed,json=deadlineMissed,proto3" json:"deadline_missed,omitempty"`
+	// Absent until the creditor confirms the debt.
+	Confirmation  *Confirmation `protobuf:"bytes,31,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Obligation) Reset() {
@@ -881,6 +898,89 @@ func (x *Obligation) GetHeldByCreditor() bool {
 	return false
 }
 
+func (x *Obligation) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
+}
+
+func (x *Obligation) GetDeadlineMs() int64 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
+}
+
+func (x *Obligation) GetDeadlineMissed() bool {
+	if x != nil {
+		return x.DeadlineMissed
+	}
+	return false
+}
+
+func (x *Obligation) GetConfirmation() *Confirmation {
+	if x != nil {
+		return x.Confirmation
+	}
+	return nil
+}
+
+// Confirmation has the bounds within which a debtor may still change a debt that its creditor has confirmed.
+type Confirmation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The least total. With 0 the debtor may cancel the debt.
+	MinAmount int64 `protobuf:"varint,1,opt,name=min_amount,json=minAmount,proto3" json:"min_amount,omitempty"`
+	// YYYY-MM-DD: the latest date to which the debtor may postpone the debt. Empty allows no postponement.
+	LatestValueDate string `protobuf:"bytes,2,opt,name=latest_value_date,json=latestValueDate,proto3" json:"latest_value_date,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Confirmation) Reset() {
+	*x = Confirmation{}
+	mi := &file_cervane_v1_types_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Confirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Confirmation) ProtoMessage() {}
+
+func (x *Confirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_types_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
+func (*Confirmation) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Confirmation) GetMinAmount() int64 {
+	if x != nil {
+		return x.MinAmount
+	}
+	return 0
+}
+
+func (x *Confirmation) GetLatestValueDate() string {
+	if x != nil {
+		return x.LatestValueDate
+	}
+	return ""
+}
+
 // DebtTotals sums the unsettled amounts of open obligations.
 type DebtTotals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -899,7 +999,7 @@ type DebtTotals struct {
 
 func (x *DebtTotals) Reset() {
 	*x = DebtTotals{}
-	mi := &file_cervane_v1_types_proto_msgTypes[3]
+	mi := &file_cervane_v1_types_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1011,7 @@ func (x *DebtTotals) String() string {
 func (*DebtTotals) ProtoMessage() {}
 
 func (x *DebtTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[3]
+	mi := &file_cervane_v1_types_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1024,7 @@ func (x *DebtTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DebtTotals.ProtoReflect.Descriptor instead.
 func (*DebtTotals) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DebtTotals) GetDue() int64 {
@@ -989,7 +1089,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_cervane_v1_types_proto_msgTypes[4]
+	mi := &file_cervane_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1101,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[4]
+	mi := &file_cervane_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1114,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Position) GetLedger() uint32 {
@@ -1078,7 +1178,7 @@ type ExactPosition struct {
 
 func (x *ExactPosition) Reset() {
 	*x = ExactPosition{}
-	mi := &file_cervane_v1_types_proto_msgTypes[5]
+	mi := &file_cervane_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1190,7 @@ func (x *ExactPosition) String() string {
 func (*ExactPosition) ProtoMessage() {}
 
 func (x *ExactPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[5]
+	mi := &file_cervane_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1203,7 @@ func (x *ExactPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExactPosition.ProtoReflect.Descriptor instead.
 func (*ExactPosition) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExactPosition) GetPayable() *ExactDebtTotals {
@@ -1140,7 +1240,7 @@ type ExactDebtTotals struct {
 
 func (x *ExactDebtTotals) Reset() {
 	*x = ExactDebtTotals{}
-	mi := &file_cervane_v1_types_proto_msgTypes[6]
+	mi := &file_cervane_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1252,7 @@ func (x *ExactDebtTotals) String() string {
 func (*ExactDebtTotals) ProtoMessage() {}
 
 func (x *ExactDebtTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[6]
+	mi := &file_cervane_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1265,7 @@ func (x *ExactDebtTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExactDebtTotals.ProtoReflect.Descriptor instead.
 func (*ExactDebtTotals) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExactDebtTotals) GetDue() string {
@@ -1219,6 +1319,8 @@ type Account struct {
 	EscrowCap int64 `protobuf:"varint,8,opt,name=escrow_cap,json=escrowCap,proto3" json:"escrow_cap,omitempty"`
 	// Absent until the participant first fails to lock a leg of a found cycle on this ledger.
 	LockRecord *LockRecord `protobuf:"bytes,12,opt,name=lock_record,json=lockRecord,proto3" json:"lock_record,omitempty"`
+	// Absent until the first UpdateAccountSettings.
+	Settings *AccountSettings `protobuf:"bytes,13,opt,name=settings,proto3" json:"settings,omitempty"`
 	// True if the restriction was set for all ledgers, so that an added ledger inherits it. Events omit these.
 	SelfLockingOnAllLedgers bool `protobuf:"varint,50,opt,name=self_locking_on_all_ledgers,json=selfLockingOnAllLedgers,proto3" json:"self_locking_on_all_ledgers,omitempty"`
 	SuspendedOnAllLedgers   bool `protobuf:"varint,51,opt,name=suspended_on_all_ledgers,json=suspendedOnAllLedgers,proto3" json:"suspended_on_all_ledgers,omitempty"`
@@ -1229,7 +1331,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_cervane_v1_types_proto_msgTypes[7]
+	mi := &file_cervane_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1343,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[7]
+	mi := &file_cervane_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1356,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Account) GetLedger() uint32 {
@@ -1320,6 +1422,13 @@ func (x *Account) GetLockRecord() *LockRecord {
 	return nil
 }
 
+func (x *Account) GetSettings() *AccountSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 func (x *Account) GetSelfLockingOnAllLedgers() bool {
 	if x != nil {
 		return x.SelfLockingOnAllLedgers
@@ -1341,6 +1450,63 @@ func (x *Account) GetEscrowCapOnAllLedgers() bool {
 	return false
 }
 
+// AccountSettings are a member's own choices for one account. An absent field is 0 or false, and an update keeps it.
+type AccountSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ledger pays the account's due debts during the day, oldest first, by set-off and from the free funds above
+	// cash_reserve. It pays nothing for an account that is suspended or has no mandate.
+	IntradayPayments *bool `protobuf:"varint,1,opt,name=intraday_payments,json=intradayPayments,proto3,oneof" json:"intraday_payments,omitempty"`
+	// The funds that cycles and intraday payments leave in the account. Urgent debts, the member's own writes and the
+	// close may spend them.
+	CashReserve   *int64 `protobuf:"varint,2,opt,name=cash_reserve,json=cashReserve,proto3,oneof" json:"cash_reserve,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountSettings) Reset() {
+	*x = AccountSettings{}
+	mi := &file_cervane_v1_types_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountSettings) ProtoMessage() {}
+
+func (x *AccountSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_types_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountSettings.ProtoReflect.Descriptor instead.
+func (*AccountSettings) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AccountSettings) GetIntradayPayments() bool {
+	if x != nil && x.IntradayPayments != nil {
+		return *x.IntradayPayments
+	}
+	return false
+}
+
+func (x *AccountSettings) GetCashReserve() int64 {
+	if x != nil && x.CashReserve != nil {
+		return *x.CashReserve
+	}
+	return 0
+}
+
 // LockRecord decides how long the finder leaves out a participant that let lock_timeout pass.
 type LockRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1359,7 +1525,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_cervane_v1_types_proto_msgTypes[8]
+	mi := &file_cervane_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1537,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[8]
+	mi := &file_cervane_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1550,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LockRecord) GetMissCount() uint32 {
@@ -1426,7 +1592,7 @@ type Allocation struct {
 
 func (x *Allocation) Reset() {
 	*x = Allocation{}
-	mi := &file_cervane_v1_types_proto_msgTypes[9]
+	mi := &file_cervane_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1604,7 @@ func (x *Allocation) String() string {
 func (*Allocation) ProtoMessage() {}
 
 func (x *Allocation) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[9]
+	mi := &file_cervane_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1617,7 @@ func (x *Allocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allocation.ProtoReflect.Descriptor instead.
 func (*Allocation) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Allocation) GetObligationId() string {
@@ -1484,7 +1650,7 @@ type Leg struct {
 
 func (x *Leg) Reset() {
 	*x = Leg{}
-	mi := &file_cervane_v1_types_proto_msgTypes[10]
+	mi := &file_cervane_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1662,7 @@ func (x *Leg) String() string {
 func (*Leg) ProtoMessage() {}
 
 func (x *Leg) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[10]
+	mi := &file_cervane_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1675,7 @@ func (x *Leg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leg.ProtoReflect.Descriptor instead.
 func (*Leg) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Leg) GetLedger() uint32 {
@@ -1574,7 +1740,7 @@ type SwapTerms struct {
 
 func (x *SwapTerms) Reset() {
 	*x = SwapTerms{}
-	mi := &file_cervane_v1_types_proto_msgTypes[11]
+	mi := &file_cervane_v1_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1752,7 @@ func (x *SwapTerms) String() string {
 func (*SwapTerms) ProtoMessage() {}
 
 func (x *SwapTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[11]
+	mi := &file_cervane_v1_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1765,7 @@ func (x *SwapTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapTerms.ProtoReflect.Descriptor instead.
 func (*SwapTerms) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SwapTerms) GetHashlock() []byte {
@@ -1694,7 +1860,7 @@ type LegStatus struct {
 
 func (x *LegStatus) Reset() {
 	*x = LegStatus{}
-	mi := &file_cervane_v1_types_proto_msgTypes[12]
+	mi := &file_cervane_v1_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1872,7 @@ func (x *LegStatus) String() string {
 func (*LegStatus) ProtoMessage() {}
 
 func (x *LegStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[12]
+	mi := &file_cervane_v1_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1885,7 @@ func (x *LegStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegStatus.ProtoReflect.Descriptor instead.
 func (*LegStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LegStatus) GetLegIndex() uint32 {
@@ -1804,7 +1970,7 @@ type CycleSubmission struct {
 
 func (x *CycleSubmission) Reset() {
 	*x = CycleSubmission{}
-	mi := &file_cervane_v1_types_proto_msgTypes[13]
+	mi := &file_cervane_v1_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1982,7 @@ func (x *CycleSubmission) String() string {
 func (*CycleSubmission) ProtoMessage() {}
 
 func (x *CycleSubmission) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[13]
+	mi := &file_cervane_v1_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1995,7 @@ func (x *CycleSubmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleSubmission.ProtoReflect.Descriptor instead.
 func (*CycleSubmission) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CycleSubmission) GetSubmissionId() string {
@@ -1923,7 +2089,7 @@ type Cycle struct {
 
 func (x *Cycle) Reset() {
 	*x = Cycle{}
-	mi := &file_cervane_v1_types_proto_msgTypes[14]
+	mi := &file_cervane_v1_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2101,7 @@ func (x *Cycle) String() string {
 func (*Cycle) ProtoMessage() {}
 
 func (x *Cycle) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[14]
+	mi := &file_cervane_v1_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2114,7 @@ func (x *Cycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cycle.ProtoReflect.Descriptor instead.
 func (*Cycle) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cycle) GetSubmissionId() string {
@@ -2111,7 +2277,7 @@ type Actor struct {
 
 func (x *Actor) Reset() {
 	*x = Actor{}
-	mi := &file_cervane_v1_types_proto_msgTypes[15]
+	mi := &file_cervane_v1_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2289,7 @@ func (x *Actor) String() string {
 func (*Actor) ProtoMessage() {}
 
 func (x *Actor) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[15]
+	mi := &file_cervane_v1_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2302,7 @@ func (x *Actor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Actor.ProtoReflect.Descriptor instead.
 func (*Actor) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Actor) GetSubject() string {
@@ -2176,7 +2342,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\v \x01(\x03R\fretryAfterMs\"@\n" +
 	"\fAcceptedLoss\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x15\n" +
-	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\"\x87\x05\n" +
+	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\"\xa7\x06\n" +
 	"\n" +
 	"Obligation\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
@@ -2202,7 +2368,16 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\treference\x18\x11 \x01(\tR\treference\x12'\n" +
 	"\x0fcounterparty_id\x18\x12 \x01(\tR\x0ecounterpartyId\x12$\n" +
 	"\x0eheld_by_debtor\x18\x13 \x01(\bR\fheldByDebtor\x12(\n" +
-	"\x10held_by_creditor\x18\x14 \x01(\bR\x0eheldByCreditor\"\xab\x01\n" +
+	"\x10held_by_creditor\x18\x14 \x01(\bR\x0eheldByCreditor\x12\x16\n" +
+	"\x06urgent\x18\x15 \x01(\bR\x06urgent\x12\x1f\n" +
+	"\vdeadline_ms\x18\x16 \x01(\x03R\n" +
+	"deadlineMs\x12'\n" +
+	"\x0fdeadline_missed\x18\x1e \x01(\bR\x0edeadlineMissed\x12<\n" +
+	"\fconfirmation\x18\x1f \x01(\v2\x18.cervane.v1.ConfirmationR\fconfirmation\"Y\n" +
+	"\fConfirmation\x12\x1d\n" +
+	"\n" +
+	"min_amount\x18\x01 \x01(\x03R\tminAmount\x12*\n" +
+	"\x11latest_value_date\x18\x02 \x01(\tR\x0flatestValueDate\"\xab\x01\n" +
 	"\n" +
 	"DebtTotals\x12\x10\n" +
 	"\x03due\x18\x01 \x01(\x03R\x03due\x12\x17\n" +
@@ -2232,7 +2407,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\anot_due\x18\x02 \x01(\tR\x06notDue\x12\x12\n" +
 	"\x04held\x18\x03 \x01(\tR\x04held\x12\x18\n" +
 	"\apending\x18\x04 \x01(\tR\apending\x12\x19\n" +
-	"\bheld_due\x18\x05 \x01(\tR\aheldDue\"\xdf\x03\n" +
+	"\bheld_due\x18\x05 \x01(\tR\aheldDue\"\x98\x04\n" +
 	"\aAccount\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12\x18\n" +
@@ -2244,10 +2419,16 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"escrow_cap\x18\b \x01(\x03R\tescrowCap\x127\n" +
 	"\vlock_record\x18\f \x01(\v2\x16.cervane.v1.LockRecordR\n" +
-	"lockRecord\x12<\n" +
+	"lockRecord\x127\n" +
+	"\bsettings\x18\r \x01(\v2\x1b.cervane.v1.AccountSettingsR\bsettings\x12<\n" +
 	"\x1bself_locking_on_all_ledgers\x182 \x01(\bR\x17selfLockingOnAllLedgers\x127\n" +
 	"\x18suspended_on_all_ledgers\x183 \x01(\bR\x15suspendedOnAllLedgers\x128\n" +
-	"\x19escrow_cap_on_all_ledgers\x184 \x01(\bR\x15escrowCapOnAllLedgers\"\xa2\x01\n" +
+	"\x19escrow_cap_on_all_ledgers\x184 \x01(\bR\x15escrowCapOnAllLedgers\"\x92\x01\n" +
+	"\x0fAccountSettings\x120\n" +
+	"\x11intraday_payments\x18\x01 \x01(\bH\x00R\x10intradayPayments\x88\x01\x01\x12&\n" +
+	"\fcash_reserve\x18\x02 \x01(\x03H\x01R\vcashReserve\x88\x01\x01B\x14\n" +
+	"\x12_intraday_paymentsB\x0f\n" +
+	"\r_cash_reserve\"\xa2\x01\n" +
 	"\n" +
 	"LockRecord\x12\x1d\n" +
 	"\n" +
@@ -2327,7 +2508,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\x05Actor\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12)\n" +
-	"\x04role\x18\x03 \x01(\x0e2\x15.cervane.v1.ActorRoleR\x04role*\xe0\x06\n" +
+	"\x04role\x18\x03 \x01(\x0e2\x15.cervane.v1.ActorRoleR\x04role*\x99\a\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x1d\n" +
@@ -2357,7 +2538,9 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\x1dERROR_CODE_PAYMENTS_SUSPENDED\x10\x18\x12\x17\n" +
 	"\x13ERROR_CODE_DISPUTED\x10\x19\x12\x1f\n" +
 	"\x1bERROR_CODE_APPROVAL_PENDING\x10\x1a\x12\x1e\n" +
-	"\x1aERROR_CODE_ALREADY_DECIDED\x10\x1b*\x8c\x01\n" +
+	"\x1aERROR_CODE_ALREADY_DECIDED\x10\x1b\x12\x18\n" +
+	"\x14ERROR_CODE_CONFIRMED\x10(\x12\x1d\n" +
+	"\x19ERROR_CODE_TERMS_MISMATCH\x10)*\x8c\x01\n" +
 	"\x0fObligationState\x12 \n" +
 	"\x1cOBLIGATION_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15OBLIGATION_STATE_OPEN\x10\x01\x12\x1c\n" +
@@ -2422,7 +2605,7 @@ func file_cervane_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_cervane_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_cervane_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_cervane_v1_types_proto_goTypes = []any{
 	(ErrorCode)(0),             // 0: cervane.v1.ErrorCode
 	(ObligationState)(0),       // 1: cervane.v1.ObligationState
@@ -2434,45 +2617,49 @@ var file_cervane_v1_types_proto_goTypes = []any{
 	(*Error)(nil),              // 7: cervane.v1.Error
 	(*AcceptedLoss)(nil),       // 8: cervane.v1.AcceptedLoss
 	(*Obligation)(nil),         // 9: cervane.v1.Obligation
-	(*DebtTotals)(nil),         // 10: cervane.v1.DebtTotals
-	(*Position)(nil),           // 11: cervane.v1.Position
-	(*ExactPosition)(nil),      // 12: cervane.v1.ExactPosition
-	(*ExactDebtTotals)(nil),    // 13: cervane.v1.ExactDebtTotals
-	(*Account)(nil),            // 14: cervane.v1.Account
-	(*LockRecord)(nil),         // 15: cervane.v1.LockRecord
-	(*Allocation)(nil),         // 16: cervane.v1.Allocation
-	(*Leg)(nil),                // 17: cervane.v1.Leg
-	(*SwapTerms)(nil),          // 18: cervane.v1.SwapTerms
-	(*LegStatus)(nil),          // 19: cervane.v1.LegStatus
-	(*CycleSubmission)(nil),    // 20: cervane.v1.CycleSubmission
-	(*Cycle)(nil),              // 21: cervane.v1.Cycle
-	(*Actor)(nil),              // 22: cervane.v1.Actor
+	(*Confirmation)(nil),       // 10: cervane.v1.Confirmation
+	(*DebtTotals)(nil),         // 11: cervane.v1.DebtTotals
+	(*Position)(nil),           // 12: cervane.v1.Position
+	(*ExactPosition)(nil),      // 13: cervane.v1.ExactPosition
+	(*ExactDebtTotals)(nil),    // 14: cervane.v1.ExactDebtTotals
+	(*Account)(nil),            // 15: cervane.v1.Account
+	(*AccountSettings)(nil),    // 16: cervane.v1.AccountSettings
+	(*LockRecord)(nil),         // 17: cervane.v1.LockRecord
+	(*Allocation)(nil),         // 18: cervane.v1.Allocation
+	(*Leg)(nil),                // 19: cervane.v1.Leg
+	(*SwapTerms)(nil),          // 20: cervane.v1.SwapTerms
+	(*LegStatus)(nil),          // 21: cervane.v1.LegStatus
+	(*CycleSubmission)(nil),    // 22: cervane.v1.CycleSubmission
+	(*Cycle)(nil),              // 23: cervane.v1.Cycle
+	(*Actor)(nil),              // 24: cervane.v1.Actor
 }
 var file_cervane_v1_types_proto_depIdxs = []int32{
 	0,  // 0: cervane.v1.Error.code:type_name -> cervane.v1.ErrorCode
 	1,  // 1: cervane.v1.Obligation.state:type_name -> cervane.v1.ObligationState
-	10, // 2: cervane.v1.Position.payable:type_name -> cervane.v1.DebtTotals
-	10, // 3: cervane.v1.Position.receivable:type_name -> cervane.v1.DebtTotals
-	12, // 4: cervane.v1.Position.exact:type_name -> cervane.v1.ExactPosition
-	13, // 5: cervane.v1.ExactPosition.payable:type_name -> cervane.v1.ExactDebtTotals
-	13, // 6: cervane.v1.ExactPosition.receivable:type_name -> cervane.v1.ExactDebtTotals
-	15, // 7: cervane.v1.Account.lock_record:type_name -> cervane.v1.LockRecord
-	16, // 8: cervane.v1.Leg.allocations:type_name -> cervane.v1.Allocation
-	3,  // 9: cervane.v1.LegStatus.state:type_name -> cervane.v1.LegState
-	4,  // 10: cervane.v1.LegStatus.reason:type_name -> cervane.v1.RefusalReason
-	17, // 11: cervane.v1.CycleSubmission.legs:type_name -> cervane.v1.Leg
-	5,  // 12: cervane.v1.Cycle.status:type_name -> cervane.v1.CycleStatus
-	4,  // 13: cervane.v1.Cycle.reason:type_name -> cervane.v1.RefusalReason
-	17, // 14: cervane.v1.Cycle.legs:type_name -> cervane.v1.Leg
-	19, // 15: cervane.v1.Cycle.leg_statuses:type_name -> cervane.v1.LegStatus
-	9,  // 16: cervane.v1.Cycle.candidate_debts:type_name -> cervane.v1.Obligation
-	22, // 17: cervane.v1.Cycle.actor:type_name -> cervane.v1.Actor
-	6,  // 18: cervane.v1.Actor.role:type_name -> cervane.v1.ActorRole
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	10, // 2: cervane.v1.Obligation.confirmation:type_name -> cervane.v1.Confirmation
+	11, // 3: cervane.v1.Position.payable:type_name -> cervane.v1.DebtTotals
+	11, // 4: cervane.v1.Position.receivable:type_name -> cervane.v1.DebtTotals
+	13, // 5: cervane.v1.Position.exact:type_name -> cervane.v1.ExactPosition
+	14, // 6: cervane.v1.ExactPosition.payable:type_name -> cervane.v1.ExactDebtTotals
+	14, // 7: cervane.v1.ExactPosition.receivable:type_name -> cervane.v1.ExactDebtTotals
+	17, // 8: cervane.v1.Account.lock_record:type_name -> cervane.v1.LockRecord
+	16, // 9: cervane.v1.Account.settings:type_name -> cervane.v1.AccountSettings
+	18, // 10: cervane.v1.Leg.allocations:type_name -> cervane.v1.Allocation
+	3,  // 11: cervane.v1.LegStatus.state:type_name -> cervane.v1.LegState
+	4,  // 12: cervane.v1.LegStatus.reason:type_name -> cervane.v1.RefusalReason
+	19, // 13: cervane.v1.CycleSubmission.legs:type_name -> cervane.v1.Leg
+	5,  // 14: cervane.v1.Cycle.status:type_name -> cervane.v1.CycleStatus
+	4,  // 15: cervane.v1.Cycle.reason:type_name -> cervane.v1.RefusalReason
+	19, // 16: cervane.v1.Cycle.legs:type_name -> cervane.v1.Leg
+	21, // 17: cervane.v1.Cycle.leg_statuses:type_name -> cervane.v1.LegStatus
+	9,  // 18: cervane.v1.Cycle.candidate_debts:type_name -> cervane.v1.Obligation
+	24, // 19: cervane.v1.Cycle.actor:type_name -> cervane.v1.Actor
+	6,  // 20: cervane.v1.Actor.role:type_name -> cervane.v1.ActorRole
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_types_proto_init() }
@@ -2480,14 +2667,15 @@ func file_cervane_v1_types_proto_init() {
 	if File_cervane_v1_types_proto != nil {
 		return
 	}
-	file_cervane_v1_types_proto_msgTypes[14].OneofWrappers = []any{}
+	file_cervane_v1_types_proto_msgTypes[9].OneofWrappers = []any{}
+	file_cervane_v1_types_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_types_proto_rawDesc), len(file_cervane_v1_types_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

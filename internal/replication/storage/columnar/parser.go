@@ -221,10 +221,15 @@ func parseSuffix(data []byte, start int, o *obligation) (end int) {
 		_, end = parseUint(data, end)
 	}
 	if o.extraFlags&flagAttributes != 0 {
-		_, end = parseUint(data, end)
+		var valueDate uint64
+		valueDate, end = parseUint(data, end)
 		_, end = parseUint(data, end)
 		_, end = parseString(data, end)
 		_, end = parseString(data, end)
+		if valueDate > math.MaxUint32 {
+			// That announces a wire.Extension.
+			_, end = parseString(data, end)
+		}
 	}
 	if end == failedOffset || end-start > math.MaxUint8 {
 		return failedOffset

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/settlement/lookalike"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -14,6 +15,8 @@ import (
 // routedCommand is a write that has passed every check that needs no ledger state.
 type routedCommand struct {
 	ledger uint32
+	// minVersion is 0 unless the ledger must log that version before it gets the write.
+	minVersion uint8
 	// currency is empty unless the write states it.
 	currency string
 	// command is nil if the write is post.
@@ -37,6 +40,10 @@ func (s *Service) routeWrite(client *access.Caller, write *pb.Write) (routed rou
 		routed, err = routePayment(client, kind.Pay)
 	case *pb.Write_Hold:
 		routed, err = routeHold(client, kind.Hold)
+	case *pb.Write_Confirm:
+		routed, err = routeConfirmation(client, kind.Confirm)
+	case *pb.Write_Settings:
+		routed, err = routeSettings(client, kind.Settings)
 	case *pb.Write_Transfer:
 		routed, err = routeTransfer(client, kind.Transfer)
 	case *pb.Write_Deposit:
@@ -45,13 +52,18 @@ func (s *Service) routeWrite(client *access.Caller, write *pb.Write) (routed rou
 		routed, err = routeFunds(client, kind.Withdraw, false)
 	default:
 		err = pb.NewError(apierror.InvalidArgument,
-			"expected one of post, amend, cancel, pay, hold, transfer, deposit and withdraw")
+			"expected one of post, amend, cancel, pay, hold, confirm, settings, transfer, deposit and withdraw")
 	}
 	if err != nil {
 		return routed, err
 	}
 	if err := s.groups.CheckWritable(routed.ledger); err != nil {
 		return routed, err
+	}
+	if routed.minVersion != 0 {
+		if err := s.groups.Ledgers[routed.ledger-1].CheckVersion(routed.minVersion); err != nil {
+			return routed, err
+		}
 	}
 	return routed, s.groups.CheckCurrency(routed.ledger, routed.currency)
 }
@@ -64,12 +76,19 @@ func routePost(client *access.Caller, request *pb.PostObligationRequest) (routed
 	err := client.ResolveOwner("debtor", &post.Debtor)
 	err = apierror.GetFirst(err, lookalike.ValidateNewID("id", post.ID),
 		swap.ValidateDebt(post.Debtor, post.Creditor, post.Amount))
-	post.Attributes = wire.Attributes{Reference: request.Reference, CounterpartyID: request.CounterpartyId}
+	post.Attributes = wire.Attributes{
+		Reference: request.Reference, CounterpartyID: request.CounterpartyId,
+		Extension: wire.NewPostedExtension(request.Urgent, request.DeadlineMs),
+	}
 	if err == nil && request.ValueDate != "" {
 		post.Attributes.ValueDate, err = swap.ParseDate("value_date", request.ValueDate)
 	}
 	err = apierror.GetFirst(err, wire.ValidateAttempt(post.Attempt), post.Attributes.Validate())
-	return routedCommand{ledger: request.Ledger, currency: request.Currency, post: post}, err
+	routed := routedCommand{ledger: request.Ledger, currency: request.Currency, post: post}
+	if post.Attributes.Extension != "" {
+		routed.minVersion = machine.VersionObligationExtensions
+	}
+	return routed, err
 }
 
 func routeAmendment(client *access.Caller, request *pb.AmendObligationRequest) (routedCommand, *pb.Error) {

@@ -41,6 +41,9 @@ func getMemberReferences(client *access.Caller, write *routedCommand) (reference
 			Field: "debtor", Name: post.Debtor, MayRegister: !isOperator, IsOperatorPost: isOperator,
 		}
 		references[1] = members.Reference{Field: "creditor", Name: post.Creditor, IsOperatorPost: isOperator}
+	case write.command.GetUpdateSettings() != nil:
+		participant := write.command.GetUpdateSettings().Participant
+		references[0] = members.Reference{Field: "participant", Name: participant, MayRegister: !isOperator}
 	case transfer.GetPayer() == swap.Issuer:
 		references[0] = members.Reference{
 			Field: "participant", Name: transfer.Payee, MayRegister: true,

@@ -20,13 +20,14 @@ type Account struct {
 	HasLockRecord, IsUnresponsive bool
 	// HasQueue is true while Ledger.queues has an entry for the account.
 	HasQueue bool
+	// hasCashReserve saves a leg the read of the account's settings.
+	hasCashReserve bool
 	// allLedgerControls has the restrictions that were set for all ledgers.
 	allLedgerControls ControlSet
 	EarlierMisses     swap.EarlierMisses
 }
 
-// FillMessage overwrites and returns message.
-func (a *Account) FillMessage(message *pb.Account, ledger uint32, name string) *pb.Account {
+func (a *Account) fillMessage(message *pb.Account, ledger uint32, name string, settings *pb.AccountSettings) *pb.Account {
 	*message = pb.Account{
 		Ledger:      ledger,
 		Participant: name,
@@ -36,6 +37,7 @@ func (a *Account) FillMessage(message *pb.Account, ledger uint32, name string) *
 		SelfLocking: a.selfLocking,
 		Suspended:   a.suspended,
 		EscrowCap:   a.escrowCap,
+		Settings:    settings,
 
 		SelfLockingOnAllLedgers: a.allLedgerControls&controlSelfLocking != 0,
 		SuspendedOnAllLedgers:   a.allLedgerControls&controlSuspended != 0,
@@ -52,12 +54,12 @@ func (a *Account) FillMessage(message *pb.Account, ledger uint32, name string) *
 	return message
 }
 
-// BuildJournalAccount leaves out EarlierMisses, which only an open state has.
-func (a *Account) BuildJournalAccount(number int32) journal.Account {
+func (a *Account) buildJournalAccount(number int32, settings *pb.AccountSettings) journal.Account {
 	return journal.Account{
 		Number: uint32(number), Balance: a.balance, Reserved: a.reserved, Escrowed: a.escrowed, EscrowCap: a.escrowCap,
 		SelfLocking: a.selfLocking, Suspended: a.suspended, HasLockRecord: a.HasLockRecord,
 		Unresponsive: a.IsUnresponsive, MissCount: uint32(a.MissCount), MissedAtMS: a.MissedAtMS,
+		Settings: string(pb.Encode(settings)),
 	}
 }
 

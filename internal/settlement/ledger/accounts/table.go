@@ -27,6 +27,9 @@ type Table struct {
 	records compact.SharedArray[Account]
 	names   *Names
 	totals  Funds
+	// A View has settings while areSettingsShared.
+	settings          settingsList
+	areSettingsShared bool
 }
 
 // Funds has the three kinds of funds, as a total or as a change.
@@ -65,6 +68,9 @@ func (t *Table) LoadAccount(source *pb.Account) {
 	target.HasLockRecord, target.IsUnresponsive = record != nil, record.GetUnresponsive()
 	target.MissCount, target.MissedAtMS = uint8(record.GetMissCount()), record.GetMissedAtMs()
 	copy(target.EarlierMisses[:], record.GetEarlierMissAgesMs())
+	if source.Settings != nil {
+		t.MergeSettings(int32(t.GetCount()-1), source.Settings)
+	}
 }
 
 // GetCount returns the number of accounts.
@@ -94,13 +100,15 @@ func (t *Table) AddAccount(name string) int32 {
 
 // View is an Table as it was between two entries.
 type View struct {
-	records *compact.View[Account]
-	names   *compact.StringList
+	records  *compact.View[Account]
+	names    *compact.StringList
+	settings settingsList
 }
 
 // CaptureView copies no record. The caller calls ReleaseView.
 func (t *Table) CaptureView() View {
-	return View{records: t.records.Capture(), names: new(t.names.set.StringList)}
+	t.areSettingsShared = true
+	return View{records: t.records.Capture(), names: new(t.names.set.StringList), settings: t.settings}
 }
 
 // GetName is Table.GetName.

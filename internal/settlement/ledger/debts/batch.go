@@ -4,6 +4,7 @@ import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -136,9 +137,10 @@ func (d *Partition) fillJournalObligation(target *journal.Obligation, source *Ob
 	source.fillRecord(target, d.obligations.texts.Get(source.text), isComplete)
 	if output := d.output; output.CopiesStrings {
 		target.ID = compact.CopyString(&output.text, target.ID)
-		if isComplete && len(target.Reference)+len(target.CounterpartyID) > 0 {
+		if isComplete && len(target.Reference)+len(target.CounterpartyID)+len(target.Extension) > 0 {
 			target.Reference = compact.CopyString(&output.text, target.Reference)
 			target.CounterpartyID = compact.CopyString(&output.text, target.CounterpartyID)
+			target.Extension = wire.Extension(compact.CopyString(&output.text, string(target.Extension)))
 		}
 	}
 }

@@ -71,15 +71,9 @@ func (t *Table) HasUnmarkedDue(timeMS int64) bool {
 func (d *Partition) changeValueDate(index int32, change *Change, timeMS int64) {
 	t := &d.obligations
 	target := t.records.Modify(index)
-	oldText := t.texts.Get(target.text)
-	attributes := target.GetAttributes(oldText)
+	attributes := target.GetAttributes(t.texts.Get(target.text))
 	attributes.ValueDate, attributes.DueAtMS = change.ValueDate, change.DueAtMS
-	d.attributes = append(d.attributes[:0], oldText[:idOffset+int(target.idLength)]...)
-	d.attributes = attributes.AppendAmendedFields(d.attributes, target.GetPostedAttributes(oldText).ValueDate)
-	t.texts.Remove(target.text)
-	var newText []byte
-	target.text, newText = t.texts.Allocate(len(d.attributes))
-	copy(newText, d.attributes)
+	d.replaceAttributes(target, &attributes)
 	target.flags &^= FlagNotDue
 	if change.DueAtMS > timeMS {
 		target.flags |= FlagNotDue

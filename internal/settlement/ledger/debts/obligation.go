@@ -116,6 +116,7 @@ func (o *Obligation) FillMessage(message *pb.Obligation, ledger uint32, text []b
 		HeldByDebtor:    o.HasFlag(FlagHeldByDebtor),
 		HeldByCreditor:  o.HasFlag(FlagHeldByCreditor),
 	}
+	attributes.Extension.MergeInto(message)
 }
 
 // fillRecord overwrites target, whose strings then alias text. Unless isComplete, it leaves out the fields that a leg's

@@ -55,6 +55,8 @@ type Change struct {
 	ValueDate              uint32
 	DueAtMS                int64
 	SetFlags, ClearedFlags Flags
+	// Extension replaces that of the obligation.
+	Extension wire.Extension
 }
 
 // ApplyChange changes an open obligation in the entry with timeMS and cursor, and closes it if nothing is left to pay.
@@ -71,6 +73,9 @@ func (r Ref) ApplyChange(change *Change, timeMS int64, cursor uint64) (hasRecord
 	target.flags = target.flags&^change.ClearedFlags | change.SetFlags
 	if change.ValueDate != 0 {
 		d.changeValueDate(r.index, change, timeMS)
+	}
+	if change.Extension != "" {
+		d.changeExtension(target, change.Extension)
 	}
 	d.updateObligation(r.index, pairIndex, nettableBefore)
 	nettableChange := owner.GetNettableAmount() - pairBefore

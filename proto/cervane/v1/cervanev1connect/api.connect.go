@@ -57,6 +57,12 @@ const (
 	// ClearingServiceHoldObligationProcedure is the fully-qualified name of the ClearingService's
 	// HoldObligation RPC.
 	ClearingServiceHoldObligationProcedure = "/cervane.v1.ClearingService/HoldObligation"
+	// ClearingServiceConfirmObligationProcedure is the fully-qualified name of the ClearingService's
+	// ConfirmObligation RPC.
+	ClearingServiceConfirmObligationProcedure = "/cervane.v1.ClearingService/ConfirmObligation"
+	// ClearingServiceUpdateAccountSettingsProcedure is the fully-qualified name of the
+	// ClearingService's UpdateAccountSettings RPC.
+	ClearingServiceUpdateAccountSettingsProcedure = "/cervane.v1.ClearingService/UpdateAccountSettings"
 	// ClearingServiceTransferProcedure is the fully-qualified name of the ClearingService's Transfer
 	// RPC.
 	ClearingServiceTransferProcedure = "/cervane.v1.ClearingService/Transfer"
@@ -227,6 +233,10 @@ type ClearingServiceClient interface {
 	PayObligation(context.Context, *v1.PayObligationRequest) (*v1.WriteResult, error)
 	// Places or releases one party's hold. A held obligation joins no new cycle.
 	HoldObligation(context.Context, *v1.HoldObligationRequest) (*v1.WriteResult, error)
+	// Confirms a debt as its creditor. Its debtor can then lower, postpone or cancel it only within the confirmed bounds.
+	ConfirmObligation(context.Context, *v1.ConfirmObligationRequest) (*v1.WriteResult, error)
+	// Changes a member's own settings of one account, and opens it if needed.
+	UpdateAccountSettings(context.Context, *v1.UpdateAccountSettingsRequest) (*v1.WriteResult, error)
 	// Pays another participant on the same ledger, outside any cycle.
 	Transfer(context.Context, *v1.TransferRequest) (*v1.WriteResult, error)
 	// Credits an account from the issuer, and opens it if needed. Operators only.
@@ -396,6 +406,20 @@ func NewClearingServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+ClearingServiceHoldObligationProcedure,
 			connect.WithSchema(clearingServiceMethods.ByName("HoldObligation")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		confirmObligation: connect.NewClient[v1.ConfirmObligationRequest, v1.WriteResult](
+			httpClient,
+			baseURL+ClearingServiceConfirmObligationProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("ConfirmObligation")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		updateAccountSettings: connect.NewClient[v1.UpdateAccountSettingsRequest, v1.WriteResult](
+			httpClient,
+			baseURL+ClearingServiceUpdateAccountSettingsProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("UpdateAccountSettings")),
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
@@ -758,6 +782,8 @@ type clearingServiceClient struct {
 	cancelObligation        *connect.Client[v1.CancelObligationRequest, v1.WriteResult]
 	payObligation           *connect.Client[v1.PayObligationRequest, v1.WriteResult]
 	holdObligation          *connect.Client[v1.HoldObligationRequest, v1.WriteResult]
+	confirmObligation       *connect.Client[v1.ConfirmObligationRequest, v1.WriteResult]
+	updateAccountSettings   *connect.Client[v1.UpdateAccountSettingsRequest, v1.WriteResult]
 	transfer                *connect.Client[v1.TransferRequest, v1.WriteResult]
 	deposit                 *connect.Client[v1.FundsRequest, v1.WriteResult]
 	withdraw                *connect.Client[v1.FundsRequest, v1.WriteResult]
@@ -868,6 +894,24 @@ func (c *clearingServiceClient) PayObligation(ctx context.Context, req *v1.PayOb
 // HoldObligation calls cervane.v1.ClearingService.HoldObligation.
 func (c *clearingServiceClient) HoldObligation(ctx context.Context, req *v1.HoldObligationRequest) (*v1.WriteResult, error) {
 	response, err := c.holdObligation.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ConfirmObligation calls cervane.v1.ClearingService.ConfirmObligation.
+func (c *clearingServiceClient) ConfirmObligation(ctx context.Context, req *v1.ConfirmObligationRequest) (*v1.WriteResult, error) {
+	response, err := c.confirmObligation.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// UpdateAccountSettings calls cervane.v1.ClearingService.UpdateAccountSettings.
+func (c *clearingServiceClient) UpdateAccountSettings(ctx context.Context, req *v1.UpdateAccountSettingsRequest) (*v1.WriteResult, error) {
+	response, err := c.updateAccountSettings.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1318,6 +1362,10 @@ type ClearingServiceHandler interface {
 	PayObligation(context.Context, *v1.PayObligationRequest) (*v1.WriteResult, error)
 	// Places or releases one party's hold. A held obligation joins no new cycle.
 	HoldObligation(context.Context, *v1.HoldObligationRequest) (*v1.WriteResult, error)
+	// Confirms a debt as its creditor. Its debtor can then lower, postpone or cancel it only within the confirmed bounds.
+	ConfirmObligation(context.Context, *v1.ConfirmObligationRequest) (*v1.WriteResult, error)
+	// Changes a member's own settings of one account, and opens it if needed.
+	UpdateAccountSettings(context.Context, *v1.UpdateAccountSettingsRequest) (*v1.WriteResult, error)
 	// Pays another participant on the same ledger, outside any cycle.
 	Transfer(context.Context, *v1.TransferRequest) (*v1.WriteResult, error)
 	// Credits an account from the issuer, and opens it if needed. Operators only.
@@ -1483,6 +1531,20 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 		ClearingServiceHoldObligationProcedure,
 		svc.HoldObligation,
 		connect.WithSchema(clearingServiceMethods.ByName("HoldObligation")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceConfirmObligationHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceConfirmObligationProcedure,
+		svc.ConfirmObligation,
+		connect.WithSchema(clearingServiceMethods.ByName("ConfirmObligation")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceUpdateAccountSettingsHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceUpdateAccountSettingsProcedure,
+		svc.UpdateAccountSettings,
+		connect.WithSchema(clearingServiceMethods.ByName("UpdateAccountSettings")),
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -1849,6 +1911,10 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 			clearingServicePayObligationHandler.ServeHTTP(w, r)
 		case ClearingServiceHoldObligationProcedure:
 			clearingServiceHoldObligationHandler.ServeHTTP(w, r)
+		case ClearingServiceConfirmObligationProcedure:
+			clearingServiceConfirmObligationHandler.ServeHTTP(w, r)
+		case ClearingServiceUpdateAccountSettingsProcedure:
+			clearingServiceUpdateAccountSettingsHandler.ServeHTTP(w, r)
 		case ClearingServiceTransferProcedure:
 			clearingServiceTransferHandler.ServeHTTP(w, r)
 		case ClearingServiceDepositProcedure:
@@ -1986,6 +2052,14 @@ func (UnimplementedClearingServiceHandler) PayObligation(context.Context, *v1.Pa
 
 func (UnimplementedClearingServiceHandler) HoldObligation(context.Context, *v1.HoldObligationRequest) (*v1.WriteResult, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.HoldObligation is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) ConfirmObligation(context.Context, *v1.ConfirmObligationRequest) (*v1.WriteResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.ConfirmObligation is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) UpdateAccountSettings(context.Context, *v1.UpdateAccountSettingsRequest) (*v1.WriteResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.UpdateAccountSettings is not implemented"))
 }
 
 func (UnimplementedClearingServiceHandler) Transfer(context.Context, *v1.TransferRequest) (*v1.WriteResult, error) {

@@ -14,6 +14,7 @@ const (
 	AccountSuspended               = 7
 	AccountEscrowCap               = 8
 	AccountLockRecord              = 12
+	AccountSettings                = 13
 	AccountSelfLockingOnAllLedgers = 50
 	AccountSuspendedOnAllLedgers   = 51
 	AccountEscrowCapOnAllLedgers   = 52
@@ -197,6 +198,10 @@ const (
 	ObligationCounterpartyID  = 18
 	ObligationHeldByDebtor    = 19
 	ObligationHeldByCreditor  = 20
+	ObligationUrgent          = 21
+	ObligationDeadlineMS      = 22
+	ObligationDeadlineMissed  = 30
+	ObligationConfirmation    = 31
 )
 
 // The fields of ObligationEvent.

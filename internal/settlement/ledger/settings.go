@@ -1,0 +1,27 @@
+package ledger
+
+import (
+	"cmp"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// updateSettings leaves the legs that are already reserved as they are.
+func (l *Ledger) updateSettings(command *pb.UpdateSettingsCommand) *pb.LedgerResult {
+	err := cmp.Or(swap.ValidateParticipant("participant", command.Participant), swap.ValidateSettings(command.Settings))
+	if err != nil {
+		return &pb.LedgerResult{Error: err}
+	}
+	if rejection := l.checkNotRetired(); rejection != nil {
+		return rejection
+	}
+	number, rejection := l.openAccount(command.Participant)
+	if rejection != nil {
+		return rejection
+	}
+	l.accounts.MergeSettings(number, command.Settings)
+	l.scheduleRecheck(number)
+	l.emitAccount(number, false)
+	return &pb.LedgerResult{Account: l.describeAccount(number)}
+}
