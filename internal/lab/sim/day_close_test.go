@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cervane/cervane/internal/base/extsort"
 	"github.com/cervane/cervane/internal/operator/audit/days"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/archive"
@@ -42,6 +43,8 @@ func (e closingEnvironment) ListLedgers() (ledgers []*pb.LedgerDescription) {
 	}
 	return ledgers
 }
+
+func (closingEnvironment) CreateSortFile() (extsort.File, error) { return extsort.CreateFile("") }
 
 func (e closingEnvironment) GetShardCount() int { return len(e.world.shards) }
 

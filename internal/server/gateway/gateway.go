@@ -154,7 +154,8 @@ func New(config Config) (*Gateway, error) {
 		Logger: config.Logger, Registerer: registerer,
 	}, groups, pageTokens)
 	g.dayService = days.NewService(days.Config{
-		Name: config.Name, SignContent: config.SignContent, Logger: config.Logger, Registerer: registerer,
+		Name: config.Name, DataDirectory: config.DataDirectory, SignContent: config.SignContent, Logger: config.Logger,
+		Registerer: registerer,
 	}, groups, g.actionService, pageTokens)
 	g.adminService = admin.NewService(admin.Config{
 		Cluster: config.Cluster, GetCluster: config.GetCluster, GetSettings: config.GetSettings,

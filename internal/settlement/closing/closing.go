@@ -20,6 +20,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cervane/cervane/internal/base/extsort"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -33,6 +34,7 @@ type Environment interface {
 	ExecuteOnLedger(ctx context.Context, ledger uint32, command *pb.LedgerCommand) (*pb.LedgerResult, *pb.Error)
 	QueryShard(ctx context.Context, shard int, query *pb.CoordinatorQuery) (*pb.CoordinatorQueryResult, *pb.Error)
 	ExecuteOnShard(ctx context.Context, shard int, request *pb.CoordinatorRequest) *pb.Error
+	CreateSortFile() (extsort.File, error)
 	// RunConcurrently calls run for each index below taskCount, at most limit at once, and waits for all.
 	RunConcurrently(taskCount, limit int, run func(index int))
 }

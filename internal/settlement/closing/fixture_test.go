@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/prototext"
 
+	"github.com/cervane/cervane/internal/base/extsort"
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage/memory"
@@ -203,6 +204,8 @@ func (f *fixture) ExecuteOnLedger(
 	result := f.applyCommand(number, command)
 	return result, result.Error
 }
+
+func (*fixture) CreateSortFile() (extsort.File, error) { return extsort.CreateFile("") }
 
 func (*fixture) GetShardCount() int { return 0 }
 

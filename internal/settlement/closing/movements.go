@@ -1,9 +1,11 @@
 package closing
 
 import (
-	"strings"
+	"math"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/base/money"
+	"github.com/cervane/cervane/internal/settlement/calendar"
 	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -12,69 +14,18 @@ import (
 // issuerNumber is the account number of swap.Issuer.
 const issuerNumber = 0
 
-// movement is one payment of the day. It has no pointer, so millions cost the garbage collector nothing.
-type movement struct {
-	timeMS, amount int64
-	// The obligation's ID is at textOffset. It is followed by the request's ID, or by the hashlock if isLeg,
-	// and by the operator's name.
-	textOffset                             int
-	payer, payee                           uint32
-	idLength, sourceLength, operatorLength uint16
-	payerKind, payeeKind                   uint8
-	isLeg                                  bool
-}
-
-func (m *movement) isSetOffOfClose() bool {
-	return !m.isLeg && pb.EntryKind(m.payerKind) == pb.EntryKind_ENTRY_KIND_SET_OFF_PAID
-}
-
-type obligationKey struct {
-	debtor uint32
-	id     string
-}
-
-// debtReferences are the attributes of an obligation that its entries repeat.
-type debtReferences struct{ reference, counterpartyID string }
-
-// laterPayments sums what later days have paid of an obligation.
-type laterPayments struct {
-	amount int64
-	// closed is nil while the obligation is open.
-	closed   *journal.Obligation
-	creditor uint32
-}
-
-// debtChange is the state of an obligation after its last record.
-type debtChange struct {
-	unsettledAmount       int64
-	isClosed, hasPayments bool
-	// attributes is nil unless a change outside any cycle has set them.
-	attributes *debtAttributes
-}
-
-type debtAttributes struct {
-	references debtReferences
-	dueAtMS    int64
-	valueDate  uint32
-	isHeld     bool
-}
-
 // dayCollector sorts a ledger's journal into the movements of one day and those of later days.
 type dayCollector struct {
 	// previous is nil for the ledger's first day.
 	day, previous *pb.LedgerDay
-	movements     []movement
-	texts         []byte
-	// changes and laterChanges are indexed by account number.
-	changes, laterChanges []int64
-	laterPayments         map[obligationKey]*laterPayments
-	// debtChanges has the obligations with a record after debtsCursor, from which on the open ones were read.
-	debtChanges map[obligationKey]debtChange
+	accounts      *accountStatements
+	debts         *debtJoin
+	// debtsCursor precedes the first page of due debts. A listed debt is as it was at that cursor or at any later one.
 	debtsCursor uint64
-	// references has the obligations with any, closed ones and then open ones.
-	references               map[obligationKey]debtReferences
-	paidCount                uint64
-	paidAmount, setOffAmount money.Total
+
+	movementCount                          int64
+	paidCount, unpaidCount                 uint64
+	paidAmount, setOffAmount, unpaidAmount money.Total
 	// postedCount is day.PostedCount with the posts that followed the cut-off in its log entry.
 	postedCount uint64
 	// Every record of a later day has a cursor above nextAfterCursor, and a time of at least nextFromMS.
@@ -87,16 +38,18 @@ type dayCollector struct {
 	lastCursor uint64
 	reader     journal.Reader
 	leg        journal.Leg
+	// payment is the transfer of a direct payment, if hasPayment. The record of its obligation follows and completes it.
+	payment    movement
+	hasPayment bool
 }
 
-func newDayCollector(day, previous *pb.LedgerDay, accountCount int, debtsCursor uint64) *dayCollector {
+func newDayCollector(
+	day, previous *pb.LedgerDay, accounts *accountStatements, debts *debtJoin, debtsCursor uint64,
+) *dayCollector {
 	return &dayCollector{
-		debtChanges: map[obligationKey]debtChange{}, debtsCursor: debtsCursor,
-		day: day, previous: previous, lastCursor: previous.GetSeal().GetNextAfterCursor(),
-		changes: make([]int64, accountCount), laterChanges: make([]int64, accountCount),
-		laterPayments: map[obligationKey]*laterPayments{}, references: map[obligationKey]debtReferences{},
-		nextAfterCursor: day.CutOffCursor, nextFromMS: day.CutOffAtMs, postedCount: day.PostedCount,
-		startMS: day.CutOffAtMs,
+		day: day, previous: previous, accounts: accounts, debts: debts, debtsCursor: debtsCursor,
+		lastCursor: previous.GetSeal().GetNextAfterCursor(), nextAfterCursor: day.CutOffCursor,
+		nextFromMS: day.CutOffAtMs, postedCount: day.PostedCount, startMS: day.CutOffAtMs,
 	}
 }
 
@@ -115,6 +68,7 @@ func (c *dayCollector) collectBatch(cursor uint64, batch []byte) error {
 			c.collectChange(cursor)
 		}
 	}
+	c.flushPayment()
 	c.lastCursor, c.startMS = cursor, min(c.startMS, c.reader.TimeMS)
 	return c.reader.GetError()
 }
@@ -131,26 +85,30 @@ func (c *dayCollector) collectClaim(cursor uint64) {
 		c.nextAfterCursor, c.nextFromMS = c.lastCursor, c.reader.TimeMS
 	}
 	paid := movement{
-		payer: leg.Payer, payee: leg.Payee, isLeg: true,
-		payerKind: uint8(pb.EntryKind_ENTRY_KIND_ESCROW_PAID), payeeKind: uint8(pb.EntryKind_ENTRY_KIND_RECEIPT),
+		payer: leg.Payer, payee: leg.Payee, isLeg: true, source: compact.AliasString(leg.Terms.Hashlock[:]),
+		payerKind: pb.EntryKind_ENTRY_KIND_ESCROW_PAID, payeeKind: pb.EntryKind_ENTRY_KIND_RECEIPT,
 	}
 	if leg.SetOff {
-		paid.payerKind = uint8(pb.EntryKind_ENTRY_KIND_SET_OFF_PAID)
+		paid.payerKind = pb.EntryKind_ENTRY_KIND_SET_OFF_PAID
 	}
 	if !leg.IsCredited {
-		paid.payeeKind = uint8(pb.EntryKind_ENTRY_KIND_SET_OFF_RECEIVED)
+		paid.payeeKind = pb.EntryKind_ENTRY_KIND_SET_OFF_RECEIVED
 	}
 	for index := range leg.Allocations {
-		allocation := &leg.Allocations[index]
-		paid.amount = allocation.Amount
+		obligation := &leg.Allocations[index].Obligation
+		paid.amount, paid.obligationID = leg.Allocations[index].Amount, obligation.ID
+		paid.debtReferences = getReferences(obligation)
 		switch {
 		case isLater:
-			c.addLaterMovement(paid, allocation.Obligation.ID)
-		case !isEarlier:
-			addMovement(c, paid, allocation.Obligation.ID, leg.Terms.Hashlock[:])
+			c.addLaterMovement(&paid)
+		case isEarlier:
+		case obligation.IsClosed:
+			c.accounts.addMovement(c.countMovement(&paid))
+		default:
+			// The record of a leg has the references only of a debt that it closes.
+			c.debts.addMovement(c.accounts.names[paid.payer], c.countMovement(&paid))
 		}
-		c.collectClosing(leg.Payer, leg.Payee, &allocation.Obligation)
-		c.trackDebt(cursor, leg.Payer, &allocation.Obligation, false)
+		c.collectDebt(cursor, obligation, obligation.IsClosed, isLater || obligation.Settled > paid.amount)
 	}
 }
 
@@ -160,14 +118,15 @@ func (c *dayCollector) collectRelease(cursor uint64) {
 	c.reader.DecodeLeg(leg)
 	c.reader.DecodeAllocations(leg)
 	for index := range leg.Allocations {
-		c.collectClosing(leg.Payer, leg.Payee, &leg.Allocations[index].Obligation)
-		c.trackDebt(cursor, leg.Payer, &leg.Allocations[index].Obligation, false)
+		obligation := &leg.Allocations[index].Obligation
+		c.collectDebt(cursor, obligation, obligation.IsClosed, obligation.Settled > 0)
 	}
 }
 
 func (c *dayCollector) collectTransfer(cursor uint64) {
 	var transfer journal.Transfer
 	c.reader.DecodeTransfer(&transfer)
+	c.flushPayment()
 	kind := pb.EntryKind_ENTRY_KIND_TRANSFER
 	switch {
 	case transfer.ObligationID != "":
@@ -178,106 +137,106 @@ func (c *dayCollector) collectTransfer(cursor uint64) {
 		kind = pb.EntryKind_ENTRY_KIND_WITHDRAWAL
 	}
 	paid := movement{
-		payer: transfer.Payer, payee: transfer.Payee, amount: transfer.Amount,
-		payerKind: uint8(kind), payeeKind: uint8(kind),
+		payer: transfer.Payer, payee: transfer.Payee, amount: transfer.Amount, payerKind: kind, payeeKind: kind,
+		source: transfer.RequestID, obligationID: transfer.ObligationID,
 	}
 	if transfer.SetOff {
-		paid.payerKind = uint8(pb.EntryKind_ENTRY_KIND_SET_OFF_PAID)
-		paid.payeeKind = uint8(pb.EntryKind_ENTRY_KIND_SET_OFF_RECEIVED)
+		paid.payerKind, paid.payeeKind = pb.EntryKind_ENTRY_KIND_SET_OFF_PAID, pb.EntryKind_ENTRY_KIND_SET_OFF_RECEIVED
 	}
 	switch {
 	case cursor > c.day.CutOffCursor:
-		c.addLaterMovement(paid, transfer.ObligationID)
-	case cursor > c.previous.GetCutOffCursor():
-		addMovement(c, paid, transfer.ObligationID, transfer.RequestID)
+		c.addLaterMovement(&paid)
+	case cursor <= c.previous.GetCutOffCursor():
+	case transfer.ObligationID != "":
+		c.payment, c.hasPayment = *c.countMovement(&paid), true
 		if transfer.SetOff {
 			c.setOffAmount.Add(transfer.Amount)
 		}
-		if actor := c.reader.Actor; transfer.ObligationID == "" && actor.IsOperator() {
-			c.setOperator(actor.Subject)
+	default:
+		if actor := c.reader.Actor; actor.IsOperator() {
+			paid.operator = actor.Subject
 		}
+		c.accounts.addMovement(c.countMovement(&paid))
+	}
+}
+
+func (c *dayCollector) flushPayment() {
+	if c.hasPayment {
+		c.accounts.addMovement(&c.payment)
+		c.hasPayment = false
 	}
 }
 
 func (c *dayCollector) collectChange(cursor uint64) {
 	var change journal.ObligationChange
 	c.reader.DecodeObligation(&change)
+	obligation := &change.Obligation
 	if cursor == c.day.CutOffCursor {
-		c.postedCount = max(c.postedCount, change.Obligation.Sequence)
+		c.postedCount = max(c.postedCount, obligation.Sequence)
 	}
-	// The record of a direct payment follows that of its transfer.
-	if change.Paid > 0 && cursor > c.previous.GetCutOffCursor() && cursor <= c.day.CutOffCursor {
-		c.setOperator(change.Operator)
+	if change.Action == pb.ObligationAction_OBLIGATION_ACTION_POSTED {
+		// If the debt matters, it is among the listed ones or has a later record.
+		return
+	}
+	if change.Paid > 0 && c.hasPayment {
+		c.payment.operator, c.payment.debtReferences = change.Operator, getReferences(obligation)
+		c.flushPayment()
 		if change.Operator == swap.CloseOperator {
 			c.paidCount++
 			c.paidAmount.Add(change.Paid)
 		}
 	}
-	c.collectClosing(change.Debtor, change.Creditor, &change.Obligation)
-	c.trackDebt(cursor, change.Debtor, &change.Obligation, true)
+	isLaterPayment := change.Paid > 0 && cursor > c.day.CutOffCursor
+	c.collectDebt(cursor, obligation, true, isLaterPayment || obligation.Settled+obligation.Pending > change.Paid)
 }
 
-// trackDebt takes the obligation of the record at cursor. hasAttributes is false for the record of a leg.
-func (c *dayCollector) trackDebt(cursor uint64, debtor uint32, obligation *journal.Obligation, hasAttributes bool) {
-	if cursor <= c.debtsCursor {
+// collectDebt takes an obligation of the current record. hasJoinedPayments is true if c.debts may have or get a
+// movement or a later payment of it. The listed debts lack those that have closed or have been postponed.
+func (c *dayCollector) collectDebt(cursor uint64, obligation *journal.Obligation, hasAttributes, hasJoinedPayments bool) {
+	isNewer := cursor > c.debtsCursor
+	if !isNewer && (!hasAttributes || !hasJoinedPayments) {
 		return
 	}
-	key := obligationKey{debtor, strings.Clone(obligation.ID)}
-	change := debtChange{
-		unsettledAmount: obligation.Amount - obligation.Settled, isClosed: obligation.IsClosed,
-		hasPayments: obligation.Settled > 0, attributes: c.debtChanges[key].attributes,
-	}
-	if hasAttributes {
-		change.attributes = &debtAttributes{
-			references: debtReferences{strings.Clone(obligation.Reference), strings.Clone(obligation.CounterpartyID)},
-			dueAtMS:    obligation.DueAtMS, valueDate: obligation.ValueDate,
-			isHeld: obligation.IsHeldByDebtor || obligation.IsHeldByCreditor,
+	update := buildJournalUpdate(c.accounts.names[c.reader.Payer], c.accounts.names[c.reader.Payee], obligation)
+	if isNewer || obligation.IsClosed {
+		update.flags |= flagAmount
+		if hasAttributes {
+			update.flags |= flagAttributes
 		}
 	}
-	c.debtChanges[key] = change
+	c.debts.addUpdate(&update)
 }
 
-func addMovement[Text string | []byte](c *dayCollector, paid movement, obligationID string, source Text) {
-	paid.timeMS, paid.textOffset = c.reader.TimeMS, len(c.texts)
-	paid.idLength, paid.sourceLength = uint16(len(obligationID)), uint16(len(source))
-	c.texts = append(append(c.texts, obligationID...), source...)
-	c.movements = append(c.movements, paid)
-	c.changes[paid.payer] -= paid.amount
-	c.changes[paid.payee] += paid.amount
+// countMovement sets the index and the time of paid, and returns it.
+func (c *dayCollector) countMovement(paid *movement) *movement {
+	paid.index, paid.timeMS = c.movementCount, c.reader.TimeMS
+	c.movementCount++
+	c.accounts.balances[paid.payer].change -= paid.amount
+	c.accounts.balances[paid.payee].change += paid.amount
+	return paid
 }
 
-// setOperator completes the last movement.
-func (c *dayCollector) setOperator(name string) {
-	c.movements[len(c.movements)-1].operatorLength, c.texts = uint16(len(name)), append(c.texts, name...)
-}
-
-func (c *dayCollector) addReferences(debtor uint32, id, reference, counterpartyID string) {
-	if reference != "" || counterpartyID != "" {
-		c.references[obligationKey{debtor, strings.Clone(id)}] =
-			debtReferences{strings.Clone(reference), strings.Clone(counterpartyID)}
+func (c *dayCollector) addLaterMovement(paid *movement) {
+	c.accounts.addLaterChange(paid.payer, -paid.amount)
+	c.accounts.addLaterChange(paid.payee, paid.amount)
+	if paid.obligationID != "" {
+		c.debts.addUpdate(&debtUpdate{debtor: c.accounts.names[paid.payer], id: paid.obligationID, laterPaidAmount: paid.amount})
 	}
 }
 
-func (c *dayCollector) addLaterMovement(paid movement, obligationID string) {
-	c.laterChanges[paid.payer] -= paid.amount
-	c.laterChanges[paid.payee] += paid.amount
-	if obligationID == "" {
-		return
+// addIfUnpaid takes a debt with the amount that the day has left, as of the last collected batch.
+func (c *dayCollector) addIfUnpaid(debt *debtUpdate) {
+	if debt.sequence <= c.postedCount && calendar.IsDueInClose(debt.valueDate, debt.dueAtMS, c.day.Date, c.day.CutOffAtMs) {
+		c.unpaidCount++
+		c.unpaidAmount.Add(debt.unsettledAmount)
+		c.accounts.addUnpaid(debt)
 	}
-	key := obligationKey{paid.payer, strings.Clone(obligationID)}
-	if c.laterPayments[key] == nil {
-		c.laterPayments[key] = &laterPayments{}
-	}
-	c.laterPayments[key].amount += paid.amount
 }
 
-// collectClosing keeps what the statements need of an obligation that the open state no longer has.
-func (c *dayCollector) collectClosing(debtor, creditor uint32, obligation *journal.Obligation) {
-	if !obligation.IsClosed {
-		return
-	}
-	c.addReferences(debtor, obligation.ID, obligation.Reference, obligation.CounterpartyID)
-	if later := c.laterPayments[obligationKey{debtor, obligation.ID}]; later != nil {
-		later.closed, later.creditor = new(*obligation), creditor
+func (c *dayCollector) buildTotals() *pb.DayTotals {
+	return &pb.DayTotals{
+		EntryCount: 2 * uint64(c.movementCount), PaidCount: c.paidCount,
+		PaidAmount: c.paidAmount.GetCapped(math.MaxInt64), SetOffAmount: c.setOffAmount.GetCapped(math.MaxInt64),
+		UnpaidCount: c.unpaidCount, UnpaidAmount: c.unpaidAmount.GetCapped(math.MaxInt64),
 	}
 }

@@ -173,3 +173,27 @@ func TestCloseReadsOpenDebtsInPages(t *testing.T) {
 		t.Errorf("totals = {%v}, expected unpaid_count=%d", totals, len(request.Commands))
 	}
 }
+
+func TestCloseReadsNoDebtThatIsNotDue(t *testing.T) {
+	f := newFixture(t)
+	for index := range 100 {
+		f.applyText(1, fmt.Sprintf(`post {debtor: "alice" id: "%d" creditor: "bob" amount: 1 value_date: %d}`, index, monday+9))
+	}
+	environment := &measuringEnvironment{fixture: f}
+	f.closer = closing.NewCloser(environment, "gateway-1")
+	f.closeDayWithPayments(monday)
+	if phase := f.readCalendar().ListDays()[0].Phase; phase != pb.DayClosed || environment.maxAnswerBytes != 0 {
+		t.Errorf("phase=%s and an answer has %d bytes of debts, expected %s and 0", phase, environment.maxAnswerBytes, pb.DayClosed)
+	}
+}
+
+func TestEntryOfAPostponedDebtHasItsReference(t *testing.T) {
+	f := newFixture(t)
+	f.lockLeg(1, "cycle", 0, 30)
+	f.lockLeg(2, "cycle", 0, 30)
+	f.applyText(1, fmt.Sprintf(`amend {request_id: "later" debtor: "alice" id: "debt" value_date: %d}`, monday+9))
+	f.claimLeg(2, "cycle")
+	f.claimLeg(1, "cycle")
+	f.closeDay(monday)
+	f.requireStatements("0 +100 -30rent 70", "0 +30 30 unpaid=70")
+}

@@ -1,75 +1,204 @@
 package closing
 
 import (
-	"cmp"
 	"context"
-	"encoding/hex"
+	"errors"
 	"math"
-	"slices"
-	"unsafe"
 
-	"github.com/cervane/cervane/internal/base/money"
+	"github.com/cervane/cervane/internal/base/extsort"
 	"github.com/cervane/cervane/internal/settlement/archive"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// leaseRenewalLeadMS before its end, a lease is renewed. It is two thirds of a lease.
-const leaseRenewalLeadMS = 10_000
+const (
+	// leaseRenewalLeadMS before its end, a lease is renewed. It is two thirds of a lease.
+	leaseRenewalLeadMS = 10_000
+	// recordsPerLeaseCheck sorted records take under a second.
+	recordsPerLeaseCheck = 1 << 18
+)
 
-// writeStatements builds, stores and seals one ledger's day, which has no open leg.
+// maxSortRunBytes bounds the memory of each of a ledger's two sorts. Only tests change it.
+var maxSortRunBytes = 32 << 20
+
+// statementTask builds the statements of one ledger's day, which has no open leg. It reads the due debts, the accounts
+// and the journal since the previous day, and keeps only the accounts in memory.
 //
 // A closing balance is the present one less the later days' movements. It owes nothing to the
 // previous day's statement, so their continuity is a check that the audit can make.
 //
 // The debts and the accounts are read in pages while the ledger runs, so the journal brings each to the same cursor.
+type statementTask struct {
+	environment Environment
+	ledger      uint32
+	holder      string
+	// lease is the ledger's latest record of the day.
+	lease       *pb.LedgerDay
+	recordCount int
+}
+
+// writeStatements builds, stores and seals one ledger's day.
 func (c *Closer) writeStatements(ctx context.Context, ledger uint32, day, previous *pb.LedgerDay) *pb.Error {
-	reader := &leasingEnvironment{Environment: c.environment, holder: c.name, day: day}
-	table, err := readOpenDebts(ctx, reader, ledger)
+	task := &statementTask{environment: c.environment, ledger: ledger, holder: c.name, lease: day}
+	debts := newDebtJoin(extsort.NewSorter(maxSortRunBytes, c.environment.CreateSortFile))
+	accounts := &accountStatements{sorter: extsort.NewSorter(maxSortRunBytes, c.environment.CreateSortFile)}
+	defer debts.sorter.Close()
+	defer accounts.sorter.Close()
+	debtsCursor, err := task.readDueDebts(ctx, debts)
 	if err != nil {
 		return err
 	}
-	pages, err := readAccountPages(ctx, reader, ledger)
-	if err != nil {
+	collector := newDayCollector(day, previous, accounts, debts, debtsCursor)
+	if err := task.readAccountsAndJournal(ctx, collector); err != nil {
 		return err
 	}
-	var accounts []*pb.Account
-	for _, page := range pages {
-		accounts = append(accounts, page.Accounts...)
+	sortErr := debts.visitDebts(func() error { return task.checkLease(ctx) }, accounts.addMovement, collector.addIfUnpaid)
+	if debts.sorter.Close(); sortErr == nil {
+		sortErr = task.storeStatements(ctx, collector)
 	}
-	collector, closingBalances := newDayCollector(day, previous, len(accounts), table.firstCursor), []int64{}
-	for _, page := range pages {
-		if err := collectJournal(ctx, reader, ledger, page.Cursor, collector); err != nil {
+	if err, isRejection := errors.AsType[*pb.Error](sortErr); isRejection || sortErr == nil {
+		return err
+	}
+	// The gateway's disk may be full. Another gateway takes over once the lease has ended.
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_INTERNAL, "%v", sortErr)
+}
+
+// queryLedger renews the lease during a long read, so that no other gateway repeats the work. It continues without the
+// lease, because on a slow link one page can outlast it, for every gateway in turn. The ledger accepts the first seal.
+func (t *statementTask) queryLedger(ctx context.Context, query *pb.LedgerQuery) (*pb.LedgerQueryResult, *pb.Error) {
+	result, err := t.environment.QueryLedger(ctx, t.ledger, query)
+	if err != nil || result.TimeMs < t.lease.LeaseUntilMs-leaseRenewalLeadMS {
+		return result, err
+	}
+	renewal := buildAdvance(t.lease, pb.DayFenced)
+	renewal.LeaseHolder = t.holder
+	t.lease, err = advanceDay(ctx, t.environment, t.ledger, renewal)
+	if err == nil && t.lease.Phase == pb.DayClosed {
+		err = newUnavailableError("another gateway has closed date=%s on ledger=%d", swap.FormatDate(renewal.Date), t.ledger)
+	}
+	return result, err
+}
+
+func (t *statementTask) readStatus(ctx context.Context) (*pb.LedgerQueryResult, *pb.Error) {
+	return t.queryLedger(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}})
+}
+
+// checkLease is called for each sorted record.
+func (t *statementTask) checkLease(ctx context.Context) error {
+	if t.recordCount++; t.recordCount%recordsPerLeaseCheck == 0 {
+		if _, err := t.readStatus(ctx); err != nil {
 			return err
 		}
-		for _, account := range page.Accounts {
-			laterChange := collector.laterChanges[len(closingBalances)]
-			closingBalances = append(closingBalances, account.Balance+account.Escrowed-laterChange)
-		}
 	}
-	collector.selectUnpaidDebts(table, accounts)
-	description := c.environment.ListLedgers()[ledger-1]
-	index := &pb.ArchiveIndex{
-		Date: swap.FormatDate(day.Date), PreviousDate: swap.FormatDate(previous.GetDate()),
-		PreviousSha256: previous.GetSeal().GetIndexSha256(), Ledger: ledger, LedgerCount: day.LedgerCount,
-		Currency: description.Currency, DecimalPlaces: description.DecimalPlaces,
-		CutOffCursor: day.CutOffCursor, CutOffAtMs: day.CutOffAtMs, Totals: collector.buildTotals(table.debts),
-		HasExactUnpaid: true,
+	return nil
+}
+
+// readDueDebts adds the debts that are due now and still open at their page. It returns a cursor from before the first
+// page. The debts that have fallen due since the cut-off are read for their references.
+func (t *statementTask) readDueDebts(ctx context.Context, debts *debtJoin) (cursor uint64, err *pb.Error) {
+	status, err := t.readStatus(ctx)
+	if err != nil {
+		return 0, err
 	}
-	writer := archive.NewWriter(index, func(record []byte) (uint64, error) {
-		store := &pb.DayCommand_StoreBlocks{StoreBlocks: &pb.StoreBlocksCommand{Date: day.Date, Record: record}}
-		var result *pb.LedgerResult
-		result, err = c.environment.ExecuteOnLedger(ctx, ledger, pb.NewDayCommand(&pb.DayCommand{Kind: store}))
+	query := &pb.ObligationsQuery{
+		State: pb.ObligationState_OBLIGATION_STATE_OPEN, DueUntilMs: status.TimeMs, Limit: math.MaxUint32,
+	}
+	for {
+		page, err := t.queryLedger(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: query}})
 		if err != nil {
 			return 0, err
 		}
-		return result.Day.GetRecordCursor(), nil
+		for _, source := range page.Obligations {
+			update := buildListedUpdate(source)
+			debts.addUpdate(&update)
+		}
+		if query.PageToken = page.NextPageToken; len(query.PageToken) == 0 {
+			return status.Cursor, nil
+		}
+	}
+}
+
+// readAccountsAndJournal reads every account that the ledger has at the last page, and the journal up to that page.
+func (t *statementTask) readAccountsAndJournal(ctx context.Context, collector *dayCollector) *pb.Error {
+	type pageEnd struct {
+		cursor       uint64
+		accountCount uint32
+	}
+	var pageEnds []pageEnd
+	accounts, query := collector.accounts, &pb.AccountsQuery{Limit: math.MaxUint32}
+	for len(pageEnds) == 0 || len(query.PageToken) > 0 {
+		page, err := t.queryLedger(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Accounts{Accounts: query}})
+		if err != nil {
+			return err
+		}
+		accounts.addAccounts(page.Accounts)
+		pageEnds, query.PageToken = append(pageEnds, pageEnd{page.Cursor, uint32(len(accounts.names))}), page.NextPageToken
+	}
+	accounts.rankAccounts()
+	return t.readJournal(ctx, collector.lastCursor, pageEnds[len(pageEnds)-1].cursor, func(cursor uint64, batch []byte) error {
+		for ; pageEnds[0].cursor < cursor; pageEnds = pageEnds[1:] {
+			accounts.finalCount = pageEnds[0].accountCount
+		}
+		return collector.collectBatch(cursor, batch)
 	})
-	collector.writeAccounts(writer, accounts, closingBalances, table)
+}
+
+// readJournal fetches each page while it visits the previous one.
+func (t *statementTask) readJournal(
+	ctx context.Context, afterCursor, lastCursor uint64, visit func(cursor uint64, batch []byte) error,
+) *pb.Error {
+	var page, nextPage *pb.DayResult
+	steps := [...]func() *pb.Error{
+		func() *pb.Error {
+			query := &pb.DayQuery_Journal{Journal: &pb.JournalRange{AfterCursor: afterCursor, LastCursor: lastCursor}}
+			result, err := t.queryLedger(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Day{Day: &pb.DayQuery{Kind: query}}})
+			nextPage = result.GetDay()
+			return err
+		},
+		func() *pb.Error {
+			for index, cursor := range page.GetCursors() {
+				if err := visit(cursor, page.Batches[index]); err != nil {
+					return pb.NewError(pb.ErrorCode_ERROR_CODE_INTERNAL, "cursor=%d of ledger=%d: %v", cursor, t.ledger, err)
+				}
+			}
+			return nil
+		},
+	}
+	for {
+		err := forEachGroup(t.environment, len(steps), len(steps), func(number uint32) *pb.Error { return steps[number-1]() })
+		if page = nextPage; err != nil || len(page.GetCursors()) == 0 {
+			return err
+		}
+		afterCursor = page.Cursors[len(page.Cursors)-1]
+	}
+}
+
+func (t *statementTask) storeStatements(ctx context.Context, collector *dayCollector) error {
+	day, previous, description := collector.day, collector.previous, t.environment.ListLedgers()[t.ledger-1]
+	index := &pb.ArchiveIndex{
+		Date: swap.FormatDate(day.Date), PreviousDate: swap.FormatDate(previous.GetDate()),
+		PreviousSha256: previous.GetSeal().GetIndexSha256(), Ledger: t.ledger, LedgerCount: day.LedgerCount,
+		Currency: description.Currency, DecimalPlaces: description.DecimalPlaces,
+		CutOffCursor: day.CutOffCursor, CutOffAtMs: day.CutOffAtMs, Totals: collector.buildTotals(), HasExactUnpaid: true,
+	}
+	executeCommand := func(command *pb.DayCommand) (*pb.DayResult, error) {
+		result, err := t.environment.ExecuteOnLedger(ctx, t.ledger, pb.NewDayCommand(command))
+		if err != nil {
+			return nil, err
+		}
+		return result.Day, nil
+	}
+	writer := archive.NewWriter(index, func(record []byte) (uint64, error) {
+		store := &pb.DayCommand_StoreBlocks{StoreBlocks: &pb.StoreBlocksCommand{Date: day.Date, Record: record}}
+		result, err := executeCommand(&pb.DayCommand{Kind: store})
+		return result.GetRecordCursor(), err
+	})
+	if err := collector.accounts.writeAccounts(writer, func() error { return t.checkLease(ctx) }); err != nil {
+		return err
+	}
 	seal := &pb.DaySeal{
 		Date: day.Date, Totals: index.Totals, NextAfterCursor: collector.nextAfterCursor,
-		NextFromMs: collector.nextFromMS,
-		LastCursor: collector.lastCursor,
+		NextFromMs: collector.nextFromMS, LastCursor: collector.lastCursor,
 	}
 	// The day's own events stay until the next close, so that the audit can compare them with the statements.
 	// Only the cluster's first day has CompleteFromMs, and its first events may have expired already.
@@ -80,169 +209,9 @@ func (c *Closer) writeStatements(ctx context.Context, ledger uint32, day, previo
 	if previous != nil {
 		seal.NextFromMs = min(seal.NextFromMs, previous.CutOffAtMs)
 	}
-	// The writer's only error is that of the store, which is in err.
-	_ = writer.FinishDay(seal)
-	if err != nil {
+	if err := writer.FinishDay(seal); err != nil {
 		return err
 	}
-	command := &pb.DayCommand{Kind: &pb.DayCommand_Seal{Seal: seal}}
-	_, err = c.environment.ExecuteOnLedger(ctx, ledger, pb.NewDayCommand(command))
+	_, err := executeCommand(&pb.DayCommand{Kind: &pb.DayCommand_Seal{Seal: seal}})
 	return err
-}
-
-// leasingEnvironment renews the lease of day during a long read, so that no other gateway repeats the work.
-// It continues without the lease, because on a slow link one page can outlast it, for every gateway in turn.
-// The ledger accepts the first seal.
-type leasingEnvironment struct {
-	Environment
-	holder string
-	day    *pb.LedgerDay
-}
-
-func (e *leasingEnvironment) QueryLedger(
-	ctx context.Context, ledger uint32, query *pb.LedgerQuery,
-) (*pb.LedgerQueryResult, *pb.Error) {
-	result, err := e.Environment.QueryLedger(ctx, ledger, query)
-	if err != nil || result.TimeMs < e.day.LeaseUntilMs-leaseRenewalLeadMS {
-		return result, err
-	}
-	lease := buildAdvance(e.day, pb.DayFenced)
-	lease.LeaseHolder = e.holder
-	e.day, err = advanceDay(ctx, e.Environment, ledger, lease)
-	if err == nil && e.day.Phase == pb.DayClosed {
-		err = newUnavailableError("another gateway has closed date=%s on ledger=%d", swap.FormatDate(lease.Date), ledger)
-	}
-	return result, err
-}
-
-func collectJournal(
-	ctx context.Context, environment Environment, ledger uint32, lastCursor uint64, collector *dayCollector,
-) *pb.Error {
-	for {
-		page := &pb.JournalRange{AfterCursor: collector.lastCursor, LastCursor: lastCursor}
-		result, err := queryDay(ctx, environment, ledger, &pb.DayQuery{Kind: &pb.DayQuery_Journal{Journal: page}})
-		if err != nil || len(result.Day.GetBatches()) == 0 {
-			return err
-		}
-		for index, cursor := range result.Day.Cursors {
-			if err := collector.collectBatch(cursor, result.Day.Batches[index]); err != nil {
-				return pb.NewError(pb.ErrorCode_ERROR_CODE_INTERNAL, "cursor=%d of ledger=%d: %v", cursor, ledger, err)
-			}
-		}
-	}
-}
-
-func (c *dayCollector) buildTotals(unpaid []openDebt) *pb.DayTotals {
-	var unpaidAmount money.Total
-	for _, debt := range unpaid {
-		unpaidAmount.Add(debt.amount)
-	}
-	return &pb.DayTotals{
-		EntryCount: 2 * uint64(len(c.movements)), PaidCount: c.paidCount,
-		PaidAmount: c.paidAmount.GetCapped(math.MaxInt64), SetOffAmount: c.setOffAmount.GetCapped(math.MaxInt64),
-		UnpaidCount: uint64(len(unpaid)), UnpaidAmount: unpaidAmount.GetCapped(math.MaxInt64),
-	}
-}
-
-// writeAccounts requires accounts and closingBalances in the order of their numbers.
-func (c *dayCollector) writeAccounts(
-	writer *archive.Writer, accounts []*pb.Account, closingBalances []int64, unpaid *debtTable,
-) {
-	movementIndexes, unpaidIndexes := make([][]int32, len(accounts)), make([][]int32, len(unpaid.names))
-	for index := range c.movements {
-		for _, number := range [...]uint32{c.movements[index].payer, c.movements[index].payee} {
-			movementIndexes[number] = append(movementIndexes[number], int32(index))
-		}
-	}
-	for index, debt := range unpaid.debts {
-		for _, party := range [...]uint32{debt.debtor, debt.creditor} {
-			unpaidIndexes[party] = append(unpaidIndexes[party], int32(index))
-		}
-	}
-	numbers, names := make([]uint32, len(accounts)), make([]string, len(accounts))
-	for number, account := range accounts {
-		numbers[number], names[number] = uint32(number), account.Participant
-	}
-	slices.SortFunc(numbers, func(left, right uint32) int { return cmp.Compare(names[left], names[right]) })
-	texts := unsafe.String(unsafe.SliceData(c.texts), len(c.texts))
-	renderer, message := &entryRenderer{collector: c, names: names, texts: texts}, pb.UnpaidDebt{}
-	for _, number := range numbers {
-		balance := closingBalances[number] - c.changes[number]
-		writer.StartAccount(names[number], balance, closingBalances[number])
-		c.interleaveSetOffs(movementIndexes[number], number)
-		for _, index := range movementIndexes[number] {
-			entry := renderer.renderEntry(&c.movements[index], number)
-			balance += entry.BalanceChange
-			entry.Balance = balance
-			writer.AddEntry(entry)
-		}
-		if party, isParty := unpaid.nameIndexes[names[number]]; isParty {
-			for _, index := range unpaidIndexes[party] {
-				writer.AddUnpaid(unpaid.describeUnpaid(&unpaid.debts[index], &message))
-			}
-		}
-	}
-}
-
-// interleaveSetOffs reorders the set-offs of each round of a close among indexes, the movements of the account owner.
-// They sum to zero, but their receipts alone may exceed the range of a balance. So each receipt is paid on at once.
-func (c *dayCollector) interleaveSetOffs(indexes []int32, owner uint32) {
-	var payments, receipts []int32
-	for len(indexes) > 0 {
-		payments, receipts = payments[:0], receipts[:0]
-		for _, index := range indexes {
-			if next := &c.movements[index]; !next.isSetOffOfClose() || next.timeMS != c.movements[indexes[0]].timeMS {
-				break
-			} else if next.payer == owner {
-				payments = append(payments, index)
-			} else {
-				receipts = append(receipts, index)
-			}
-		}
-		count, paidCount, sum := len(payments)+len(receipts), 0, int64(0)
-		for position := range count {
-			if receivedCount := position - paidCount; paidCount < len(payments) && (sum > 0 || receivedCount == len(receipts)) {
-				indexes[position] = payments[paidCount]
-				paidCount, sum = paidCount+1, sum-c.movements[indexes[position]].amount
-			} else {
-				indexes[position] = receipts[receivedCount]
-				sum += c.movements[indexes[position]].amount
-			}
-		}
-		indexes = indexes[max(count, 1):]
-	}
-}
-
-// entryRenderer reuses one message, because a day has millions of entries.
-type entryRenderer struct {
-	collector *dayCollector
-	// names is indexed by account number, and texts aliases dayCollector.texts.
-	names   []string
-	texts   string
-	entry   pb.StatementEntry
-	cycleID [2 * swap.SecretSize]byte
-}
-
-// renderEntry returns the entry of paid for the account owner. It is valid until the next call.
-func (r *entryRenderer) renderEntry(paid *movement, owner uint32) *pb.StatementEntry {
-	entry, sourceStart := &r.entry, paid.textOffset+int(paid.idLength)
-	sourceEnd := sourceStart + int(paid.sourceLength)
-	*entry = pb.StatementEntry{
-		TimeMs: paid.timeMS, Kind: pb.EntryKind(paid.payeeKind), Counterparty: r.names[paid.payer],
-		Amount: paid.amount, BalanceChange: paid.amount, ObligationId: r.texts[paid.textOffset:sourceStart],
-		Operator: r.texts[sourceEnd:][:paid.operatorLength],
-	}
-	references := r.collector.references[obligationKey{paid.payer, entry.ObligationId}]
-	entry.Reference, entry.CounterpartyId = references.reference, references.counterpartyID
-	if owner == paid.payer {
-		entry.Kind, entry.Counterparty = pb.EntryKind(paid.payerKind), r.names[paid.payee]
-		entry.BalanceChange = -paid.amount
-	}
-	if paid.isLeg {
-		hex.Encode(r.cycleID[:], r.collector.texts[sourceStart:sourceEnd])
-		entry.CycleId = unsafe.String(&r.cycleID[0], len(r.cycleID))
-	} else {
-		entry.RequestId = r.texts[sourceStart:sourceEnd]
-	}
-	return entry
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/api/apierror"
+	"github.com/cervane/cervane/internal/base/extsort"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/groupclient"
@@ -28,6 +29,8 @@ const (
 type closingEnvironment struct {
 	outcome.RealTime
 	groups *groupclient.Cluster
+	// sortDirectory is empty for the default directory of temporary files.
+	sortDirectory string
 }
 
 // NewClosingEnvironment returns the environment in which package closing reaches groups.
@@ -40,6 +43,10 @@ func (e closingEnvironment) ListLedgers() (ledgers []*pb.LedgerDescription) {
 		ledgers = append(ledgers, e.groups.DescribeLedger(ledger))
 	}
 	return ledgers
+}
+
+func (e closingEnvironment) CreateSortFile() (extsort.File, error) {
+	return extsort.CreateFile(e.sortDirectory)
 }
 
 func (e closingEnvironment) GetShardCount() int { return len(e.groups.Shards) }

@@ -17,6 +17,8 @@ import (
 type Config struct {
 	// Name is that of the gateway's node.
 	Name string
+	// DataDirectory holds the temporary files of a close.
+	DataDirectory string
 	// SignContent is auth.Credentials.SignContent.
 	SignContent func(content []byte) (signature, certificate []byte, err error)
 	Logger      *slog.Logger
@@ -42,7 +44,8 @@ type Service struct {
 
 // NewService returns a service that advances no close until AdvanceClosesPeriodically is called.
 func NewService(config Config, groups *groupclient.Cluster, actions *actions.Service, pageTokens *paging.TokenCodec) *Service {
-	environment, factory := NewClosingEnvironment(groups), promauto.With(config.Registerer)
+	environment := closingEnvironment{groups: groups, sortDirectory: config.DataDirectory}
+	factory := promauto.With(config.Registerer)
 	return &Service{
 		name: config.Name, signContent: config.SignContent, logger: config.Logger,
 		groups: groups, environment: environment, actions: actions, pageTokens: pageTokens,
