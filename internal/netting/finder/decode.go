@@ -25,8 +25,8 @@ const (
 	kindTransfer
 	// kindAccount has the account at index number of Input.accounts.
 	kindAccount
-	// kindEligibility has the obligation at index number of Input.eligibilities.
-	kindEligibility
+	// kindHolds has the obligation at index number of Input.holds.
+	kindHolds
 	// kindObligationFreed and kindObligationClosed have the hash of an ID of journal.Reader.ListEndedIDs as number.
 	kindObligationFreed
 	kindObligationClosed
@@ -51,6 +51,8 @@ type event struct {
 	kind                        eventKind
 	actor                       actorRole
 	isOwn, isSetOff, isCredited bool
+	// isReleased marks the kindDebt of an obligation whose value date has come.
+	isReleased bool
 }
 
 // Input is a decoded part of one ledger's state or event stream.
@@ -59,7 +61,8 @@ type Input struct {
 	// cursor is 0 in all but the last part.
 	cursor      uint64
 	isOpenState bool
-	isLast      bool
+	// isLast marks the last part of a record, or of the open state.
+	isLast bool
 	// isHint marks hints and their retractions, which are no part of the journal.
 	isHint bool
 	// header is zero for a heartbeat.
@@ -67,7 +70,7 @@ type Input struct {
 	participantCount int
 	events           []event
 	accounts         []journal.Account
-	eligibilities    []eligibilityChange
+	holds            []holdChange
 }
 
 var inputPool = sync.Pool{New: func() any { return &Input{} }}
@@ -96,40 +99,55 @@ func (f *Finder) NewDecoder(ledgerID uint32) *Decoder {
 
 // EncodeOpenStateQuery returns the ledger query whose answer DecodeOpenState reads.
 func EncodeOpenStateQuery() []byte {
-	return pb.Encode(&pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenState{OpenState: &pb.OpenStateQuery{AsDebtGraph: true}}})
+	query := &pb.OpenStateQuery{AsDebtGraph: true, InPages: true}
+	return pb.Encode(&pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenState{OpenState: query}})
 }
 
 // DecodeOpenState passes the ledger's open state to visit, and returns the cursor after which its events follow.
 func (d *Decoder) DecodeOpenState(answer []byte, visit func(*Input)) (cursor uint64, err error) {
-	result := &pb.LedgerQueryResult{}
-	err = result.UnmarshalVT(answer)
-	if err == nil && result.Error != nil {
-		err = result.Error
-	}
+	result, err := decodeQueryResult(answer)
 	if err != nil {
 		return 0, fmt.Errorf("decode the open state of ledger %d: %w", getLedgerID(d.ledger), err)
 	}
-	return result.Cursor, d.decodeBatch(result.Cursor, true, result.DebtGraph, visit)
+	for _, page := range result.DebtGraphPages {
+		if err := d.decodeBatch(Input{cursor: result.Cursor, isOpenState: true}, page, visit); err != nil {
+			return 0, err
+		}
+	}
+	return result.Cursor, d.decodeBatch(Input{cursor: result.Cursor, isOpenState: true, isLast: true}, result.DebtGraph, visit)
+}
+
+func decodeQueryResult(answer []byte) (*pb.LedgerQueryResult, error) {
+	result := &pb.LedgerQueryResult{}
+	if err := result.UnmarshalVT(answer); err != nil {
+		return nil, err
+	}
+	if result.Error != nil {
+		return nil, result.Error
+	}
+	return result, nil
 }
 
 // DecodeEvents passes a record of the ledger's event stream to visit. It may be reduced, and is empty for a heartbeat.
 func (d *Decoder) DecodeEvents(cursor uint64, record []byte, visit func(*Input)) error {
-	return d.decodeBatch(cursor, false, record, visit)
+	return d.decodeBatch(Input{cursor: cursor, isLast: true}, record, visit)
 }
 
 func (d *Decoder) newInput() *Input {
 	input := inputPool.Get().(*Input)
 	*input = Input{
-		ledger: d.ledger, events: input.events[:0], accounts: input.accounts[:0], eligibilities: input.eligibilities[:0],
+		ledger: d.ledger, events: input.events[:0], accounts: input.accounts[:0], holds: input.holds[:0],
 	}
 	return input
 }
 
-func (d *Decoder) decodeBatch(cursor uint64, isOpenState bool, batch []byte, visit func(*Input)) error {
+// decodeBatch takes the cursor and the flags of its last input from last.
+func (d *Decoder) decodeBatch(last Input, batch []byte, visit func(*Input)) error {
+	cursor := last.cursor
 	d.reader.Reset(batch)
 	for hasMore := true; hasMore; {
 		input := d.newInput()
-		d.input, input.isOpenState, input.header = input, isOpenState, d.reader.Header
+		d.input, input.isOpenState, input.header = input, last.isOpenState, d.reader.Header
 		var err error
 		for hasMore && err == nil && len(input.events) < maxInputEventCount {
 			hasMore = d.reader.ReadRecord()
@@ -146,7 +164,7 @@ func (d *Decoder) decodeBatch(cursor uint64, isOpenState bool, batch []byte, vis
 		d.translateAccounts()
 		d.hints.confirmHints(input.events)
 		input.participantCount = d.participantCount
-		if !hasMore {
+		if !hasMore && last.isLast {
 			d.cursor, input.cursor, input.isLast = cursor, cursor, true
 			input.events = d.hints.removeHints(input.events, cursor)
 		}
@@ -174,7 +192,8 @@ func (d *Decoder) decodeRecord() error {
 	case journal.KindPair:
 		decoded.kind, decoded.debtChange = kindLoadedDebt, reader.DecodePair()
 	case journal.KindPost:
-		decoded.kind, decoded.debtChange = kindDebt, reader.DecodePair()
+		decoded.kind = kindDebt
+		decoded.debtChange, decoded.isReleased = reader.DecodePost()
 	case journal.KindLeg, journal.KindLegChange:
 		if !d.decodeLeg(&decoded) {
 			return nil
@@ -201,18 +220,17 @@ func (d *Decoder) decodeRecord() error {
 	return nil
 }
 
-// decodeObligation fills decoded, and first adds an event of kindEligibility unless the record posts an eligible debt.
+// decodeObligation fills decoded, and first adds an event of kindHolds if the record can change an obligation's holds.
 func (d *Decoder) decodeObligation(decoded *event) {
 	change, input := &d.change, d.input
 	d.reader.DecodeObligation(change)
-	decoded.kind, decoded.debtChange = kindDebt, change.NettableChange
+	decoded.kind, decoded.debtChange, decoded.isReleased = kindDebt, change.NettableChange, change.IsRelease()
 	if change.NettableChange < 0 && change.Operator == "" {
 		decoded.actor = d.getActorRole()
 	}
-	if !change.IsEligiblePost(input.header.TimeMS) {
-		number := uint64(len(input.eligibilities))
-		input.events = append(input.events, event{Pair: decoded.Pair, kind: kindEligibility, number: number})
-		input.eligibilities = append(input.eligibilities, readEligibility(&change.Obligation))
+	if !change.IsPost() && !decoded.isReleased {
+		input.events = append(input.events, event{Pair: decoded.Pair, kind: kindHolds, number: uint64(len(input.holds))})
+		input.holds = append(input.holds, readHolds(change, input.header.TimeMS))
 	}
 }
 

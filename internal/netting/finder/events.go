@@ -51,7 +51,6 @@ func (f *Finder) applyInput(input *Input) {
 		f.addParticipant()
 	}
 	state := &f.ledgers[input.ledger]
-	state.timeMS = max(state.timeMS, input.header.TimeMS)
 	for batch := range slices.Chunk(input.events, prefetchCount) {
 		f.prefetchEvents(batch)
 		for index := range batch {
@@ -95,10 +94,10 @@ func (f *Finder) applyEvent(input *Input, e *event) {
 		f.addToBacklog(changed)
 	case e.kind == kindTransfer:
 		f.queueChange(changed, e, figureChange{free: e.amount})
-	case e.kind == kindEligibility:
-		f.setEligibility(changed, input.eligibilities[e.number])
+	case e.kind == kindHolds:
+		f.held.setHolds(changed, input.holds[e.number])
 	case e.kind == kindObligationFreed || e.kind == kindObligationClosed:
-		f.followReserved(changed, e)
+		f.held.followReserved(changed, e)
 	case e.kind == kindAccount:
 		f.applyAccount(changed.getPayer(), &input.accounts[e.number], input)
 	default:

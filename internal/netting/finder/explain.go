@@ -16,7 +16,8 @@ import (
 const explainScanLimit = 1_000_000
 
 // Explain returns the reason why an open obligation is not settled, or nil if the view does not hold it yet.
-func (f *Finder) Explain(request *pb.FinderExplainRequest) *pb.ObligationExplanation {
+// The result is provisional while lookup has a query: add the answers, and call Explain again.
+func (f *Finder) Explain(request *pb.FinderExplainRequest, lookup *NotDueLookup) *pb.ObligationExplanation {
 	pair := pairgraph.Pair{Debtor: f.findParticipant(request.Debtor), Creditor: f.findParticipant(request.Creditor)}
 	if min(pair.Debtor, pair.Creditor) == compact.None || request.Ledger < 1 || int(request.Ledger) > len(f.ledgers) {
 		return nil
@@ -50,10 +51,10 @@ func (f *Finder) Explain(request *pb.FinderExplainRequest) *pb.ObligationExplana
 		result.BlockingLedger = getLedgerID(unheardLedgers.GetFirst())
 		result.Message = fmt.Sprintf("Ledger %d is unreachable, so it is unknown whether a cycle leads through it.",
 			result.BlockingLedger)
-	case f.explainIneligible(result, view, owed):
+	case f.explainIneligible(result, view, owed, lookup):
 	case result.HopCount == 0:
 		result.Cause = pb.OpenCause_OPEN_CAUSE_NO_CYCLE
-		result.Message = fmt.Sprintf("No chain of %s debts leads from %s back to %s.",
+		result.Message = fmt.Sprintf("No chain of due %s debts leads from %s back to %s.",
 			f.config.Ledgers[owed.ledger].Currency, request.Creditor, request.Debtor)
 	default:
 		result.Cause = pb.OpenCause_OPEN_CAUSE_TOO_MANY_HOPS
@@ -77,52 +78,6 @@ func (f *Finder) getUnheardLedgers() (ledgers graph.LedgerSet) {
 func explainPlanned(result *pb.ObligationExplanation) {
 	result.Cause = pb.OpenCause_OPEN_CAUSE_SCHEDULED
 	result.Message = "A cycle is under way. It pays the debtor's oldest debts to this creditor first."
-}
-
-// explainIneligible looks for a cycle through debts that are held or not yet due, and reports whether it has
-// described one. The view has no cycle of at most swap.MaxHops hops without them.
-func (f *Finder) explainIneligible(result *pb.ObligationExplanation, view *fullView, owed debt) bool {
-	if f.ineligible.records.GetCount() == 0 {
-		return false
-	}
-	view.includesIneligible = true
-	payers := view.findShortestCycle(owed.Pair)
-	view.includesIneligible = false
-	if len(payers) == 0 || len(payers) > swap.MaxHops {
-		result.HopCount = cmp.Or(result.HopCount, uint32(len(payers)))
-		return false
-	}
-	var path pairgraph.Path
-	path.HopCount = uint8(copy(path.Payers[:], payers))
-	choices := f.listLedgerChoices(view, owed, &path)
-	var blockers []blocker
-	for hopIndex := 1; hopIndex < len(payers); hopIndex++ {
-		if choices[hopIndex] != 0 {
-			continue
-		}
-		record := f.findIneligible(path.GetPair(hopIndex), view.ledgers)
-		if record == nil {
-			return false
-		}
-		choices[hopIndex], blockers = record.ledger.AsSet(), append(blockers, f.describeIneligible(record))
-	}
-	if len(blockers) == 0 {
-		return false
-	}
-	route := f.chooseFundedLedgers(&path, &choices)
-	result.HopCount = uint32(len(payers))
-	setBlockers(result, slices.Concat(blockers, f.listStateBlockers(&route), f.listCashBlockers(&route)))
-	return true
-}
-
-// findIneligible returns a debt of pair on one of ledgers that is held or not yet due, or nil.
-func (f *Finder) findIneligible(pair pairgraph.Pair, ledgers graph.LedgerSet) *ineligibleRecord {
-	for record := range f.listIneligible(pair.Debtor, pairgraph.Forward) {
-		if record.Pair == pair && ledgers.Contains(record.ledger) {
-			return record
-		}
-	}
-	return nil
 }
 
 func (f *Finder) isInFlight(owed debt) bool {

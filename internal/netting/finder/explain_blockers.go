@@ -56,19 +56,20 @@ func (f *Finder) newAccountBlocker(cause pb.OpenCause, account graph.Account, fo
 	return found
 }
 
-func (f *Finder) describeIneligible(record *ineligibleRecord) blocker {
+// describeIneligible takes a debt that has holds, or else is not due.
+func (f *Finder) describeIneligible(owed debt, holds obligationHolds) blocker {
 	found := blocker{
-		cause: pb.OpenCause_OPEN_CAUSE_CHAIN_NOT_DUE, ledgerID: getLedgerID(record.ledger),
-		debtor: f.getName(record.Debtor), creditor: f.getName(record.Creditor),
+		cause: pb.OpenCause_OPEN_CAUSE_CHAIN_NOT_DUE, ledgerID: getLedgerID(owed.ledger),
+		debtor: f.getName(owed.Debtor), creditor: f.getName(owed.Creditor),
 	}
 	state := "is not yet due"
 	found.participant = found.debtor
-	if record.isHeld() {
-		if !record.isHeldByDebtor {
+	if holds.isHeld() {
+		if !holds.isHeldByDebtor {
 			found.participant = found.creditor
 		}
 		found.cause, state = pb.OpenCause_OPEN_CAUSE_CHAIN_ON_HOLD, "is held by "+found.participant
-		if record.isHeldByDebtor && record.isHeldByCreditor {
+		if holds.isHeldByDebtor && holds.isHeldByCreditor {
 			state += " and " + found.creditor
 		}
 	}

@@ -76,3 +76,28 @@ func TestExplainNamesAHoldOrAValueDateElsewhereInTheCycle(t *testing.T) {
 		})
 	}
 }
+
+func (f *fixture) postNotDue(ledgerID uint32, debtor, creditor string) {
+	post := &pb.PostCommand{Debtor: debtor, Id: f.newID(), Creditor: creditor, Amount: 10, ValueDate: 50_000}
+	f.executeWrite(ledgerID, debtor, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: post}})
+}
+
+func TestExplainReadsAChainOfDebtsThatAreNotDueFromTheLedgers(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newConfig())
+	id := f.postFunded(1, "p0", "p1", 10)
+	for hopIndex := 1; hopIndex < swap.MaxHops; hopIndex++ {
+		f.postNotDue(uint32(1+hopIndex%2), fmt.Sprint("p", hopIndex), fmt.Sprint("p", (hopIndex+1)%swap.MaxHops))
+	}
+	for range 2 {
+		f.expectCleared(0)
+		actual := f.explainObligation(1, id)
+		if actual.Cause != pb.OpenCause_OPEN_CAUSE_CHAIN_NOT_DUE || actual.HopCount != swap.MaxHops {
+			t.Fatalf("Explain = %v, expected CHAIN_NOT_DUE with %d hops", actual, swap.MaxHops)
+		}
+		if count := f.finder.GetHeldObligationCount(); count != 0 {
+			t.Fatalf("the finder keeps %d obligations, expected none", count)
+		}
+		f.restartFinder()
+	}
+}

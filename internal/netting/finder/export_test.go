@@ -21,8 +21,11 @@ func (f *Finder) AreSweepsEnabled() bool { return f.sweeps.isEnabled }
 // GetPairCount returns the number of pairs in the graph.
 func (f *Finder) GetPairCount() int { return f.graph.GetPairCount() }
 
-// GetReservedObligationCount returns the number of ineligible obligations that wait for the end of a leg.
-func (f *Finder) GetReservedObligationCount() int { return len(f.ineligible.reserved) }
+// GetHeldObligationCount returns the number of obligations of which the finder has a record.
+func (f *Finder) GetHeldObligationCount() int { return f.held.records.GetCount() }
+
+// GetReservedObligationCount returns the number of held obligations that wait for the end of a leg.
+func (f *Finder) GetReservedObligationCount() int { return len(f.held.reserved) }
 
 // NewWithAccounts returns an active finder that has loaded ledger 1 with participantCount empty accounts.
 func NewWithAccounts(config Config, participantCount int) *Finder {

@@ -60,8 +60,6 @@ type ledgerState struct {
 	cursor, openObligationCount       uint64
 	isLoaded, isPaused, isUnreachable bool
 	heardAtMS                         int64
-	// timeMS is the time of the last batch, on the ledger's clock.
-	timeMS int64
 	// refusedUntilMS is nonzero while the ledger is avoided because a coordinator could not reach it.
 	refusedUntilMS int64
 	// probeNumber is the number of the last cycle that has probed the ledger.
@@ -112,7 +110,7 @@ type Finder struct {
 	minWorkerScanCount int
 
 	rejections rejectionTable
-	ineligible ineligibleTable
+	held       heldTable
 	fullView   fullView
 
 	prefetcher compact.Prefetcher
@@ -133,7 +131,7 @@ func New(config Config) *Finder {
 		backOffs:           backOffTable{records: map[int32]*backOff{}},
 		lockWindows:        newLockWindowTable(),
 		rejections:         newRejectionTable(),
-		ineligible:         ineligibleTable{reserved: map[reservedKey]eligibility{}},
+		held:               heldTable{reserved: map[reservedKey]obligationHolds{}},
 		dustPass:           dustPassState{accounts: map[graph.Account]struct{}{}, usedLengths: map[debt]uint64{}},
 		sweeps:             sweepState{costRatio: firstCostRatio, hubDegree: pairgraph.HubDegree},
 		window:             windowState{queues: make([]compact.Queue[int32], len(config.Ledgers))},

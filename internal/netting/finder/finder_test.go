@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -342,4 +343,21 @@ func TestExplainFollowsObligationThroughEscrowCap(t *testing.T) {
 	f.claimLegs(locked)
 	f.expectCleared(20)
 	expectCause(pb.OpenCause_OPEN_CAUSE_UNSPECIFIED)
+}
+
+func TestRestartedFinderLoadsEveryPage(t *testing.T) {
+	t.Parallel()
+	// The names alone fill more than two pages.
+	const pairCount = 6_000
+	f := newFixture(t, newConfig())
+	for index := range pairCount {
+		f.postObligation(1, fmt.Sprintf("debtor-%050d", index), fmt.Sprintf("creditor-%050d", index), 10)
+	}
+	var answer pb.LedgerQueryResult
+	f.decodeMessage(f.queryLedger(1, finder.EncodeOpenStateQuery()), &answer)
+	f.restartFinder()
+	if len(answer.DebtGraphPages) < 2 || f.finder.GetPairCount() != pairCount {
+		t.Errorf("page_count=%d and pair_count=%d, expected at least 2 and %d",
+			len(answer.DebtGraphPages), f.finder.GetPairCount(), pairCount)
+	}
 }

@@ -406,11 +406,28 @@ func (f *fixture) expectCleared(expected int64) {
 func (f *fixture) explainObligation(ledgerID uint32, id string) *pb.ObligationExplanation {
 	for _, obligation := range f.getOpenState(ledgerID).Obligations {
 		if obligation.Id == id {
-			return f.finder.Explain(&pb.FinderExplainRequest{
+			return f.explainWithLookups(&pb.FinderExplainRequest{
 				Ledger: ledgerID, Debtor: obligation.Debtor, Id: id, Creditor: obligation.Creditor,
 				Remainder: obligation.Amount - obligation.Pending - obligation.Settled,
 			})
 		}
 	}
 	return nil
+}
+
+func (f *fixture) explainWithLookups(request *pb.FinderExplainRequest) *pb.ObligationExplanation {
+	for lookup := new(finder.NotDueLookup); ; {
+		result, hasNewDebts := f.finder.Explain(request, lookup), false
+		query, ledgerIDs := lookup.TakeQuery()
+		for _, ledgerID := range ledgerIDs {
+			hasDebts, err := lookup.AddAnswer(ledgerID, f.queryLedger(ledgerID, query))
+			if err != nil {
+				f.t.Fatal(err)
+			}
+			hasNewDebts = hasNewDebts || hasDebts
+		}
+		if !hasNewDebts {
+			return result
+		}
+	}
 }

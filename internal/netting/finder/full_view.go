@@ -15,8 +15,9 @@ import (
 type fullView struct {
 	finder  *Finder
 	ledgers graph.LedgerSet
-	// includesIneligible adds the obligations that are held or not yet due.
+	// includesIneligible adds the obligations that are held, and the debts of notDue, which is indexed by direction.
 	includesIneligible bool
+	notDue             [2]map[int32][]debt
 	// extraDebts holds the waiting debts, and from plannedStart on the planned ones.
 	extraDebts   []extraDebt
 	plannedStart int
@@ -25,6 +26,7 @@ type fullView struct {
 	// parents holds one more than the next participant toward the root of each direction, or 0.
 	// A root is its own parent.
 	parents [][2]int32
+	// reached holds the trees of the last search, in breadth-first order.
 	reached [2][]int32
 }
 
@@ -97,8 +99,24 @@ func (v *fullView) listArcs(participant int32, direction pairgraph.Direction) it
 		if !v.includesIneligible {
 			return
 		}
-		for record := range v.finder.listIneligible(participant, direction) {
-			if v.ledgers.Contains(record.ledger) && !yield(record.getNeighbor(direction), record.ledger.AsSet()) {
+		for ineligible := range v.listIneligible(participant, direction) {
+			if !yield(ineligible.getNeighbor(direction), ineligible.ledger.AsSet()) {
+				return
+			}
+		}
+	}
+}
+
+// listIneligible yields the held debts of participant in direction, and then those of notDue, which have no holds.
+func (v *fullView) listIneligible(participant int32, direction pairgraph.Direction) iter.Seq2[debt, obligationHolds] {
+	return func(yield func(debt, obligationHolds) bool) {
+		for record := range v.finder.held.listRecords(participant, direction) {
+			if v.ledgers.Contains(record.ledger) && !yield(record.debt, record.obligationHolds) {
+				return
+			}
+		}
+		for _, owed := range v.notDue[direction][participant] {
+			if !yield(owed, obligationHolds{}) {
 				return
 			}
 		}
@@ -118,7 +136,7 @@ func (v *fullView) getLedgers(pair pairgraph.Pair) (ledgers graph.LedgerSet) {
 // findShortestCycle returns the payers of a cycle with the fewest hops that starts
 // with first, or nil. It ignores cash, blocked accounts and the hop limit.
 func (v *fullView) findShortestCycle(first pairgraph.Pair) []int32 {
-	defer v.clearTrees()
+	v.clearTrees()
 	v.addToTree(pairgraph.Forward, first.Creditor, first.Creditor)
 	v.addToTree(pairgraph.Backward, first.Debtor, first.Debtor)
 	var starts [2]int

@@ -26,7 +26,7 @@ func newParticipantTable() participantTable {
 func (f *Finder) addParticipant() {
 	f.graph.AddParticipant()
 	f.participants.queued = append(f.participants.queued, queuedCounts{})
-	f.ineligible.firstIndexes = append(f.ineligible.firstIndexes, [2]int32{compact.None, compact.None})
+	f.held.firstIndexes = append(f.held.firstIndexes, [2]int32{compact.None, compact.None})
 	for ledger := range f.accounts.records {
 		f.accounts.records[ledger].Extend(int32(f.graph.GetParticipantCount() - 1))
 	}

@@ -46,17 +46,20 @@ func (s *service) Query(query *pb.GroupQuery, stream pb.GroupService_QueryServer
 		}
 		// A gateway's query is charged to its client, and any other to the role that sent it.
 		owner := fmt.Sprintf("%d/%s", caller.Role, fairshare.GetCaller(ctx))
-		response, err := runContinuation(ctx, owner, continuation, n.store.GetQueryReader())
+		sendPart := func(part []byte) error {
+			stopHeartbeats()
+			timeMS := n.appliedTimeMS.Load()
+			term := n.appliedTerm.Load()
+			_, err := chunks.Writer(func(data []byte) error {
+				return stream.Send(&pb.GroupChunk{Data: data, AppliedTimeMs: timeMS, AppliedTerm: term})
+			}).Write(part)
+			return err
+		}
+		response, err := runContinuation(ctx, owner, continuation, n.store.GetQueryReader(), sendPart)
 		if err != nil {
 			return err
 		}
-		stopHeartbeats()
-		timeMS := n.appliedTimeMS.Load()
-		term := n.appliedTerm.Load()
-		_, err = chunks.Writer(func(data []byte) error {
-			return stream.Send(&pb.GroupChunk{Data: data, AppliedTimeMs: timeMS, AppliedTerm: term})
-		}).Write(response)
-		return err
+		return sendPart(response)
 	})
 }
 
@@ -97,10 +100,12 @@ func runContinuation(
 	owner string,
 	continuation machine.Continuation,
 	history machine.HistoryReader,
+	sendPart func(part []byte) error,
 ) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxQueryDuration)
 	defer cancel()
 	reader := &boundedReader{ctx: ctx, owner: owner, history: history, ExtractReader: machine.GetExtractReader(history)}
+	reader.sendPart = sendPart
 	defer reader.releaseSlot()
 	return continuation(reader)
 }
@@ -115,8 +120,12 @@ type boundedReader struct {
 	// owner is charged for the slot.
 	owner string
 	// release is nil until the query has a slot.
-	release func()
+	release  func()
+	sendPart func(part []byte) error
 }
+
+// SendAnswerPart implements machine.AnswerSender.
+func (r *boundedReader) SendAnswerPart(part []byte) error { return r.sendPart(part) }
 
 // GetHorizonMS implements machine.HistoryReader.
 func (r *boundedReader) GetHorizonMS() int64 { return r.history.GetHorizonMS() }

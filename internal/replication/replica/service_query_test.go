@@ -33,7 +33,7 @@ func TestCancellationStopsScan(t *testing.T) {
 		visitCount := 0
 		_, err := runContinuation(ctx, "owner", func(history machine.HistoryReader) ([]byte, error) {
 			return nil, scan(history, func() bool { visitCount++; cancel(); return true })
-		}, newFilledHistory())
+		}, newFilledHistory(), nil)
 		if !errors.Is(err, context.Canceled) || visitCount != 1 {
 			t.Errorf("scan of %s returned %v after %d visits, expected cancellation after 1", name, err, visitCount)
 		}
@@ -55,7 +55,7 @@ func TestOnlyScansWaitForSlot(t *testing.T) {
 		}
 		go cancel()
 		return nil, machine.AdmitScan(history)
-	}, newFilledHistory())
+	}, newFilledHistory(), nil)
 	if !errors.Is(err, context.Canceled) {
 		t.Errorf("AdmitScan returned %v while every slot was taken, expected it to wait until cancellation", err)
 	}

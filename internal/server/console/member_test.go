@@ -58,7 +58,7 @@ func (c *consoleTest) checkMemberActions(t *testing.T) {
 	c.runSteps(t, chromedp.Click(chromedp.CSS("button[name=hold]")))
 	c.waitForText(t, `held by the debtor`, `mill has put the debt on hold`)
 	c.runSteps(t, chromedp.Click(chromedp.CSS("button[name=release]")))
-	c.waitForText(t, `Your hold is released`, `No chain of debts`)
+	c.waitForText(t, `Your hold is released`, `No chain of due debts`)
 	c.runSteps(t, chromedp.SendKeys(chromedp.CSS("[name=amount]"), "60.001\r"))
 	c.waitForText(t, `“60\.001” is not a positive amount`)
 	evaluateScript[string](t, c.browser, `document.querySelector('[name=amount]').value = '60'`)

@@ -50,7 +50,7 @@ const (
 const (
 	// KindLegChange has a LegChange, and then the strings of Reader.ListEndedIDs.
 	KindLegChange Kind = iota + 64
-	// KindPost has the change of a pair's nettable amount, which Reader.DecodePair returns.
+	// KindPost has the change of a pair's nettable amount, which Reader.DecodePost returns.
 	KindPost
 )
 

@@ -40,7 +40,7 @@ func (r *Reader) DecodeLegChange() LegChange {
 }
 
 // ListEndedIDs follows the DecodeLegChange that has returned change. It yields the obligations that the leg has
-// returned or, if it is claimed, those with a hold or a due time that it has closed.
+// returned or, if it is claimed, those with a hold that it has closed.
 func (r *Reader) ListEndedIDs(change LegChange) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		if r.Kind == KindLegChange {
@@ -51,9 +51,9 @@ func (r *Reader) ListEndedIDs(change LegChange) iter.Seq[string] {
 		var allocation Allocation
 		for index := 0; index < r.allocationCount && !swap.IsOpen(change.State); index++ {
 			change.Amount -= r.readAllocation(&allocation, index, change.Amount)
-			// The record has the holds and the due time only of a closed obligation.
+			// The record has the holds only of a closed obligation.
 			o := &allocation.Obligation
-			isListed := change.State != pb.LegClaimed || o.IsHeldByDebtor || o.IsHeldByCreditor || o.DueAtMS != 0
+			isListed := change.State != pb.LegClaimed || o.IsHeldByDebtor || o.IsHeldByCreditor
 			if isListed && !yield(o.ID) {
 				return
 			}
@@ -61,13 +61,29 @@ func (r *Reader) ListEndedIDs(change LegChange) iter.Seq[string] {
 	}
 }
 
-// IsEligiblePost reports whether the change, at timeMS, only posts a debt that is due.
-func (c *ObligationChange) IsEligiblePost(timeMS int64) bool {
-	return c.Action == pb.ObligationAction_OBLIGATION_ACTION_POSTED && c.Obligation.DueAtMS <= timeMS
+// releaseMarker ends a record of KindPost that stands for a release.
+const releaseMarker = 1
+
+// IsPost reports whether the change posts a debt, which has no hold then.
+func (c *ObligationChange) IsPost() bool {
+	return c.Action == pb.ObligationAction_OBLIGATION_ACTION_POSTED
+}
+
+// IsRelease reports whether the change only marks a debt without holds as due, and lowers no nettable amount.
+func (c *ObligationChange) IsRelease() bool {
+	return c.Action == pb.ObligationAction_OBLIGATION_ACTION_UNSPECIFIED && c.NettableChange >= 0 &&
+		!c.Obligation.IsHeldByDebtor && !c.Obligation.IsHeldByCreditor
+}
+
+// DecodePost returns a record of KindPost.
+func (r *Reader) DecodePost() (nettableChange int64, isRelease bool) {
+	nettableChange = r.body.ReadInt()
+	return nettableChange, r.body.HasMore()
 }
 
 // ReduceBatch returns a batch for finders, of about a sixth of the size. It has KindLegChange in place of KindLeg,
-// and KindPost in place of each eligible post. It returns a malformed batch as it is, so that its reader reports that.
+// and KindPost in place of each post and release. It omits those of them that change no nettable amount, such as the
+// post of a debt that is not due. It returns a malformed batch as it is, so that its reader reports that.
 func ReduceBatch(batch []byte) []byte {
 	var reader Reader
 	var change ObligationChange
@@ -98,11 +114,14 @@ func ReduceBatch(batch []byte) []byte {
 				reduced = appendString(reduced, id)
 			}
 			reduced = finishSized(reduced, start)
-		} else if reader.DecodeObligation(&change); change.IsEligiblePost(reader.Header.TimeMS) {
-			reduced = append(append(reduced, byte(KindPost), 0), parties...)
-			reduced = finishSized(appendUint(reduced, change.NettableChange), start)
-		} else {
+		} else if reader.DecodeObligation(&change); !change.IsPost() && !change.IsRelease() {
 			reduced = append(reduced, batch[recordStart:records.Offset]...)
+		} else if change.NettableChange != 0 {
+			reduced = appendUint(append(append(reduced, byte(KindPost), 0), parties...), change.NettableChange)
+			if change.IsRelease() {
+				reduced = append(reduced, releaseMarker)
+			}
+			reduced = finishSized(reduced, start)
 		}
 		if body.IsMalformed() {
 			return batch

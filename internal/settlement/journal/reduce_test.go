@@ -17,6 +17,10 @@ func TestReducedBatchKeepsWhatAFinderReads(t *testing.T) {
 	encoder.AddObligation(&post)
 	post.Obligation.DueAtMS, post.NettableChange = 2000, 0
 	encoder.AddObligation(&post)
+	post.Action, post.NettableChange = pb.ObligationAction_OBLIGATION_ACTION_UNSPECIFIED, 70
+	encoder.AddObligation(&post)
+	post.Obligation.IsHeldByDebtor, post.NettableChange = true, 0
+	encoder.AddObligation(&post)
 	leg := journal.Leg{Payer: 3, Payee: 300, State: pb.LegLocked, NettableChange: -20, SetOff: true}
 	leg.Terms.SubmissionID, leg.Terms.Amount, leg.Terms.HopCount = "finder/a/41", 50, 2
 	encoder.AddLeg(&leg)
@@ -28,16 +32,22 @@ func TestReducedBatchKeepsWhatAFinderReads(t *testing.T) {
 	full.Reset(batch)
 	reduced.Reset(journal.ReduceBatch(batch))
 	expectedKinds := []journal.Kind{
-		journal.KindPost, journal.KindObligation, journal.KindLegChange, journal.KindLegChange,
+		journal.KindPost, journal.KindPost, journal.KindObligation, journal.KindLegChange, journal.KindLegChange,
 	}
 	for index, expectedKind := range expectedKinds {
+		if index == 1 {
+			// The post of a debt that is not due is omitted.
+			full.ReadRecord()
+		}
 		if !full.ReadRecord() || !reduced.ReadRecord() || reduced.Kind != expectedKind ||
 			reduced.Header != full.Header ||
 			reduced.Payer != 3 || reduced.Payee != 300 {
 			t.Fatalf("record %d is %+v, expected kind=%d from 3 to 300", index, reduced, expectedKind)
 		}
-		if reduced.Kind == journal.KindPost && reduced.DecodePair() != 70 {
-			t.Error("the post has another nettable change than 70")
+		if reduced.Kind == journal.KindPost {
+			if change, isRelease := reduced.DecodePost(); change != 70 || isRelease != (index == 1) {
+				t.Errorf("record %d has change=%d and is_release=%t, expected 70 and %t", index, change, isRelease, index == 1)
+			}
 		}
 		if reduced.Kind != journal.KindLegChange {
 			continue
@@ -47,20 +57,15 @@ func TestReducedBatchKeepsWhatAFinderReads(t *testing.T) {
 		}
 	}
 	for length := 1; length < len(batch); length++ {
-		if countRecords(journal.ReduceBatch(batch[:length])) != countRecords(batch[:length]) {
+		if isMalformed(journal.ReduceBatch(batch[:length])) != isMalformed(batch[:length]) {
 			t.Errorf("a batch truncated to length=%d reads differently once reduced", length)
 		}
 	}
 }
 
-// countRecords returns -1 for a malformed batch.
-func countRecords(batch []byte) (count int) {
+func isMalformed(batch []byte) bool {
 	var reader journal.Reader
 	for reader.Reset(batch); reader.ReadRecord(); {
-		count++
 	}
-	if reader.GetError() != nil {
-		return -1
-	}
-	return count
+	return reader.GetError() != nil
 }

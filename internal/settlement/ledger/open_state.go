@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"github.com/cervane/cervane/internal/replication/machine"
-	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/ledger/accounts"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -81,34 +80,4 @@ func (s *openState) encodeQueryResult(history machine.HistoryReader) ([]byte, er
 			s.fillObligation(source, s.obligations.GetText(source), obligationMessage))
 	}
 	return encoded, nil
-}
-
-// readDebtGraph answers an OpenStateQuery for pairs with one journal batch.
-func (l *Ledger) readDebtGraph(result *pb.LedgerQueryResult) historyStep {
-	state, pairs, isPaused := l.captureOpenState(), l.debts.CapturePairs(), l.paused || l.isRetired()
-	accountView := state.accounts
-	header := journal.Header{TimeMS: l.timeMS, OpenObligationCount: uint32(l.debts.GetOpenCount())}
-	return func(history machine.HistoryReader) error {
-		defer state.releaseViews()
-		defer pairs.ReleaseViews()
-		if err := machine.AdmitScan(history); err != nil {
-			return err
-		}
-		var encoder journal.Encoder
-		encoder.BeginBatch(header)
-		for number, source := range accountView.ListAccounts() {
-			described := accountView.BuildJournalAccount(number, source)
-			described.EarlierMisses = source.EarlierMisses
-			encoder.AddAccountOpened(uint32(number), accountView.GetName(number))
-			encoder.AddAccount(&described)
-		}
-		for source := range pairs.ListNettable() {
-			debtor, creditor := source.GetParty(debts.SideDebtor), source.GetParty(debts.SideCreditor)
-			encoder.AddPair(uint32(debtor), uint32(creditor), source.GetNettableAmount())
-		}
-		state.obligations.AddIneligibleObligations(&encoder)
-		encoder.AddPaused(isPaused)
-		result.DebtGraph = encoder.GetBatch()
-		return nil
-	}
 }

@@ -29,7 +29,7 @@ func (l *Ledger) Query(request machine.Request) machine.Continuation {
 	case err != nil:
 		result.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "decode LedgerQuery: %v", err)
 	case query.GetOpenState().GetAsDebtGraph():
-		result.Status, step = l.GetStatus(), l.readDebtGraph(result)
+		result.Status, step = l.GetStatus(), l.readDebtGraph(query.GetOpenState(), result)
 	case query.GetOpenState() != nil:
 		result.Status = l.GetStatus()
 		open = l.captureOpenState()
@@ -83,6 +83,8 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 		result.Notices, err = l.reportLegProgress(kind.LegProgress.GetHashlocks())
 	case *pb.LedgerQuery_Positions:
 		step = l.readPositions(kind.Positions, result)
+	case *pb.LedgerQuery_NotDuePairs:
+		return l.listNotDuePairs(kind.NotDuePairs, result)
 	case *pb.LedgerQuery_Posts:
 		step = l.checkPosts(kind.Posts, result)
 	case *pb.LedgerQuery_Deposits:

@@ -32,7 +32,7 @@ const (
 	OpenCause_OPEN_CAUSE_IN_FLIGHT OpenCause = 1
 	// A fundable cycle exists and waits for the finder or for its ledgers. It pays the oldest debts of a pair first.
 	OpenCause_OPEN_CAUSE_SCHEDULED OpenCause = 2
-	// No chain of debts in this currency leads from the creditor back to the debtor.
+	// No chain of due debts in this currency leads from the creditor back to the debtor.
 	OpenCause_OPEN_CAUSE_NO_CYCLE OpenCause = 3
 	// The shortest cycle has more than 8 hops.
 	OpenCause_OPEN_CAUSE_TOO_MANY_HOPS OpenCause = 4

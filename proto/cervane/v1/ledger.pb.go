@@ -3104,6 +3104,7 @@ type LedgerQuery struct {
 	//	*LedgerQuery_HeldSwaps
 	//	*LedgerQuery_Forwarded
 	//	*LedgerQuery_ClaimedSwaps
+	//	*LedgerQuery_NotDuePairs
 	Kind          isLedgerQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3389,6 +3390,15 @@ func (x *LedgerQuery) GetClaimedSwaps() *ClaimedSwapsQuery {
 	return nil
 }
 
+func (x *LedgerQuery) GetNotDuePairs() *NotDuePairsQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_NotDuePairs); ok {
+			return x.NotDuePairs
+		}
+	}
+	return nil
+}
+
 type isLedgerQuery_Kind interface {
 	isLedgerQuery_Kind()
 }
@@ -3527,6 +3537,11 @@ type LedgerQuery_ClaimedSwaps struct {
 	ClaimedSwaps *ClaimedSwapsQuery `protobuf:"bytes,190,opt,name=claimed_swaps,json=claimedSwaps,proto3,oneof"`
 }
 
+type LedgerQuery_NotDuePairs struct {
+	// Answered with not_due_pairs.
+	NotDuePairs *NotDuePairsQuery `protobuf:"bytes,320,opt,name=not_due_pairs,json=notDuePairs,proto3,oneof"`
+}
+
 func (*LedgerQuery_Status) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Accounts) isLedgerQuery_Kind() {}
@@ -3580,6 +3595,8 @@ func (*LedgerQuery_HeldSwaps) isLedgerQuery_Kind() {}
 func (*LedgerQuery_Forwarded) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_ClaimedSwaps) isLedgerQuery_Kind() {}
+
+func (*LedgerQuery_NotDuePairs) isLedgerQuery_Kind() {}
 
 // HeldSwapsQuery asks a ledger what it can prove about swaps that the refund guard holds on some ledger.
 type HeldSwapsQuery struct {
@@ -4084,7 +4101,9 @@ func (x *DepositsQuery) GetDeposits() []*TransferCommand {
 type OpenStateQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Answer with debt_graph instead of accounts and obligations.
-	AsDebtGraph   bool `protobuf:"varint,1,opt,name=as_debt_graph,json=asDebtGraph,proto3" json:"as_debt_graph,omitempty"`
+	AsDebtGraph bool `protobuf:"varint,1,opt,name=as_debt_graph,json=asDebtGraph,proto3" json:"as_debt_graph,omitempty"`
+	// With as_debt_graph: the answer may also have debt_graph_pages.
+	InPages       bool `protobuf:"varint,2,opt,name=in_pages,json=inPages,proto3" json:"in_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4126,6 +4145,120 @@ func (x *OpenStateQuery) GetAsDebtGraph() bool {
 	return false
 }
 
+func (x *OpenStateQuery) GetInPages() bool {
+	if x != nil {
+		return x.InPages
+	}
+	return false
+}
+
+// NotDuePairsQuery asks who has debts that are not due to or from some participants. It reads a bounded number of
+// debts for each of them, so the answer may omit pairs, and may repeat some.
+type NotDuePairsQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 256 each.
+	Debtors       []string `protobuf:"bytes,1,rep,name=debtors,proto3" json:"debtors,omitempty"`
+	Creditors     []string `protobuf:"bytes,2,rep,name=creditors,proto3" json:"creditors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NotDuePairsQuery) Reset() {
+	*x = NotDuePairsQuery{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NotDuePairsQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NotDuePairsQuery) ProtoMessage() {}
+
+func (x *NotDuePairsQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NotDuePairsQuery.ProtoReflect.Descriptor instead.
+func (*NotDuePairsQuery) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *NotDuePairsQuery) GetDebtors() []string {
+	if x != nil {
+		return x.Debtors
+	}
+	return nil
+}
+
+func (x *NotDuePairsQuery) GetCreditors() []string {
+	if x != nil {
+		return x.Creditors
+	}
+	return nil
+}
+
+type NotDuePair struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Debtor        string                 `protobuf:"bytes,1,opt,name=debtor,proto3" json:"debtor,omitempty"`
+	Creditor      string                 `protobuf:"bytes,2,opt,name=creditor,proto3" json:"creditor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NotDuePair) Reset() {
+	*x = NotDuePair{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NotDuePair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NotDuePair) ProtoMessage() {}
+
+func (x *NotDuePair) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NotDuePair.ProtoReflect.Descriptor instead.
+func (*NotDuePair) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *NotDuePair) GetDebtor() string {
+	if x != nil {
+		return x.Debtor
+	}
+	return ""
+}
+
+func (x *NotDuePair) GetCreditor() string {
+	if x != nil {
+		return x.Creditor
+	}
+	return ""
+}
+
 type AccountsQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty lists every account, the issuer's included, in opening order.
@@ -4140,7 +4273,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4152,7 +4285,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4165,7 +4298,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -4221,7 +4354,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4233,7 +4366,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[46]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4246,7 +4379,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -4336,7 +4469,7 @@ type ObligationKey struct {
 
 func (x *ObligationKey) Reset() {
 	*x = ObligationKey{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4348,7 +4481,7 @@ func (x *ObligationKey) String() string {
 func (*ObligationKey) ProtoMessage() {}
 
 func (x *ObligationKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[47]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4361,7 +4494,7 @@ func (x *ObligationKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKey.ProtoReflect.Descriptor instead.
 func (*ObligationKey) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ObligationKey) GetDebtor() string {
@@ -4389,7 +4522,7 @@ type ObligationKeysQuery struct {
 
 func (x *ObligationKeysQuery) Reset() {
 	*x = ObligationKeysQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4401,7 +4534,7 @@ func (x *ObligationKeysQuery) String() string {
 func (*ObligationKeysQuery) ProtoMessage() {}
 
 func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[48]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4414,7 +4547,7 @@ func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKeysQuery.ProtoReflect.Descriptor instead.
 func (*ObligationKeysQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ObligationKeysQuery) GetKeys() []*ObligationKey {
@@ -4450,7 +4583,7 @@ type SubmissionsQuery struct {
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4462,7 +4595,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[49]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4475,7 +4608,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -4533,7 +4666,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4545,7 +4678,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[50]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4558,7 +4691,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -4603,7 +4736,7 @@ type ClaimedSwapsQuery struct {
 
 func (x *ClaimedSwapsQuery) Reset() {
 	*x = ClaimedSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4615,7 +4748,7 @@ func (x *ClaimedSwapsQuery) String() string {
 func (*ClaimedSwapsQuery) ProtoMessage() {}
 
 func (x *ClaimedSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[51]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4628,7 +4761,7 @@ func (x *ClaimedSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimedSwapsQuery.ProtoReflect.Descriptor instead.
 func (*ClaimedSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ClaimedSwapsQuery) GetOtherLedger() uint32 {
@@ -4671,7 +4804,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4683,7 +4816,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[52]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4696,7 +4829,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -4734,7 +4867,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4746,7 +4879,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[53]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4759,7 +4892,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -4800,7 +4933,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4812,7 +4945,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[54]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4825,7 +4958,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -4873,7 +5006,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4885,7 +5018,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[55]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4898,7 +5031,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -4922,7 +5055,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4934,7 +5067,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[56]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4947,7 +5080,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -4992,7 +5125,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5004,7 +5137,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[57]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5017,7 +5150,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -5065,10 +5198,14 @@ type LedgerQueryResult struct {
 	Relay        *RelayCommand       `protobuf:"bytes,9,opt,name=relay,proto3" json:"relay,omitempty"`
 	EventBatches []*LedgerEventBatch `protobuf:"bytes,10,rep,name=event_batches,json=eventBatches,proto3" json:"event_batches,omitempty"`
 	Statement    *Statement          `protobuf:"bytes,11,opt,name=statement,proto3" json:"statement,omitempty"`
-	// A journal batch with every account, the nettable amount of every pair that has one, and the pause.
-	DebtGraph    []byte               `protobuf:"bytes,12,opt,name=debt_graph,json=debtGraph,proto3" json:"debt_graph,omitempty"`
-	AccountNames []string             `protobuf:"bytes,20,rep,name=account_names,json=accountNames,proto3" json:"account_names,omitempty"`
-	Payments     []*ObligationPayment `protobuf:"bytes,21,rep,name=payments,proto3" json:"payments,omitempty"`
+	// A journal batch with every account, the nettable amount of every pair that has one, the held
+	// obligations that are due, and the pause.
+	DebtGraph []byte `protobuf:"bytes,12,opt,name=debt_graph,json=debtGraph,proto3" json:"debt_graph,omitempty"`
+	// Journal batches with the first of those records, which debt_graph then lacks.
+	DebtGraphPages [][]byte             `protobuf:"bytes,321,rep,name=debt_graph_pages,json=debtGraphPages,proto3" json:"debt_graph_pages,omitempty"`
+	NotDuePairs    []*NotDuePair        `protobuf:"bytes,320,rep,name=not_due_pairs,json=notDuePairs,proto3" json:"not_due_pairs,omitempty"`
+	AccountNames   []string             `protobuf:"bytes,20,rep,name=account_names,json=accountNames,proto3" json:"account_names,omitempty"`
+	Payments       []*ObligationPayment `protobuf:"bytes,21,rep,name=payments,proto3" json:"payments,omitempty"`
 	// With the last page of payments: the sum of those that have expired from history.
 	ExpiredPaymentAmount  int64             `protobuf:"varint,29,opt,name=expired_payment_amount,json=expiredPaymentAmount,proto3" json:"expired_payment_amount,omitempty"`
 	Position              *Position         `protobuf:"bytes,22,opt,name=position,proto3" json:"position,omitempty"`
@@ -5103,7 +5240,7 @@ type LedgerQueryResult struct {
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5115,7 +5252,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[58]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5128,7 +5265,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -5218,6 +5355,20 @@ func (x *LedgerQueryResult) GetStatement() *Statement {
 func (x *LedgerQueryResult) GetDebtGraph() []byte {
 	if x != nil {
 		return x.DebtGraph
+	}
+	return nil
+}
+
+func (x *LedgerQueryResult) GetDebtGraphPages() [][]byte {
+	if x != nil {
+		return x.DebtGraphPages
+	}
+	return nil
+}
+
+func (x *LedgerQueryResult) GetNotDuePairs() []*NotDuePair {
+	if x != nil {
+		return x.NotDuePairs
 	}
 	return nil
 }
@@ -5431,7 +5582,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5443,7 +5594,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[59]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5456,7 +5607,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -5715,7 +5866,7 @@ type SubmissionRecord struct {
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[60]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5727,7 +5878,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[60]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5740,7 +5891,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -5843,7 +5994,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[61]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5855,7 +6006,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[61]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5868,7 +6019,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -5922,7 +6073,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[62]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5934,7 +6085,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[62]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5947,7 +6098,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -6247,7 +6398,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\vlocked_legs\x18\x01 \x01(\rR\n" +
 	"lockedLegs\x12,\n" +
 	"\x12has_missing_report\x18\x02 \x01(\bR\x10hasMissingReport\x123\n" +
-	"\arefusal\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\"\x98\r\n" +
+	"\arefusal\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\"\xdd\r\n" +
 	"\vLedgerQuery\x127\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.cervane.v1.LedgerStatusQueryH\x00R\x06status\x127\n" +
 	"\baccounts\x18\x02 \x01(\v2\x19.cervane.v1.AccountsQueryH\x00R\baccounts\x12@\n" +
@@ -6278,7 +6429,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"held_swaps\x18\x82\x01 \x01(\v2\x1a.cervane.v1.HeldSwapsQueryH\x00R\theldSwaps\x12;\n" +
 	"\tforwarded\x18\x83\x01 \x01(\v2\x1a.cervane.v1.ForwardedQueryH\x00R\tforwarded\x12E\n" +
-	"\rclaimed_swaps\x18\xbe\x01 \x01(\v2\x1d.cervane.v1.ClaimedSwapsQueryH\x00R\fclaimedSwapsB\x06\n" +
+	"\rclaimed_swaps\x18\xbe\x01 \x01(\v2\x1d.cervane.v1.ClaimedSwapsQueryH\x00R\fclaimedSwaps\x12C\n" +
+	"\rnot_due_pairs\x18\xc0\x02 \x01(\v2\x1c.cervane.v1.NotDuePairsQueryH\x00R\vnotDuePairsB\x06\n" +
 	"\x04kind\"\\\n" +
 	"\x0eHeldSwapsQuery\x12*\n" +
 	"\x05swaps\x18\x01 \x03(\v2\x14.cervane.v1.HeldSwapR\x05swaps\x12\x1e\n" +
@@ -6311,9 +6463,17 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"PostsQuery\x12-\n" +
 	"\x05posts\x18\x01 \x03(\v2\x17.cervane.v1.PostCommandR\x05posts\"H\n" +
 	"\rDepositsQuery\x127\n" +
-	"\bdeposits\x18\x01 \x03(\v2\x1b.cervane.v1.TransferCommandR\bdeposits\"4\n" +
+	"\bdeposits\x18\x01 \x03(\v2\x1b.cervane.v1.TransferCommandR\bdeposits\"O\n" +
 	"\x0eOpenStateQuery\x12\"\n" +
-	"\ras_debt_graph\x18\x01 \x01(\bR\vasDebtGraph\"\x99\x01\n" +
+	"\ras_debt_graph\x18\x01 \x01(\bR\vasDebtGraph\x12\x19\n" +
+	"\bin_pages\x18\x02 \x01(\bR\ainPages\"J\n" +
+	"\x10NotDuePairsQuery\x12\x18\n" +
+	"\adebtors\x18\x01 \x03(\tR\adebtors\x12\x1c\n" +
+	"\tcreditors\x18\x02 \x03(\tR\tcreditors\"@\n" +
+	"\n" +
+	"NotDuePair\x12\x16\n" +
+	"\x06debtor\x18\x01 \x01(\tR\x06debtor\x12\x1a\n" +
+	"\bcreditor\x18\x02 \x01(\tR\bcreditor\"\x99\x01\n" +
 	"\rAccountsQuery\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1d\n" +
@@ -6389,7 +6549,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\x96\x0e\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xfe\x0e\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -6405,7 +6565,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	" \x03(\v2\x1c.cervane.v1.LedgerEventBatchR\feventBatches\x123\n" +
 	"\tstatement\x18\v \x01(\v2\x15.cervane.v1.StatementR\tstatement\x12\x1d\n" +
 	"\n" +
-	"debt_graph\x18\f \x01(\fR\tdebtGraph\x12#\n" +
+	"debt_graph\x18\f \x01(\fR\tdebtGraph\x12)\n" +
+	"\x10debt_graph_pages\x18\xc1\x02 \x03(\fR\x0edebtGraphPages\x12;\n" +
+	"\rnot_due_pairs\x18\xc0\x02 \x03(\v2\x16.cervane.v1.NotDuePairR\vnotDuePairs\x12#\n" +
 	"\raccount_names\x18\x14 \x03(\tR\faccountNames\x129\n" +
 	"\bpayments\x18\x15 \x03(\v2\x1d.cervane.v1.ObligationPaymentR\bpayments\x124\n" +
 	"\x16expired_payment_amount\x18\x1d \x01(\x03R\x14expiredPaymentAmount\x120\n" +
@@ -6512,7 +6674,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),               // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),              // 1: cervane.v1.LedgerResponse
@@ -6559,55 +6721,57 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*PostsQuery)(nil),                  // 42: cervane.v1.PostsQuery
 	(*DepositsQuery)(nil),               // 43: cervane.v1.DepositsQuery
 	(*OpenStateQuery)(nil),              // 44: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),               // 45: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),            // 46: cervane.v1.ObligationsQuery
-	(*ObligationKey)(nil),               // 47: cervane.v1.ObligationKey
-	(*ObligationKeysQuery)(nil),         // 48: cervane.v1.ObligationKeysQuery
-	(*SubmissionsQuery)(nil),            // 49: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),              // 50: cervane.v1.OpenSwapsQuery
-	(*ClaimedSwapsQuery)(nil),           // 51: cervane.v1.ClaimedSwapsQuery
-	(*RevealsQuery)(nil),                // 52: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),      // 53: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),              // 54: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),           // 55: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),               // 56: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),              // 57: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),           // 58: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),                // 59: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),            // 60: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),                  // 61: cervane.v1.SwapRecord
-	(*LegRecord)(nil),                   // 62: cervane.v1.LegRecord
-	nil,                                 // 63: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*DecideWithdrawalRequest)(nil),     // 64: cervane.v1.DecideWithdrawalRequest
-	(*DecideApprovalRequest)(nil),       // 65: cervane.v1.DecideApprovalRequest
-	(*SetApprovalThresholdRequest)(nil), // 66: cervane.v1.SetApprovalThresholdRequest
-	(*UpdateSettingsCommand)(nil),       // 67: cervane.v1.UpdateSettingsCommand
-	(*ConfirmObligationCommand)(nil),    // 68: cervane.v1.ConfirmObligationCommand
-	(*DayCommand)(nil),                  // 69: cervane.v1.DayCommand
-	(*Error)(nil),                       // 70: cervane.v1.Error
-	(*Actor)(nil),                       // 71: cervane.v1.Actor
-	(*Obligation)(nil),                  // 72: cervane.v1.Obligation
-	(*Account)(nil),                     // 73: cervane.v1.Account
-	(*LegStatus)(nil),                   // 74: cervane.v1.LegStatus
-	(RefusalReason)(0),                  // 75: cervane.v1.RefusalReason
-	(ObligationState)(0),                // 76: cervane.v1.ObligationState
-	(*DayResult)(nil),                   // 77: cervane.v1.DayResult
-	(*Withdrawal)(nil),                  // 78: cervane.v1.Withdrawal
-	(*Approval)(nil),                    // 79: cervane.v1.Approval
-	(*OperatorAction)(nil),              // 80: cervane.v1.OperatorAction
-	(*CycleSubmission)(nil),             // 81: cervane.v1.CycleSubmission
-	(*SwapTerms)(nil),                   // 82: cervane.v1.SwapTerms
-	(*Leg)(nil),                         // 83: cervane.v1.Leg
-	(*PendingQuery)(nil),                // 84: cervane.v1.PendingQuery
-	(*OperatorActionsQuery)(nil),        // 85: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                    // 86: cervane.v1.DayQuery
-	(ObligationEligibility)(0),          // 87: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),            // 88: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),                   // 89: cervane.v1.Statement
-	(*ObligationPayment)(nil),           // 90: cervane.v1.ObligationPayment
-	(*Position)(nil),                    // 91: cervane.v1.Position
-	(*DerivedRefusal)(nil),              // 92: cervane.v1.DerivedRefusal
-	(CycleStatus)(0),                    // 93: cervane.v1.CycleStatus
+	(*NotDuePairsQuery)(nil),            // 45: cervane.v1.NotDuePairsQuery
+	(*NotDuePair)(nil),                  // 46: cervane.v1.NotDuePair
+	(*AccountsQuery)(nil),               // 47: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),            // 48: cervane.v1.ObligationsQuery
+	(*ObligationKey)(nil),               // 49: cervane.v1.ObligationKey
+	(*ObligationKeysQuery)(nil),         // 50: cervane.v1.ObligationKeysQuery
+	(*SubmissionsQuery)(nil),            // 51: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),              // 52: cervane.v1.OpenSwapsQuery
+	(*ClaimedSwapsQuery)(nil),           // 53: cervane.v1.ClaimedSwapsQuery
+	(*RevealsQuery)(nil),                // 54: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),      // 55: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),              // 56: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),           // 57: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),               // 58: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),              // 59: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),           // 60: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),                // 61: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),            // 62: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),                  // 63: cervane.v1.SwapRecord
+	(*LegRecord)(nil),                   // 64: cervane.v1.LegRecord
+	nil,                                 // 65: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*DecideWithdrawalRequest)(nil),     // 66: cervane.v1.DecideWithdrawalRequest
+	(*DecideApprovalRequest)(nil),       // 67: cervane.v1.DecideApprovalRequest
+	(*SetApprovalThresholdRequest)(nil), // 68: cervane.v1.SetApprovalThresholdRequest
+	(*UpdateSettingsCommand)(nil),       // 69: cervane.v1.UpdateSettingsCommand
+	(*ConfirmObligationCommand)(nil),    // 70: cervane.v1.ConfirmObligationCommand
+	(*DayCommand)(nil),                  // 71: cervane.v1.DayCommand
+	(*Error)(nil),                       // 72: cervane.v1.Error
+	(*Actor)(nil),                       // 73: cervane.v1.Actor
+	(*Obligation)(nil),                  // 74: cervane.v1.Obligation
+	(*Account)(nil),                     // 75: cervane.v1.Account
+	(*LegStatus)(nil),                   // 76: cervane.v1.LegStatus
+	(RefusalReason)(0),                  // 77: cervane.v1.RefusalReason
+	(ObligationState)(0),                // 78: cervane.v1.ObligationState
+	(*DayResult)(nil),                   // 79: cervane.v1.DayResult
+	(*Withdrawal)(nil),                  // 80: cervane.v1.Withdrawal
+	(*Approval)(nil),                    // 81: cervane.v1.Approval
+	(*OperatorAction)(nil),              // 82: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),             // 83: cervane.v1.CycleSubmission
+	(*SwapTerms)(nil),                   // 84: cervane.v1.SwapTerms
+	(*Leg)(nil),                         // 85: cervane.v1.Leg
+	(*PendingQuery)(nil),                // 86: cervane.v1.PendingQuery
+	(*OperatorActionsQuery)(nil),        // 87: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                    // 88: cervane.v1.DayQuery
+	(ObligationEligibility)(0),          // 89: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),            // 90: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),                   // 91: cervane.v1.Statement
+	(*ObligationPayment)(nil),           // 92: cervane.v1.ObligationPayment
+	(*Position)(nil),                    // 93: cervane.v1.Position
+	(*DerivedRefusal)(nil),              // 94: cervane.v1.DerivedRefusal
+	(CycleStatus)(0),                    // 95: cervane.v1.CycleStatus
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -6623,14 +6787,14 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	17,  // 10: cervane.v1.LedgerCommand.abandon:type_name -> cervane.v1.AbandonCommand
 	8,   // 11: cervane.v1.LedgerCommand.pay_obligation:type_name -> cervane.v1.PayObligationCommand
 	9,   // 12: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
-	64,  // 13: cervane.v1.LedgerCommand.decide_withdrawal:type_name -> cervane.v1.DecideWithdrawalRequest
-	65,  // 14: cervane.v1.LedgerCommand.decide_approval:type_name -> cervane.v1.DecideApprovalRequest
-	66,  // 15: cervane.v1.LedgerCommand.set_approval_threshold:type_name -> cervane.v1.SetApprovalThresholdRequest
-	67,  // 16: cervane.v1.LedgerCommand.update_settings:type_name -> cervane.v1.UpdateSettingsCommand
-	68,  // 17: cervane.v1.LedgerCommand.confirm_obligation:type_name -> cervane.v1.ConfirmObligationCommand
+	66,  // 13: cervane.v1.LedgerCommand.decide_withdrawal:type_name -> cervane.v1.DecideWithdrawalRequest
+	67,  // 14: cervane.v1.LedgerCommand.decide_approval:type_name -> cervane.v1.DecideApprovalRequest
+	68,  // 15: cervane.v1.LedgerCommand.set_approval_threshold:type_name -> cervane.v1.SetApprovalThresholdRequest
+	69,  // 16: cervane.v1.LedgerCommand.update_settings:type_name -> cervane.v1.UpdateSettingsCommand
+	70,  // 17: cervane.v1.LedgerCommand.confirm_obligation:type_name -> cervane.v1.ConfirmObligationCommand
 	12,  // 18: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
 	13,  // 19: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
-	69,  // 20: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	71,  // 20: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
 	26,  // 21: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
 	25,  // 22: cervane.v1.LedgerCommand.upgrade_markers:type_name -> cervane.v1.LegacyMarkers
 	20,  // 23: cervane.v1.LedgerCommand.record_answers:type_name -> cervane.v1.RecordAnswersCommand
@@ -6641,103 +6805,105 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	28,  // 28: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
 	24,  // 29: cervane.v1.LedgerCommand.record_digests:type_name -> cervane.v1.RecordDigestsCommand
 	18,  // 30: cervane.v1.LedgerCommand.completion:type_name -> cervane.v1.CompletionCommand
-	70,  // 31: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	72,  // 31: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
 	3,   // 32: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
-	71,  // 33: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
+	73,  // 33: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
 	2,   // 34: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
-	70,  // 35: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	72,  // 36: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	73,  // 37: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	74,  // 38: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	75,  // 39: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	76,  // 40: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	77,  // 41: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	78,  // 42: cervane.v1.LedgerResult.withdrawal:type_name -> cervane.v1.Withdrawal
-	79,  // 43: cervane.v1.LedgerResult.approval:type_name -> cervane.v1.Approval
-	70,  // 44: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	73,  // 45: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	80,  // 46: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
-	75,  // 47: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	81,  // 48: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	72,  // 35: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	74,  // 36: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	75,  // 37: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	76,  // 38: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	77,  // 39: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	78,  // 40: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	79,  // 41: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	80,  // 42: cervane.v1.LedgerResult.withdrawal:type_name -> cervane.v1.Withdrawal
+	81,  // 43: cervane.v1.LedgerResult.approval:type_name -> cervane.v1.Approval
+	72,  // 44: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	75,  // 45: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	82,  // 46: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	77,  // 47: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	83,  // 48: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
 	5,   // 49: cervane.v1.CompletionCommand.restore_debt:type_name -> cervane.v1.PostCommand
 	19,  // 50: cervane.v1.CompletionCommand.complete_legs:type_name -> cervane.v1.LostLegs
-	82,  // 51: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
-	83,  // 52: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
+	84,  // 51: cervane.v1.LostLegs.terms:type_name -> cervane.v1.SwapTerms
+	85,  // 52: cervane.v1.LostLegs.legs:type_name -> cervane.v1.Leg
 	23,  // 53: cervane.v1.RecordAnswersCommand.settlements:type_name -> cervane.v1.SettlementRecord
 	22,  // 54: cervane.v1.RecordAnswersCommand.refunds:type_name -> cervane.v1.RefundRecord
 	21,  // 55: cervane.v1.RecordAnswersCommand.conflicts:type_name -> cervane.v1.ConflictRecord
 	33,  // 56: cervane.v1.ReleaseHeldCommand.locks:type_name -> cervane.v1.LockEvidence
-	75,  // 57: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
+	77,  // 57: cervane.v1.LockEvidence.refusal:type_name -> cervane.v1.RefusalReason
 	41,  // 58: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	45,  // 59: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	46,  // 60: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	49,  // 61: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	50,  // 62: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	52,  // 63: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	47,  // 59: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	48,  // 60: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	51,  // 61: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	52,  // 62: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	54,  // 63: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
 	44,  // 64: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	53,  // 65: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	54,  // 66: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	55,  // 67: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	56,  // 68: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	57,  // 69: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	55,  // 65: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	56,  // 66: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	57,  // 67: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	58,  // 68: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	59,  // 69: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
 	42,  // 70: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
 	43,  // 71: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	84,  // 72: cervane.v1.LedgerQuery.withdrawals:type_name -> cervane.v1.PendingQuery
-	84,  // 73: cervane.v1.LedgerQuery.approvals:type_name -> cervane.v1.PendingQuery
-	85,  // 74: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	48,  // 75: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	86,  // 76: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	86,  // 72: cervane.v1.LedgerQuery.withdrawals:type_name -> cervane.v1.PendingQuery
+	86,  // 73: cervane.v1.LedgerQuery.approvals:type_name -> cervane.v1.PendingQuery
+	87,  // 74: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	50,  // 75: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	88,  // 76: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
 	40,  // 77: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
 	11,  // 78: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
 	13,  // 79: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
 	35,  // 80: cervane.v1.LedgerQuery.held_swaps:type_name -> cervane.v1.HeldSwapsQuery
 	39,  // 81: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
-	51,  // 82: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
-	36,  // 83: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
-	38,  // 84: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
-	33,  // 85: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
-	5,   // 86: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10,  // 87: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	76,  // 88: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	87,  // 89: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	47,  // 90: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	70,  // 91: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	59,  // 92: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	73,  // 93: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	72,  // 94: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	60,  // 95: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	31,  // 96: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	88,  // 97: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	89,  // 98: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	90,  // 99: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	91,  // 100: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	91,  // 101: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,   // 102: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	78,  // 103: cervane.v1.LedgerQueryResult.withdrawals:type_name -> cervane.v1.Withdrawal
-	79,  // 104: cervane.v1.LedgerQueryResult.approvals:type_name -> cervane.v1.Approval
-	80,  // 105: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13,  // 106: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	77,  // 107: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	92,  // 108: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	26,  // 109: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	25,  // 110: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
-	37,  // 111: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
-	22,  // 112: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
-	82,  // 113: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
-	63,  // 114: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	16,  // 115: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	61,  // 116: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	75,  // 117: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	93,  // 118: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
-	82,  // 119: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	62,  // 120: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	83,  // 121: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	74,  // 122: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	123, // [123:123] is the sub-list for method output_type
-	123, // [123:123] is the sub-list for method input_type
-	123, // [123:123] is the sub-list for extension type_name
-	123, // [123:123] is the sub-list for extension extendee
-	0,   // [0:123] is the sub-list for field type_name
+	53,  // 82: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
+	45,  // 83: cervane.v1.LedgerQuery.not_due_pairs:type_name -> cervane.v1.NotDuePairsQuery
+	36,  // 84: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
+	38,  // 85: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
+	33,  // 86: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
+	5,   // 87: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10,  // 88: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	78,  // 89: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	89,  // 90: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	49,  // 91: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	72,  // 92: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	61,  // 93: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	75,  // 94: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	74,  // 95: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	62,  // 96: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	31,  // 97: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	90,  // 98: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	91,  // 99: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	46,  // 100: cervane.v1.LedgerQueryResult.not_due_pairs:type_name -> cervane.v1.NotDuePair
+	92,  // 101: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	93,  // 102: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	93,  // 103: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,   // 104: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	80,  // 105: cervane.v1.LedgerQueryResult.withdrawals:type_name -> cervane.v1.Withdrawal
+	81,  // 106: cervane.v1.LedgerQueryResult.approvals:type_name -> cervane.v1.Approval
+	82,  // 107: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13,  // 108: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	79,  // 109: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	94,  // 110: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	26,  // 111: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	25,  // 112: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
+	37,  // 113: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
+	22,  // 114: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
+	84,  // 115: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
+	65,  // 116: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	16,  // 117: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	63,  // 118: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	77,  // 119: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	95,  // 120: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
+	84,  // 121: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	64,  // 122: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	85,  // 123: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	76,  // 124: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	125, // [125:125] is the sub-list for method output_type
+	125, // [125:125] is the sub-list for method input_type
+	125, // [125:125] is the sub-list for extension type_name
+	125, // [125:125] is the sub-list for extension extendee
+	0,   // [0:125] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -6820,16 +6986,17 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_HeldSwaps)(nil),
 		(*LedgerQuery_Forwarded)(nil),
 		(*LedgerQuery_ClaimedSwaps)(nil),
+		(*LedgerQuery_NotDuePairs)(nil),
 	}
 	file_cervane_v1_ledger_proto_msgTypes[41].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[59].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[61].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   64,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

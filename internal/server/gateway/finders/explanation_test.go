@@ -22,7 +22,7 @@ func TestExplanationStatesWhatLimitsADeposit(t *testing.T) {
 	ctx, alice := apitest.NewTestContext(t), f.NewParticipantClient("alice")
 	request := &pb.GetObligationRequest{Ledger: 1, Debtor: "alice", Id: "new"}
 	f.ApplyWrites(t, apitest.NewPost(1, "alice", "old", "bob", 50_000), apitest.NewPost(1, "alice", "new", "bob", 30_000))
-	waitForExplanation(t, alice, request, "No chain of debts in its currency leads back to the debtor.")
+	waitForExplanation(t, alice, request, "No chain of due debts in its currency leads back to the debtor.")
 
 	const shortfall = " The shortfall is 300.00 USD on ledger 1. " +
 		"A cycle pays the debtor's oldest debts to this creditor first."

@@ -12,7 +12,7 @@ import (
 var openCauseMessages = map[pb.OpenCause]string{
 	pb.OpenCause_OPEN_CAUSE_IN_FLIGHT:          "Cycles in flight cover the unsettled amount.",
 	pb.OpenCause_OPEN_CAUSE_SCHEDULED:          "A cycle is under way. It pays the oldest debts of a pair first.",
-	pb.OpenCause_OPEN_CAUSE_NO_CYCLE:           "No chain of debts in its currency leads back to the debtor.",
+	pb.OpenCause_OPEN_CAUSE_NO_CYCLE:           "No chain of due debts in its currency leads back to the debtor.",
 	pb.OpenCause_OPEN_CAUSE_TOO_MANY_HOPS:      "The shortest cycle has too many hops.",
 	pb.OpenCause_OPEN_CAUSE_LEDGER_PAUSED:      "A ledger of its cycle is paused.",
 	pb.OpenCause_OPEN_CAUSE_LEDGER_UNAVAILABLE: "A ledger of its cycle is unreachable.",

@@ -2,25 +2,16 @@ package finderrole
 
 import (
 	"context"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cervane/cervane/internal/base/fairshare"
 	"github.com/cervane/cervane/internal/base/stage"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-)
-
-// An explanation keeps its slot for explainPauseRatio times its duration. One caller therefore
-// gets at most a tenth of the planning goroutine's time, and all of them together a fifth.
-const (
-	explainSlotCount  = 2
-	explainPauseRatio = 9
 )
 
 // GetStatus implements pb.FinderServiceServer.
@@ -52,37 +43,6 @@ func (r *Role) getStartedView(ctx context.Context) (*graphView, error) {
 		return nil, status.Error(codes.Unavailable, "the finder is loading the ledgers' open state")
 	}
 	return view, nil
-}
-
-// ExplainObligation implements pb.FinderServiceServer.
-func (r *Role) ExplainObligation(
-	ctx context.Context, request *pb.FinderExplainRequest,
-) (*pb.ObligationExplanation, error) {
-	view, err := r.getStartedView(ctx)
-	if err != nil {
-		return nil, err
-	}
-	release, err := r.explainSlots.AcquireSlot(ctx, fairshare.GetCaller(ctx))
-	if err != nil {
-		return nil, status.FromContextError(err).Err()
-	}
-	var result *pb.ObligationExplanation
-	var duration time.Duration
-	err = view.executeInput(context.WithoutCancel(ctx), func() {
-		startTime := time.Now()
-		result = view.core.Explain(request)
-		duration = time.Since(startTime)
-	})
-	if err != nil {
-		release()
-		return nil, status.Error(codes.Unavailable, err.Error())
-	}
-	time.AfterFunc(explainPauseRatio*duration, release)
-	if result == nil {
-		return nil, status.Errorf(codes.NotFound, "the finder knows no open obligation id=%q of debtor=%q on ledger=%d",
-			request.Id, request.Debtor, request.Ledger)
-	}
-	return result, nil
 }
 
 // ListStages describes the goroutine that applies events and plans cycles. It includes its waits for the searches.

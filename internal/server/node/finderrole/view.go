@@ -165,7 +165,7 @@ func (v *graphView) wakePlanner() {
 
 func (v *graphView) followLedger(ctx context.Context, ledger uint32) error {
 	source, decoder := &v.ledgers[ledger-1], &v.decoders[ledger-1]
-	answer, err := source.client.Query(ctx, finder.EncodeOpenStateQuery(), replica.Linearizable)
+	answer, err := source.client.Query(ctx, finder.EncodeOpenStateQuery(), replica.LinearizableOnFollower)
 	if err != nil {
 		return fmt.Errorf("query the open state of ledger %d: %w", ledger, err)
 	}

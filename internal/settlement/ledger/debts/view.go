@@ -1,10 +1,8 @@
 package debts
 
 import (
-	"cmp"
 	"iter"
 	"math"
-	"slices"
 	"sort"
 
 	"github.com/cervane/cervane/internal/base/compact"
@@ -180,28 +178,19 @@ func (v *View) GetText(source *Obligation) []byte {
 	return v[GetPartitionNumber(source.debtor)].texts.Get(source.text)
 }
 
-// AddIneligibleObligations adds those that are held or not yet due, by which a finder explains other debts. They are
-// usually few, so it scans the records in memory order and sorts the matches by sequence.
-func (v *View) AddIneligibleObligations(encoder *journal.Encoder) {
-	type match struct {
-		sequence         uint64
-		partition, index int32
-	}
-	var matches []match
-	for number, partition := range v {
-		// A free slot is zero, and therefore eligible.
-		for index, source := range partition.records.ListElements() {
-			if !source.IsEligible() {
-				matches = append(matches, match{sequence: source.sequence, partition: int32(number), index: index})
+// ListHeldObligations yields a record of each that is held and due, in no fixed order. It is valid until the next.
+func (v *View) ListHeldObligations() iter.Seq[*journal.ObligationChange] {
+	return func(yield func(*journal.ObligationChange) bool) {
+		for _, partition := range v {
+			for _, source := range partition.records.ListElements() {
+				if !source.HasFlag(FlagHeldByDebtor|FlagHeldByCreditor) || source.HasFlag(FlagNotDue) {
+					continue
+				}
+				change := journal.ObligationChange{Debtor: uint32(source.debtor), Creditor: uint32(source.creditor)}
+				if source.fillRecord(&change.Obligation, v.GetText(source), true); !yield(&change) {
+					return
+				}
 			}
 		}
-	}
-	slices.SortFunc(matches, func(left, right match) int { return cmp.Compare(left.sequence, right.sequence) })
-	var buffer [1]Obligation
-	for _, next := range matches {
-		source := &v[next.partition].records.LoadRun(next.index, buffer[:])[0]
-		change := journal.ObligationChange{Debtor: uint32(source.debtor), Creditor: uint32(source.creditor)}
-		source.fillRecord(&change.Obligation, v.GetText(source), true)
-		encoder.AddObligation(&change)
 	}
 }

@@ -95,6 +95,8 @@ const (
 	LedgerQueryResultEventBatches          = 10
 	LedgerQueryResultStatement             = 11
 	LedgerQueryResultDebtGraph             = 12
+	LedgerQueryResultDebtGraphPages        = 321
+	LedgerQueryResultNotDuePairs           = 320
 	LedgerQueryResultAccountNames          = 20
 	LedgerQueryResultPayments              = 21
 	LedgerQueryResultExpiredPaymentAmount  = 29
