@@ -101,6 +101,8 @@ type History interface {
 	// PutID stores or replaces the record of a used ID. From version 3 on, replicas may order the calls of one entry
 	// for different keys differently.
 	PutID(key IDKey, record IDRecord)
+	// GetRows returns the store of rows, which stays valid after the entry.
+	GetRows() RowStore
 }
 
 // HistoryReader reads History concurrently with Apply. It reflects at least

@@ -38,6 +38,7 @@ func (discardingHistory) Put(_, _ []byte)                                  {}
 func (discardingHistory) Append(machine.Stream, []byte)                    {}
 func (discardingHistory) GetID(machine.IDKey) (_ machine.IDRecord, _ bool) { return }
 func (discardingHistory) PrefetchIDs([]machine.IDKey)                      {}
+func (discardingHistory) GetRows() machine.RowStore                        { return nil }
 func (discardingHistory) ScreenIDs(_ []machine.IDKey, mayBeUsed []bool)    { clear(mayBeUsed) }
 func (discardingHistory) GetRecord(machine.Stream, uint64) []byte          { return nil }
 func (discardingHistory) PutID(machine.IDKey, machine.IDRecord)            {}

@@ -468,7 +468,10 @@ type StoredHistory struct {
 	IdRuns      []*StoredIDRun `protobuf:"bytes,12,rep,name=id_runs,json=idRuns,proto3" json:"id_runs,omitempty"`
 	IdHorizonMs int64          `protobuf:"varint,13,opt,name=id_horizon_ms,json=idHorizonMs,proto3" json:"id_horizon_ms,omitempty"`
 	// Oldest first.
-	Restores      []*StoredRestore `protobuf:"bytes,6,rep,name=restores,proto3" json:"restores,omitempty"`
+	Restores []*StoredRestore `protobuf:"bytes,6,rep,name=restores,proto3" json:"restores,omitempty"`
+	// Oldest first.
+	RowRuns       []*StoredRowRun `protobuf:"bytes,30,rep,name=row_runs,json=rowRuns,proto3" json:"row_runs,omitempty"`
+	RowHorizonMs  int64           `protobuf:"varint,31,opt,name=row_horizon_ms,json=rowHorizonMs,proto3" json:"row_horizon_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +562,108 @@ func (x *StoredHistory) GetRestores() []*StoredRestore {
 	return nil
 }
 
+func (x *StoredHistory) GetRowRuns() []*StoredRowRun {
+	if x != nil {
+		return x.RowRuns
+	}
+	return nil
+}
+
+func (x *StoredHistory) GetRowHorizonMs() int64 {
+	if x != nil {
+		return x.RowHorizonMs
+	}
+	return 0
+}
+
+// StoredRowRun describes an immutable file of rows in key order.
+type StoredRowRun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	File  *StoredFile            `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	// The offset of the frames that hold each block's fence, and then the filter.
+	IndexOffset int64  `protobuf:"varint,2,opt,name=index_offset,json=indexOffset,proto3" json:"index_offset,omitempty"`
+	BlockCount  uint32 `protobuf:"varint,3,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	RowCount    uint64 `protobuf:"varint,4,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	// The number of rows that the filter covers.
+	IndexedCount uint64 `protobuf:"varint,5,opt,name=indexed_count,json=indexedCount,proto3" json:"indexed_count,omitempty"`
+	// The expiry times of evenly spaced rows.
+	SampledExpiriesMs []int64 `protobuf:"varint,6,rep,packed,name=sampled_expiries_ms,json=sampledExpiriesMs,proto3" json:"sampled_expiries_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *StoredRowRun) Reset() {
+	*x = StoredRowRun{}
+	mi := &file_cervane_v1_storage_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredRowRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredRowRun) ProtoMessage() {}
+
+func (x *StoredRowRun) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_storage_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredRowRun.ProtoReflect.Descriptor instead.
+func (*StoredRowRun) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StoredRowRun) GetFile() *StoredFile {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *StoredRowRun) GetIndexOffset() int64 {
+	if x != nil {
+		return x.IndexOffset
+	}
+	return 0
+}
+
+func (x *StoredRowRun) GetBlockCount() uint32 {
+	if x != nil {
+		return x.BlockCount
+	}
+	return 0
+}
+
+func (x *StoredRowRun) GetRowCount() uint64 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *StoredRowRun) GetIndexedCount() uint64 {
+	if x != nil {
+		return x.IndexedCount
+	}
+	return 0
+}
+
+func (x *StoredRowRun) GetSampledExpiriesMs() []int64 {
+	if x != nil {
+		return x.SampledExpiriesMs
+	}
+	return nil
+}
+
 // StoredRestore records that the log continued at first_index after a backup at backup_index was restored.
 type StoredRestore struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -574,7 +679,7 @@ type StoredRestore struct {
 
 func (x *StoredRestore) Reset() {
 	*x = StoredRestore{}
-	mi := &file_cervane_v1_storage_proto_msgTypes[8]
+	mi := &file_cervane_v1_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +691,7 @@ func (x *StoredRestore) String() string {
 func (*StoredRestore) ProtoMessage() {}
 
 func (x *StoredRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_storage_proto_msgTypes[8]
+	mi := &file_cervane_v1_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +704,7 @@ func (x *StoredRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRestore.ProtoReflect.Descriptor instead.
 func (*StoredRestore) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoredRestore) GetBackupIndex() uint64 {
@@ -646,7 +751,7 @@ type StoredTable struct {
 
 func (x *StoredTable) Reset() {
 	*x = StoredTable{}
-	mi := &file_cervane_v1_storage_proto_msgTypes[9]
+	mi := &file_cervane_v1_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +763,7 @@ func (x *StoredTable) String() string {
 func (*StoredTable) ProtoMessage() {}
 
 func (x *StoredTable) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_storage_proto_msgTypes[9]
+	mi := &file_cervane_v1_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +776,7 @@ func (x *StoredTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredTable.ProtoReflect.Descriptor instead.
 func (*StoredTable) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredTable) GetFile() *StoredFile {
@@ -723,7 +828,7 @@ type StoredTableIndex struct {
 
 func (x *StoredTableIndex) Reset() {
 	*x = StoredTableIndex{}
-	mi := &file_cervane_v1_storage_proto_msgTypes[10]
+	mi := &file_cervane_v1_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +840,7 @@ func (x *StoredTableIndex) String() string {
 func (*StoredTableIndex) ProtoMessage() {}
 
 func (x *StoredTableIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_storage_proto_msgTypes[10]
+	mi := &file_cervane_v1_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +853,7 @@ func (x *StoredTableIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredTableIndex.ProtoReflect.Descriptor instead.
 func (*StoredTableIndex) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoredTableIndex) GetLastKeys() [][]byte {
@@ -786,7 +891,7 @@ type StoredIDRun struct {
 
 func (x *StoredIDRun) Reset() {
 	*x = StoredIDRun{}
-	mi := &file_cervane_v1_storage_proto_msgTypes[11]
+	mi := &file_cervane_v1_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +903,7 @@ func (x *StoredIDRun) String() string {
 func (*StoredIDRun) ProtoMessage() {}
 
 func (x *StoredIDRun) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_storage_proto_msgTypes[11]
+	mi := &file_cervane_v1_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +916,7 @@ func (x *StoredIDRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredIDRun.ProtoReflect.Descriptor instead.
 func (*StoredIDRun) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoredIDRun) GetFile() *StoredFile {
@@ -854,7 +959,7 @@ type StoredStream struct {
 
 func (x *StoredStream) Reset() {
 	*x = StoredStream{}
-	mi := &file_cervane_v1_storage_proto_msgTypes[12]
+	mi := &file_cervane_v1_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +971,7 @@ func (x *StoredStream) String() string {
 func (*StoredStream) ProtoMessage() {}
 
 func (x *StoredStream) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_storage_proto_msgTypes[12]
+	mi := &file_cervane_v1_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +984,7 @@ func (x *StoredStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredStream.ProtoReflect.Descriptor instead.
 func (*StoredStream) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoredStream) GetDeletedCursor() uint64 {
@@ -910,7 +1015,7 @@ type StoredSegment struct {
 
 func (x *StoredSegment) Reset() {
 	*x = StoredSegment{}
-	mi := &file_cervane_v1_storage_proto_msgTypes[13]
+	mi := &file_cervane_v1_storage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1027,7 @@ func (x *StoredSegment) String() string {
 func (*StoredSegment) ProtoMessage() {}
 
 func (x *StoredSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_storage_proto_msgTypes[13]
+	mi := &file_cervane_v1_storage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1040,7 @@ func (x *StoredSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSegment.ProtoReflect.Descriptor instead.
 func (*StoredSegment) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoredSegment) GetFile() *StoredFile {
@@ -1003,7 +1108,7 @@ const file_cervane_v1_storage_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12#\n" +
 	"\rraft_metadata\x18\x02 \x01(\fR\fraftMetadata\x12,\n" +
 	"\x05state\x18\x03 \x01(\v2\x16.cervane.v1.StoredFileR\x05state\x123\n" +
-	"\ahistory\x18\x04 \x01(\v2\x19.cervane.v1.StoredHistoryR\ahistory\"\xcf\x02\n" +
+	"\ahistory\x18\x04 \x01(\v2\x19.cervane.v1.StoredHistoryR\ahistory\"\xaa\x03\n" +
 	"\rStoredHistory\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1d\n" +
@@ -1013,7 +1118,17 @@ const file_cervane_v1_storage_proto_rawDesc = "" +
 	"\astreams\x18\x05 \x03(\v2\x18.cervane.v1.StoredStreamR\astreams\x120\n" +
 	"\aid_runs\x18\f \x03(\v2\x17.cervane.v1.StoredIDRunR\x06idRuns\x12\"\n" +
 	"\rid_horizon_ms\x18\r \x01(\x03R\vidHorizonMs\x125\n" +
-	"\brestores\x18\x06 \x03(\v2\x19.cervane.v1.StoredRestoreR\brestores\"\xa1\x01\n" +
+	"\brestores\x18\x06 \x03(\v2\x19.cervane.v1.StoredRestoreR\brestores\x123\n" +
+	"\brow_runs\x18\x1e \x03(\v2\x18.cervane.v1.StoredRowRunR\arowRuns\x12$\n" +
+	"\x0erow_horizon_ms\x18\x1f \x01(\x03R\frowHorizonMs\"\xf0\x01\n" +
+	"\fStoredRowRun\x12*\n" +
+	"\x04file\x18\x01 \x01(\v2\x16.cervane.v1.StoredFileR\x04file\x12!\n" +
+	"\findex_offset\x18\x02 \x01(\x03R\vindexOffset\x12\x1f\n" +
+	"\vblock_count\x18\x03 \x01(\rR\n" +
+	"blockCount\x12\x1b\n" +
+	"\trow_count\x18\x04 \x01(\x04R\browCount\x12#\n" +
+	"\rindexed_count\x18\x05 \x01(\x04R\findexedCount\x12.\n" +
+	"\x13sampled_expiries_ms\x18\x06 \x03(\x03R\x11sampledExpiriesMs\"\xa1\x01\n" +
 	"\rStoredRestore\x12!\n" +
 	"\fbackup_index\x18\x01 \x01(\x04R\vbackupIndex\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -1059,7 +1174,7 @@ func file_cervane_v1_storage_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_storage_proto_rawDescData
 }
 
-var file_cervane_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_cervane_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_cervane_v1_storage_proto_goTypes = []any{
 	(*StoredIdentity)(nil),   // 0: cervane.v1.StoredIdentity
 	(*StoredHardState)(nil),  // 1: cervane.v1.StoredHardState
@@ -1069,12 +1184,13 @@ var file_cervane_v1_storage_proto_goTypes = []any{
 	(*StoredFile)(nil),       // 5: cervane.v1.StoredFile
 	(*StoredManifest)(nil),   // 6: cervane.v1.StoredManifest
 	(*StoredHistory)(nil),    // 7: cervane.v1.StoredHistory
-	(*StoredRestore)(nil),    // 8: cervane.v1.StoredRestore
-	(*StoredTable)(nil),      // 9: cervane.v1.StoredTable
-	(*StoredTableIndex)(nil), // 10: cervane.v1.StoredTableIndex
-	(*StoredIDRun)(nil),      // 11: cervane.v1.StoredIDRun
-	(*StoredStream)(nil),     // 12: cervane.v1.StoredStream
-	(*StoredSegment)(nil),    // 13: cervane.v1.StoredSegment
+	(*StoredRowRun)(nil),     // 8: cervane.v1.StoredRowRun
+	(*StoredRestore)(nil),    // 9: cervane.v1.StoredRestore
+	(*StoredTable)(nil),      // 10: cervane.v1.StoredTable
+	(*StoredTableIndex)(nil), // 11: cervane.v1.StoredTableIndex
+	(*StoredIDRun)(nil),      // 12: cervane.v1.StoredIDRun
+	(*StoredStream)(nil),     // 13: cervane.v1.StoredStream
+	(*StoredSegment)(nil),    // 14: cervane.v1.StoredSegment
 }
 var file_cervane_v1_storage_proto_depIdxs = []int32{
 	1,  // 0: cervane.v1.StoredLogHeader.hard_state:type_name -> cervane.v1.StoredHardState
@@ -1082,19 +1198,21 @@ var file_cervane_v1_storage_proto_depIdxs = []int32{
 	4,  // 2: cervane.v1.StoredLogBatch.entries:type_name -> cervane.v1.StoredLogEntry
 	5,  // 3: cervane.v1.StoredManifest.state:type_name -> cervane.v1.StoredFile
 	7,  // 4: cervane.v1.StoredManifest.history:type_name -> cervane.v1.StoredHistory
-	9,  // 5: cervane.v1.StoredHistory.tables:type_name -> cervane.v1.StoredTable
-	12, // 6: cervane.v1.StoredHistory.streams:type_name -> cervane.v1.StoredStream
-	11, // 7: cervane.v1.StoredHistory.id_runs:type_name -> cervane.v1.StoredIDRun
-	8,  // 8: cervane.v1.StoredHistory.restores:type_name -> cervane.v1.StoredRestore
-	5,  // 9: cervane.v1.StoredTable.file:type_name -> cervane.v1.StoredFile
-	5,  // 10: cervane.v1.StoredIDRun.file:type_name -> cervane.v1.StoredFile
-	13, // 11: cervane.v1.StoredStream.segments:type_name -> cervane.v1.StoredSegment
-	5,  // 12: cervane.v1.StoredSegment.file:type_name -> cervane.v1.StoredFile
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 5: cervane.v1.StoredHistory.tables:type_name -> cervane.v1.StoredTable
+	13, // 6: cervane.v1.StoredHistory.streams:type_name -> cervane.v1.StoredStream
+	12, // 7: cervane.v1.StoredHistory.id_runs:type_name -> cervane.v1.StoredIDRun
+	9,  // 8: cervane.v1.StoredHistory.restores:type_name -> cervane.v1.StoredRestore
+	8,  // 9: cervane.v1.StoredHistory.row_runs:type_name -> cervane.v1.StoredRowRun
+	5,  // 10: cervane.v1.StoredRowRun.file:type_name -> cervane.v1.StoredFile
+	5,  // 11: cervane.v1.StoredTable.file:type_name -> cervane.v1.StoredFile
+	5,  // 12: cervane.v1.StoredIDRun.file:type_name -> cervane.v1.StoredFile
+	14, // 13: cervane.v1.StoredStream.segments:type_name -> cervane.v1.StoredSegment
+	5,  // 14: cervane.v1.StoredSegment.file:type_name -> cervane.v1.StoredFile
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_storage_proto_init() }
@@ -1108,7 +1226,7 @@ func file_cervane_v1_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_storage_proto_rawDesc), len(file_cervane_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -69,6 +69,9 @@ type Applier struct {
 // NewApplier restores the state machine from store's snapshot, if it has one.
 func NewApplier(config ApplierConfig, store *storage.Store) (*Applier, error) {
 	applier := &Applier{config: config, store: store}
+	if user, usesRows := config.StateMachine.(machine.RowUser); usesRows {
+		user.AttachRows(store.History.GetRows())
+	}
 	if store.GetSnapshotMetadata() == nil {
 		return applier, nil
 	}

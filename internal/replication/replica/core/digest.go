@@ -31,7 +31,7 @@ type Checkpoint struct {
 type digestingHistory struct {
 	machine.History
 	hash xxhash.Digest
-	// idSum has the hashes of the used IDs if sumsIDs. Unlike hash, it does not depend on their order.
+	// idSum has the hashes of the rows, and of the used IDs if sumsIDs. Unlike hash, it does not depend on their order.
 	idSum   uint64
 	sumsIDs bool
 	scratch [64]byte
@@ -69,6 +69,36 @@ func (h *digestingHistory) PutID(key machine.IDKey, record machine.IDRecord) {
 		h.addBytes(encoded)
 	}
 	h.History.PutID(key, record)
+}
+
+func (h *digestingHistory) GetRows() machine.RowStore {
+	return digestingRows{RowStore: h.History.GetRows(), sum: &h.idSum}
+}
+
+// digestingRows adds the hash of each write to sum.
+type digestingRows struct {
+	machine.RowStore
+	sum *uint64
+}
+
+func (r digestingRows) PutRows(rows []machine.Row) {
+	for index := range rows {
+		*r.sum += hashRow(&rows[index])
+	}
+	r.RowStore.PutRows(rows)
+}
+
+func (r digestingRows) ExpireRows(horizonMS int64) {
+	*r.sum += hashRow(&machine.Row{ExpiryMS: horizonMS})
+	r.RowStore.ExpireRows(horizonMS)
+}
+
+func hashRow(row *machine.Row) uint64 {
+	var encoded [32]byte
+	for index, word := range [...]uint64{row.Key.High, row.Key.Low, uint64(row.ExpiryMS), xxhash.Sum64(row.Value)} {
+		binary.LittleEndian.PutUint64(encoded[8*index:], word)
+	}
+	return xxhash.Sum64(encoded[:])
 }
 
 // digestState is what a member has learned by comparing digests.

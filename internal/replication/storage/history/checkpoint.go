@@ -16,6 +16,9 @@ type Checkpoint struct {
 	// streams have no tail.
 	streams [machine.StreamCount]stream
 	idRuns  []*idRun
+	rowRuns []*rowRun
+	// rowHorizonMS is the horizon of machine.RowStore.ExpireRows.
+	rowHorizonMS int64
 }
 
 // BeginCheckpoint captures the history between two entries, without waiting for
@@ -30,7 +33,7 @@ func (h *History) BeginCheckpoint() (finish func() (*Checkpoint, error)) {
 			horizonMS: streamID.GetHorizonMS(h.entry.horizonMS), isFlush: true, captured: &checkpoint.streams[streamID],
 		}))
 	}
-	writes = append(writes, h.startFlush(checkpoint), h.startIDFlush(checkpoint))
+	writes = append(writes, h.startFlush(checkpoint), h.startIDFlush(checkpoint), h.startRowFlush(checkpoint))
 	return func() (*Checkpoint, error) {
 		for _, write := range writes {
 			write.waitUntilDone()
@@ -57,7 +60,8 @@ func (h *History) Restore(checkpoint *Checkpoint) {
 	}
 
 	h.mutex.Lock()
-	replaced := &Checkpoint{tables: h.tables, streams: h.streams, idRuns: h.ids.runs}
+	replaced := &Checkpoint{tables: h.tables, streams: h.streams, idRuns: h.ids.runs, rowRuns: h.rows.runs}
+	h.rows = newRowStore(checkpoint.rowRuns, checkpoint.rowHorizonMS)
 	h.ids = idStore{
 		memtables: []*idMemtable{{}}, runs: slices.Clone(checkpoint.idRuns),
 		runHorizonMS: checkpoint.position.idHorizonMS,
@@ -89,6 +93,9 @@ func (c *Checkpoint) ListFiles() (files []*disk.File) {
 	for _, listed := range c.idRuns {
 		files = append(files, listed.file)
 	}
+	for _, listed := range c.rowRuns {
+		files = append(files, listed.file)
+	}
 	return files
 }
 
@@ -103,6 +110,9 @@ func ListStoredFiles(stored *pb.StoredHistory) (files []*pb.StoredFile) {
 		}
 	}
 	for _, listed := range stored.GetIdRuns() {
+		files = append(files, listed.File)
+	}
+	for _, listed := range stored.GetRowRuns() {
 		files = append(files, listed.File)
 	}
 	return files
@@ -134,6 +144,10 @@ func (c *Checkpoint) Describe() *pb.StoredHistory {
 	stored.IdHorizonMs = c.position.idHorizonMS
 	for _, described := range c.idRuns {
 		stored.IdRuns = append(stored.IdRuns, described.stored)
+	}
+	stored.RowHorizonMs = c.rowHorizonMS
+	for _, described := range c.rowRuns {
+		stored.RowRuns = append(stored.RowRuns, described.stored)
 	}
 	return stored
 }
@@ -175,6 +189,14 @@ func LoadCheckpoint(stored *pb.StoredHistory, files []*disk.File) (*Checkpoint, 
 			return nil, err
 		}
 		checkpoint.idRuns = append(checkpoint.idRuns, loaded)
+	}
+	checkpoint.rowHorizonMS = stored.RowHorizonMs
+	for fileIndex, storedRun := range stored.RowRuns {
+		loaded, err := loadRowRun(files[len(stored.IdRuns)+fileIndex], storedRun)
+		if err != nil {
+			return nil, err
+		}
+		checkpoint.rowRuns = append(checkpoint.rowRuns, loaded)
 	}
 	return checkpoint, nil
 }

@@ -1,5 +1,5 @@
 // Package history stores the disk-resident part of a replica's state: keys with
-// values, append-only record streams, and used IDs.
+// values, append-only record streams, used IDs, and rows.
 //
 // It has no write-ahead log. A restart restores the checkpoint in the last
 // snapshot, and the replay of the Raft log writes the rest again. Keys form a
@@ -85,6 +85,7 @@ type History struct {
 	isMerging      bool
 	streams        [machine.StreamCount]stream
 	ids            idStore
+	rows           rowStore
 }
 
 // New returns an empty history that keeps its data in files.
@@ -165,6 +166,7 @@ func (h *History) EndEntry() error {
 		h.lastFlush.waitUntilDone()
 		h.startFlush(nil)
 	}
+	h.flushFullRowMemtable()
 	return h.getFailure()
 }
 

@@ -37,13 +37,14 @@ type History struct {
 	// idMutex guards ids against ScreenIDs.
 	idMutex *sync.Mutex
 	ids     map[machine.IDKey]usedID
+	rows    *rowStore
 }
 
 // NewHistory returns an empty history.
 func NewHistory() *History {
 	return &History{
 		values: make(map[string]value), ids: make(map[machine.IDKey]usedID),
-		idMutex: &sync.Mutex{},
+		idMutex: &sync.Mutex{}, rows: newRowStore(),
 	}
 }
 
@@ -108,7 +109,7 @@ func (h *History) RewriteRecords(stream machine.Stream, convert func(uint64, []b
 // Clone returns an independent copy, the counterpart of a snapshot.
 func (h *History) Clone() *History {
 	clone := *h
-	clone.values, clone.ids = maps.Clone(h.values), maps.Clone(h.ids)
+	clone.values, clone.ids, clone.rows = maps.Clone(h.values), maps.Clone(h.ids), h.rows.cloneStore()
 	for stream, records := range h.streams {
 		clone.streams[stream] = slices.Clip(records)
 	}
