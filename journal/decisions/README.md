@@ -7,12 +7,13 @@
 - [Backup and restore across independent groups](backup.md)
 - [Batch windows](batch-windows.md)
 - [Bounded reads, exact lists and final statements](bounded-reads.md)
+- [Fewer bytes for a posting](bytes-for-a-posting.md)
 - [One calendar for value dates and closes](calendar-time-zone.md)
 - [Close of day](close-of-day.md)
 - [The close pays inside the ledger](close-payments.md) (known issue)
 - [Columnar history](columnar-history.md)
 - [Completion of the legs that a ledger has lost](completion-of-lost-legs.md) (known issue)
-- [Serving every member at once](connected-members.md)
+- [Serving every member at once](connected-members.md) (known issue)
 - [What the console says when it does not know](console-uncertain-results.md)
 - [A console with no build step and no backend of its own](console-without-build-step.md)
 - [Continuous backups, and the end of `reapply`](continuous-backup.md)
@@ -45,7 +46,7 @@
 - [A replica is ready only while it applies entries](hung-disk.md)
 - [Controls on an added ledger](inherited-controls.md)
 - [Why a few cycles settle minutes after their last posting](late-cycles.md)
-- [Where leaders run](leader-preference.md)
+- [Where leaders run](leader-preference.md) (known issue)
 - [A ledger's journal](ledger-journal.md)
 - [A ledger's debts in partitions](ledger-partitions.md)
 - [A ledger's apply loop as a pipeline](ledger-pipeline.md)
@@ -62,7 +63,7 @@
 - [Match equal amounts at once, and hold everything else for a short window](netting-window.md)
 - [Each fact of an outcome has one decider](one-decider-for-each-fact.md)
 - [An outcome is a function of ledger facts](outcome-from-ledger-facts.md)
-- [Under overload the gateway refuses first](overload.md)
+- [Under overload the gateway refuses first](overload.md) (known issue)
 - [Reveal on every ledger at once](parallel-reveal.md)
 - [Hints of admitted posts](post-hints.md)
 - [Threads and the collector when 48 processes share a machine](process-tuning.md)

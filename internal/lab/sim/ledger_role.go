@@ -2,6 +2,7 @@ package sim
 
 import (
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/settlement/ledger"
 	"github.com/cervane/cervane/internal/settlement/watcher"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -88,13 +89,38 @@ func (r *ledgerRole) pollUntilProgress(routes []watcher.Route, done func()) {
 			relay, err := r.watcher.BuildRelay(source, answer, r.state.GetLossTimeMS())
 			w.requireNoError(err)
 			if relay != nil {
-				r.submitToSelf(relay, func(response []byte) { r.watcher.HandleResponse(source, response) })
+				r.filterRelay(relay, func(filtered []byte) {
+					r.submitToSelf(filtered, func(response []byte) { r.watcher.HandleResponse(source, response) })
+				})
 			}
 		}
 		if hasProgress {
 			done()
 		} else {
 			r.pollUntilProgress(routes[1:], done)
+		}
+	})
+}
+
+// filterRelay passes relay to done, without the secrets of ended swaps if the member passes a read barrier.
+func (r *ledgerRole) filterRelay(relay []byte, done func(filtered []byte)) {
+	filter, err := watcher.NewRelayFilter(relay)
+	r.world.requireNoError(err)
+	if filter == nil || r.group.route != nil {
+		done(relay)
+		return
+	}
+	finish := func(err error) {
+		r.runAfter(0, func() {
+			if err == nil {
+				filter.RemoveEndedSwaps(r.state.MayHaveSwap)
+			}
+			done(filter.EncodeRequest())
+		})
+	}
+	r.driveCore(func(now core.Instant) {
+		if err := r.core.AddReadBarrier(now, finish); err != nil {
+			finish(err)
 		}
 	})
 }

@@ -127,6 +127,9 @@ func (r *ledgerRole) pollSource(ctx context.Context, route watcher.Route) (hasPr
 	}
 	r.watcherMutex.Unlock()
 	if relay != nil {
+		relay, err = r.filterRelay(ctx, relay)
+	}
+	if relay != nil {
 		err = r.submitRelay(source, relay)
 	}
 	r.reportWatcherError(source, err)
@@ -141,6 +144,19 @@ func (r *ledgerRole) queryAnyReplica(
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return r.environment.GetLedgerClient(ledger).Query(ctx, query, replica.Stale)
+}
+
+// filterRelay returns relay unchanged if the current state cannot be read within a poll's interval.
+func (r *ledgerRole) filterRelay(ctx context.Context, relay []byte) ([]byte, error) {
+	filter, err := watcher.NewRelayFilter(relay)
+	if filter == nil {
+		return relay, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, watcher.GetPollInterval(r.environment.GetSettings().Stagger))
+	defer cancel()
+	// Without the barrier the filter keeps every reveal, and the submission reports the cause.
+	_ = r.member.WithCurrentState(ctx, func() { filter.RemoveEndedSwaps(r.state.MayHaveSwap) })
+	return filter.EncodeRequest(), nil
 }
 
 // submitRelay waits for each part of relay but the last. A later range would be rejected until then.

@@ -167,7 +167,7 @@ func (l *Ledger) applyReveal(sourceLedger uint32, relayed *wire.Reveal) {
 		return
 	}
 	// Most swaps have ended by now, which the prefix shows without hashing the secret.
-	if l.swaps.FindCandidate(uint64(relayed.HashlockPrefix)) == compact.None {
+	if !l.MayHaveSwap(relayed.HashlockPrefix) {
 		return
 	}
 	if relayed.IsLockReport {

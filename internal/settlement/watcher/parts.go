@@ -1,8 +1,6 @@
 package watcher
 
 import (
-	"fmt"
-
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -21,14 +19,9 @@ func ApplyLeadingParts(request []byte, execute func(part []byte) (response []byt
 	if len(request) <= maxPartReveals*minRevealBytes {
 		return request, nil
 	}
-	var decoded pb.LedgerRequest
-	if err := decoded.UnmarshalVT(request); err != nil {
-		return nil, fmt.Errorf("decode relay: %w", err)
-	}
-	relay := decoded.Commands[0].GetRelay()
-	reveals, err := wire.DecodeReveals(nil, relay.Reveals)
+	relay, reveals, err := decodeRelay(request)
 	if err != nil {
-		return nil, fmt.Errorf("decode reveals of ledger=%d: %w", relay.SourceLedger, err)
+		return nil, err
 	}
 	for ; len(reveals) > maxPartReveals; reveals = reveals[maxPartReveals:] {
 		part := &pb.RelayCommand{
