@@ -15,13 +15,30 @@ const (
 	sharedLogFactor         = 8
 )
 
-// A snapshot that only shortens a replay waits for another group's upload, until the log has deferredSnapshotFactor
-// times its usual size. See journal/decisions/disk-bandwidth.md.
-const deferredSnapshotFactor = 3
+// A snapshot that only shortens a replay or frees segments writes the group's whole history again. It waits for another
+// group's upload until the log has deferredSnapshotFactor times its usual size, and until fastLogSnapshotFactor times
+// that size while the archive's log grows by fastLogBytesPerMS. See journal/decisions/bytes-for-a-posting.md.
+const (
+	deferredSnapshotFactor = 3
+	fastLogSnapshotFactor  = 8
+	fastLogBytesPerMS      = 4 << 10
+	// minLogRateWindowMS keeps the first writes of a segment from counting as a rate.
+	minLogRateWindowMS = 4000
+)
+
+// getLoadFactor requires mutex. It returns fastLogSnapshotFactor if the last two segments have grown fast, or else 1.
+func (s *Store) getLoadFactor() int64 {
+	first, last := s.segments[max(len(s.segments)-2, 0)], s.getLastSegment()
+	durationMS := max(s.catalog.TimeMs-first.header.Catalog.GetTimeMs(), minLogRateWindowMS)
+	if last.precedingBytes+last.size-first.precedingBytes > fastLogBytesPerMS*durationMS {
+		return fastLogSnapshotFactor
+	}
+	return 1
+}
 
 // getSnapshotInterval requires mutex. It returns the size of the entries after origin at which a snapshot is needed.
 func (s *Store) getSnapshotInterval(origin *pb.StoredChainOrigin) int64 {
-	intervalBytes := max(s.options.SnapshotLogBytes, origin.Size)
+	intervalBytes := s.getLoadFactor() * max(s.options.SnapshotLogBytes, origin.Size)
 	if s.activeUploadCount > 0 {
 		return deferredSnapshotFactor * intervalBytes
 	}
@@ -41,7 +58,7 @@ func (s *Store) needsSnapshot(chain *pb.StoredChain) bool {
 	// The last segment is excluded, because no snapshot frees it.
 	sealedBytes := retained[len(retained)-1].precedingBytes - retained[0].precedingBytes
 	return len(retained) > maxRetainedSegmentCount ||
-		sealedBytes > sharedLogFactor*(s.options.SnapshotLogBytes+s.sumSnapshotBytes())
+		sealedBytes > s.getLoadFactor()*sharedLogFactor*(s.options.SnapshotLogBytes+s.sumSnapshotBytes())
 }
 
 // ReportDamage follows a read that has found a file corrupt. Every group then needs a snapshot, after which no chain

@@ -1,13 +1,17 @@
 package archivestore_test
 
 import (
+	"errors"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/archivestore"
+	"github.com/cervane/cervane/internal/replication/archivestore/archivetest"
 	"github.com/cervane/cervane/internal/replication/storage"
 )
 
@@ -26,5 +30,31 @@ func TestOnlyAnIncompleteChainNeedsASnapshotDuringAnUpload(t *testing.T) {
 	if isDueAsked || !isIncompleteAsked || !store.GetGroup("due").NeedsSnapshot {
 		t.Errorf("during the upload due=%t and incomplete=%t need a snapshot, and after it due=%t; expected false, true and true",
 			isDueAsked, isIncompleteAsked, store.GetGroup("due").NeedsSnapshot)
+	}
+}
+
+func TestSnapshotWaitsWhileTheLogGrowsFast(t *testing.T) {
+	t.Parallel()
+	const intervalBytes, entryBytes = 32 << 20, 1 << 20
+	now, options := time.Unix(1, 0), createOptions(vfs.NewMem())
+	options.SegmentBytes, options.SnapshotLogBytes, options.Now = 16<<20, intervalBytes, func() time.Time { return now }
+	store, err := archivestore.Open(options)
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, store.StartChain("busy", archivestore.Position{}))
+	position := archivestore.Position{Term: archivetest.Term}
+	appendEntry := func(size int, delay time.Duration) (needsSnapshot bool) {
+		now, position.Index = now.Add(delay), position.Index+1
+		entry := &raftpb.Entry{Index: new(position.Index), Term: new(position.Term), Data: make([]byte, size)}
+		require.NoError(t, errors.Join(store.Append("busy", []*raftpb.Entry{entry}, position), store.Sync()))
+		return store.GetGroup("busy").NeedsSnapshot
+	}
+	for position.Index < 2*intervalBytes/entryBytes {
+		if appendEntry(entryBytes, 50*time.Millisecond) {
+			t.Fatalf("a log of 20 MiB/s needs a snapshot at index=%d, expected none", position.Index)
+		}
+	}
+	if !appendEntry(1, 10*time.Second) {
+		t.Error("the group needs no snapshot 10 s after the load, expected one")
 	}
 }

@@ -145,7 +145,7 @@ func (n *Node) withApplier(action func() error) bool {
 const reportInterval = 5 * time.Millisecond
 
 func (n *Node) runTasks() {
-	pacer := &snapshotPacer{deferralBytes: deferralFactor * n.config.SnapshotBytes, periodStart: time.Now()}
+	pacer := &snapshotPacer{windowStart: time.Now()}
 	for backlog := n.tasks.waitForItems(n.ctx); backlog != nil; backlog = n.tasks.waitForItems(n.ctx) {
 		for len(backlog) > 0 {
 			n.stages.takenTaskCount.Store(int64(len(backlog)))
@@ -179,9 +179,7 @@ func (n *Node) runTask(task core.Task, pacer *snapshotPacer) (position core.Posi
 		if count := len(position.TermStarts); count > 0 {
 			n.termStart.Store(&position.TermStarts[count-1])
 		}
-		if !n.applier.IsSnapshotDue() {
-			pacer.observeNotDue(time.Now())
-		} else if pacer.admitSnapshot(time.Now(), position.Index, n.store.Log.GetBytesAfter) {
+		if logBytes, dueBytes := n.applier.GetSnapshotProgress(); pacer.admitSnapshot(time.Now(), logBytes, dueBytes) {
 			wait.NotifyWaiter(n.snapshotDue)
 		}
 		return err

@@ -2,35 +2,37 @@ package replica
 
 import "time"
 
+// A snapshot only shortens a restart, and competes with the log for the disk. While the log grows by more than
+// fastLogBytesPerSecond, a due snapshot therefore waits until the log has maxDeferralFactor times the size at which
+// it became due, or until a replay would take maxReplayTime. See journal/decisions/bytes-for-a-posting.md.
 const (
-	// A member that has been applying entries for busyShare of the time since its last snapshot defers the next one by
-	// deferralFactor times Config.SnapshotBytes of log. It would otherwise write its whole state every second or two.
-	busyShare      = 0.25
-	deferralFactor = 3
+	fastLogBytesPerSecond = 1 << 20
+	maxDeferralFactor     = 4
+	maxReplayTime         = 30 * time.Second
+	// logRateWindow is the period over which the growth of the log is measured.
+	logRateWindow = 3 * time.Second
 )
 
 // snapshotPacer decides when a snapshot that is due begins. The goroutine that applies entries owns it.
 type snapshotPacer struct {
-	deferralBytes int64
-	// applyTime has been spent on entries since periodStart.
-	periodStart time.Time
-	applyTime   time.Duration
-	// dueIndex is the applied index at which the snapshot became due, or 0.
-	dueIndex uint64
+	// applyTime has been spent on the logBytes since the last snapshot.
+	applyTime time.Duration
+	logBytes  int64
+	// The log has grown by windowBytes since windowStart. isLogFast describes the preceding window.
+	windowStart time.Time
+	windowBytes int64
+	isLogFast   bool
 }
 
-// admitSnapshot follows each entry while a snapshot is due. getBytesAfter returns the size of the log after an index.
-func (p *snapshotPacer) admitSnapshot(now time.Time, index uint64, getBytesAfter func(index uint64) int64) bool {
-	if p.dueIndex == 0 {
-		p.dueIndex = index
+// admitSnapshot follows each entry, with the results of core.Applier.GetSnapshotProgress.
+func (p *snapshotPacer) admitSnapshot(now time.Time, logBytes, dueBytes int64) bool {
+	if logBytes < p.logBytes {
+		p.applyTime, p.logBytes = 0, 0
 	}
-	isBusy := float64(p.applyTime) >= busyShare*float64(now.Sub(p.periodStart))
-	return !isBusy || getBytesAfter(p.dueIndex)-getBytesAfter(index) >= p.deferralBytes
-}
-
-// observeNotDue follows each other entry. The first one shows that a snapshot has been taken or installed.
-func (p *snapshotPacer) observeNotDue(now time.Time) {
-	if p.dueIndex != 0 {
-		p.periodStart, p.applyTime, p.dueIndex = now, 0, 0
+	p.windowBytes, p.logBytes = p.windowBytes+logBytes-p.logBytes, logBytes
+	if elapsed := now.Sub(p.windowStart); elapsed >= logRateWindow {
+		p.isLogFast = float64(p.windowBytes) > fastLogBytesPerSecond*elapsed.Seconds()
+		p.windowStart, p.windowBytes = now, 0
 	}
+	return logBytes >= dueBytes && (!p.isLogFast || logBytes >= maxDeferralFactor*dueBytes || p.applyTime >= maxReplayTime)
 }

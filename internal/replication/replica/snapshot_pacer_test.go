@@ -5,27 +5,34 @@ import (
 	"time"
 )
 
-func TestOnlyBusyMemberDefersItsSnapshot(t *testing.T) {
-	const dueIndex, entryBytes = 100, 10
-	getBytesAfter := func(index uint64) int64 { return (1000 - int64(index)) * entryBytes }
-	start := time.Unix(0, 0)
-	pacer := &snapshotPacer{deferralBytes: 30 * entryBytes, periodStart: start}
-	for _, period := range []struct {
-		applyTime     time.Duration
-		expectedIndex uint64
+func TestSnapshotWaitsOnlyWhileTheLogGrowsFast(t *testing.T) {
+	t.Parallel()
+	const dueMiB = 40
+	for name, testCase := range map[string]struct {
+		// The log grows by fastMiB in each of the first fastSeconds, and then by 1 MiB.
+		fastMiB, fastSeconds, expectedSeconds int
+		applyShare                            float64
 	}{
-		{applyTime: 900 * time.Millisecond, expectedIndex: dueIndex + 30},
-		{applyTime: 100 * time.Millisecond, expectedIndex: dueIndex},
+		"slow log":       {expectedSeconds: dueMiB},
+		"fast log":       {fastMiB: 4, fastSeconds: 1000, expectedSeconds: maxDeferralFactor * dueMiB / 4},
+		"end of a burst": {fastMiB: 4, fastSeconds: 15, expectedSeconds: 18},
+		"long replay":    {fastMiB: 2, fastSeconds: 1000, applyShare: 0.75, expectedSeconds: 40},
 	} {
-		pacer.applyTime += period.applyTime
-		start = start.Add(time.Second)
-		index := uint64(dueIndex)
-		for !pacer.admitSnapshot(start, index, getBytesAfter) {
-			index++
+		now := time.Unix(0, 0)
+		pacer := &snapshotPacer{windowStart: now}
+		for snapshotIndex := range 2 {
+			seconds := 0
+			for logMiB, isAdmitted := 0, false; !isAdmitted; seconds++ {
+				if logMiB++; seconds < testCase.fastSeconds {
+					logMiB += testCase.fastMiB - 1
+				}
+				now = now.Add(time.Second)
+				isAdmitted = pacer.admitSnapshot(now, int64(logMiB)<<20, dueMiB<<20)
+				pacer.applyTime += time.Duration(testCase.applyShare * float64(time.Second))
+			}
+			if difference := seconds - testCase.expectedSeconds; difference < 0 || difference > 1 {
+				t.Errorf("%s: snapshot_index=%d began after %d s, expected %d", name, snapshotIndex, seconds, testCase.expectedSeconds)
+			}
 		}
-		if index != period.expectedIndex {
-			t.Errorf("apply_time=%s: snapshot at index=%d, expected %d", period.applyTime, index, period.expectedIndex)
-		}
-		pacer.observeNotDue(start)
 	}
 }

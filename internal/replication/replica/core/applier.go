@@ -252,8 +252,14 @@ func (a *Applier) restoreSnapshot() error {
 
 // IsSnapshotDue reports whether the log has grown enough since the last snapshot.
 func (a *Applier) IsSnapshotDue() bool {
+	logBytes, dueBytes := a.GetSnapshotProgress()
+	return a.CanSnapshot() && logBytes >= dueBytes
+}
+
+// GetSnapshotProgress returns the size of the entries since the last snapshot, and the size at which the next is due.
+func (a *Applier) GetSnapshotProgress() (logBytes, dueBytes int64) {
 	scale := max(float64(a.stateBytes.Load())/baseStateBytes, 1)
-	return a.CanSnapshot() && float64(a.bytesSinceSnapshot) >= scale*float64(a.config.SnapshotBytes)
+	return a.bytesSinceSnapshot, int64(scale * float64(a.config.SnapshotBytes))
 }
 
 // CanSnapshot is false before the first entry, and while a Migration holds the state.
