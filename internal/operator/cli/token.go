@@ -44,6 +44,8 @@ type tokenRequest struct {
 	subject                 string
 	lifetime, renewalPeriod time.Duration
 	epoch                   uint64
+	permissionNames         []string
+	permissions             auth.Permissions
 }
 
 func newTokenIssueCommand() *cobra.Command {
@@ -60,6 +62,8 @@ Each "token revoke --participant" and each removal begins a new epoch of the mem
 epoch. Otherwise --epoch must name it, or the token is refused.
 
 A participant's token covers only its own accounts, debts and legs. An auditor's reads everything and changes nothing.
+--permissions limits a token to some of read, post (obligations and cycles), funds (cash) and admin (tokens and settings).
+A member issues its own tokens with --token, if that has the admin permission.
 The token's ID, which "token revoke" needs, goes to standard error.`,
 		Example: "  export CERVANE_TOKEN=$(cervane token issue --participant alice --lifetime 720h)",
 		Args:    cobra.NoArgs,
@@ -72,6 +76,9 @@ The token's ID, which "token revoke" needs, goes to standard error.`,
 	flags.DurationVar(&request.renewalPeriod, "renewable-for", 0,
 		"how long the holder can keep the token valid (default: 366 days for a participant, else 0s)")
 	flags.Uint64Var(&request.epoch, "epoch", 0, "sign with the cluster's key for this `epoch` of the participant")
+	flags.StringSliceVar(&request.permissionNames, "permissions", nil,
+		"limit the token to these `names`, such as read,post (default: all that the issuer has)")
+	command.MarkFlagsMutuallyExclusive("permissions", "auditor")
 	command.MarkFlagsMutuallyExclusive("epoch", "operator", "auditor")
 	command.MarkFlagsOneRequired("participant", "operator", "auditor")
 	command.MarkFlagsMutuallyExclusive("participant", "operator", "auditor")
@@ -84,6 +91,12 @@ The token's ID, which "token revoke" needs, goes to standard error.`,
 		}
 		if err := validate("--"+string(request.scope), request.subject); err != nil {
 			return err
+		}
+		var err error
+		if request.permissions, err = auth.ParsePermissions(request.permissionNames); err != nil {
+			return fmt.Errorf("--permissions: %w", err)
+		} else if flags.Changed("permissions") && request.permissions == 0 {
+			return errors.New("--permissions is empty, expected at least one name")
 		}
 		if !flags.Changed("renewable-for") {
 			request.renewalPeriod = auth.GetDefaultRenewalPeriod(request.scope)
@@ -126,7 +139,7 @@ func (r *tokenRequest) issueWithKey(command *cobra.Command, _ []string, access *
 	// This also validates the flags.
 	token, claims, err := access.GetTokenIssuer().SignToken(auth.TokenTerms{
 		Scope: r.scope, Subject: r.subject, Lifetime: r.lifetime, RenewalPeriod: r.renewalPeriod,
-		Issuer: auth.AdminID.String(), Epoch: r.epoch,
+		Issuer: auth.AdminID.String(), Epoch: r.epoch, Permissions: r.permissions,
 	})
 	if err != nil {
 		return err
@@ -167,21 +180,26 @@ func (r *tokenRequest) issueThroughGateway(ctx context.Context, command *cobra.C
 	issued, err := api.IssueToken(ctx, &pb.IssueTokenRequest{
 		Role:    pb.TokenRole(pb.TokenRole_value[tokenRolePrefix+strings.ToUpper(string(r.scope))]),
 		Subject: r.subject, LifetimeMs: r.lifetime.Milliseconds(), RenewableMs: new(r.renewalPeriod.Milliseconds()),
+		Permissions: r.permissionNames,
 	})
 	if client.GetError(err).GetRetryable() {
 		return issueUnavailableError{err}
 	} else if err != nil {
 		return err
 	}
+	if r.permissions != 0 && len(issued.Identity.Permissions) == 0 {
+		return fmt.Errorf("the gateway has ignored --permissions=%s; upgrade the cluster first", r.permissions)
+	}
 	return printIssuedToken(command, issued)
 }
 
 func printIssuedToken(command *cobra.Command, issued *pb.IssueTokenResponse) error {
 	identity := issued.Identity
+	permissions, _ := auth.ParsePermissions(identity.Permissions)
 	return printToken(command, issued.Token, auth.Claims{
 		TokenID: identity.TokenId, Scope: auth.Scope(formatRole(identity.Role)), Subject: identity.Subject,
 		ExpiresAt: time.UnixMilli(identity.ExpiresAtMs).UTC(), RenewableUntilMS: identity.RenewableUntilMs,
-		Epoch: identity.Epoch,
+		Epoch: identity.Epoch, Permissions: permissions,
 	})
 }
 
@@ -204,6 +222,10 @@ func registerToken(command *cobra.Command, api *client.Client, token string, cla
 	defer cancel()
 	// A gateway checks the token before it needs the registry.
 	_, err := api.WithToken(token).ListTokens(ctx, &pb.ListTokensRequest{Subject: claims.Subject, Limit: 1})
+	if client.GetError(err).GetCode() == apierror.PermissionDenied {
+		// The token lacks the read permission, but has been accepted.
+		err = nil
+	}
 	isParticipant, code := claims.Scope == auth.ScopeParticipant, client.GetError(err).GetCode()
 	if isParticipant && code == apierror.Unauthenticated {
 		return fmt.Errorf("the cluster refuses a token of participant=%q with --epoch=%d; without that flag, a gateway "+
@@ -246,7 +268,7 @@ func newTokenRenewCommand() *cobra.Command {
 }
 
 var tokenTable = messageTable[*pb.ListedToken]{
-	columns: []tableColumn{{"TOKEN ID", 0}, {"ROLE", 0}, {"SUBJECT", 0}, {"EXPIRES", 0}, {"STATE", 0}},
+	columns: []tableColumn{{"TOKEN ID", 0}, {"ROLE", 0}, {"SUBJECT", 0}, {"EXPIRES", 0}, {"STATE", 0}, {"PERMISSIONS", 0}},
 	getCells: func(_ *session, token *pb.ListedToken) []any {
 		identity, state := token.Identity, "valid"
 		if token.Revoked {
@@ -254,6 +276,7 @@ var tokenTable = messageTable[*pb.ListedToken]{
 		}
 		return []any{
 			identity.TokenId, formatRole(identity.Role), identity.Subject, formatTime(identity.ExpiresAtMs), state,
+			strings.Join(identity.Permissions, ","),
 		}
 	},
 }

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,58 +11,44 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// permissionSet has a bit for each permission. The first four concern the data that Caller.ResolveFilter lets the caller
-// select.
-type permissionSet uint8
-
 const (
-	permissionRead permissionSet = 1 << iota
-	// permissionPost changes obligations, and locks and claims their legs.
-	permissionPost
-	// permissionFunds transfers and withdraws.
-	permissionFunds
-	// permissionConfigure changes the mandate to lock legs.
-	permissionConfigure
-	// permissionReadNetwork reads every participant's data, and the state of the cluster.
-	permissionReadNetwork
-	// permissionOperate writes for every participant, and administers the network.
-	permissionOperate
+	permissionRead  = auth.PermissionRead
+	permissionPost  = auth.PermissionPost
+	permissionFunds = auth.PermissionFunds
+	permissionAdmin = auth.PermissionAdmin
+	permissionAny   = auth.AllPermissions
 )
 
-func (c *Caller) hasAnyPermission(permissions permissionSet) bool {
-	var granted permissionSet
-	switch c.Claims.Scope {
-	case auth.ScopeParticipant:
-		granted = permissionRead | permissionPost | permissionFunds | permissionConfigure
-	case auth.ScopeAuditor:
-		granted = permissionRead | permissionReadNetwork
-	case auth.ScopeOperator:
-		granted = ^granted
-	}
-	return granted&permissions != 0
+// operatorMethods has the permissions of which an operator needs one. A method that neither table lists, a newly added one
+// included, is for operators and auditors with permissionRead if it is read-only, and else for operators with permissionAdmin.
+var operatorMethods = map[string]auth.Permissions{
+	"Deposit": permissionFunds, "SubmitCycle": permissionPost, "SubmitCycles": permissionPost, "SubmitCycleStream": permissionPost,
 }
 
-// participantMethods has the permissions of which each method needs one. Any other method, a newly added one included,
-// needs permissionReadNetwork if it is read-only, and else permissionOperate.
-var participantMethods = map[string]permissionSet{
+// participantMethods is operatorMethods for the methods that every scope may call, on the data that Caller.ResolveFilter
+// lets it select.
+var participantMethods = map[string]auth.Permissions{
 	"GetAccount": permissionRead, "ListAccounts": permissionRead, "WatchAccount": permissionRead,
 	"GetObligation": permissionRead, "ListObligations": permissionRead, "WatchObligation": permissionRead,
 	"GetCycle": permissionRead, "ListCycles": permissionRead, "WatchCycle": permissionRead,
 	"GetStatement": permissionRead, "GetDayStatement": permissionRead, "ListDays": permissionRead,
 	"ListPayments": permissionRead, "ListPositions": permissionRead, "ListOpenLegs": permissionRead,
 	"ExplainObligation": permissionRead, "GetFundingAdvice": permissionRead, "ListOperatorActions": permissionRead,
-	"GetIdentity": permissionRead, "RenewToken": permissionRead, "ListTokens": permissionRead,
-	"GetNetwork": permissionRead, "StreamParticipantEvents": permissionRead,
+	"ListTokens":              permissionRead,
+	"StreamParticipantEvents": permissionRead,
 
 	"PostObligation": permissionPost, "PostObligations": permissionPost, "CheckObligations": permissionPost,
 	"AmendObligation": permissionPost, "CancelObligation": permissionPost, "HoldObligation": permissionPost,
-	"PayObligation": permissionPost, "LockLeg": permissionPost, "ClaimLeg": permissionPost,
+	"ConfirmObligation": permissionPost, "LockLeg": permissionPost, "ClaimLeg": permissionPost,
 
-	"Transfer": permissionFunds, "Withdraw": permissionFunds,
-	"ConfigureParticipant": permissionConfigure,
-	"ConfirmObligation":    permissionPost, "UpdateAccountSettings": permissionFunds,
+	"PayObligation": permissionFunds, "Transfer": permissionFunds, "Withdraw": permissionFunds,
+	"UpdateAccountSettings": permissionFunds,
+
+	"ConfigureParticipant": permissionAdmin, "IssueToken": permissionAdmin, "RevokeToken": permissionAdmin,
+
+	"GetIdentity": permissionAny, "RenewToken": permissionAny, "GetNetwork": permissionAny,
 	// AuthorizeWrite checks each item.
-	"WriteBatch": permissionPost | permissionFunds, "WriteStream": permissionPost | permissionFunds,
+	"WriteBatch": permissionAny &^ permissionRead, "WriteStream": permissionAny &^ permissionRead,
 }
 
 // IsReadOnly reports whether method changes nothing.
@@ -86,43 +73,67 @@ var selfCheckedReads = map[string]bool{
 func NeedsResponseCheck(method string) bool { return !selfCheckedReads[method] && IsReadOnly(method) }
 
 // SeesEverything is true for an operator and an auditor. An auditor is admitted to no method that writes.
-func (c *Caller) SeesEverything() bool { return c.hasAnyPermission(permissionReadNetwork) }
+func (c *Caller) SeesEverything() bool {
+	return c.IsOperator() || c.Claims.Scope == auth.ScopeAuditor
+}
 
 // IsOperator reports whether the caller may write for every participant.
-func (c *Caller) IsOperator() bool { return c.hasAnyPermission(permissionOperate) }
+func (c *Caller) IsOperator() bool { return c.Claims.Scope == auth.ScopeOperator }
 
 // MayLockLegs reports whether the caller can be a participant's agent.
-func (c *Caller) MayLockLegs() bool { return c.hasAnyPermission(permissionPost) }
+func (c *Caller) MayLockLegs() bool { return c.Claims.GetPermissions()&permissionPost != 0 }
 
 // AuthorizeMethod runs before the request of a call is read.
 func (c *Caller) AuthorizeMethod(method string) *pb.Error {
-	permissions, isListed := participantMethods[method]
-	if !isListed && IsReadOnly(method) {
-		permissions = permissionReadNetwork
-	} else if !isListed {
-		permissions = permissionOperate
+	permissions, isAllowedScope := participantMethods[method]
+	if !isAllowedScope && IsReadOnly(method) {
+		permissions, isAllowedScope = permissionRead, c.SeesEverything()
+	} else if !isAllowedScope {
+		permissions, isAllowedScope = cmp.Or(operatorMethods[method], permissionAdmin), c.IsOperator()
 	}
-	if c.hasAnyPermission(permissions) {
+	if isAllowedScope && c.Claims.GetPermissions()&permissions != 0 {
 		return nil
 	}
-	return c.newDenial(fmt.Sprintf("method=%.64q", method))
+	description := fmt.Sprintf("method=%.64q", method)
+	if !isAllowedScope || c.Claims.Scope == auth.ScopeAuditor {
+		return c.newDenial(description)
+	}
+	return pb.NewError(apierror.PermissionDenied, "%s needs a token with one of permissions=%s, not only %s",
+		description, permissions, c.Claims.GetPermissions())
 }
 
-// AuthorizeWrite checks the kind of one write. ResolveOwner checks its participant.
+// AuthorizeWrite checks the kind of one write, as for the method that sends it alone. ResolveOwner checks its participant.
 func (c *Caller) AuthorizeWrite(write *pb.Write) *pb.Error {
-	permission, description := permissionPost, "a change of an obligation"
+	// A kind that is not listed needs an operator with permissionAdmin.
+	method := "(unlisted)"
 	switch write.GetKind().(type) {
-	case *pb.Write_Transfer, *pb.Write_Withdraw:
-		permission, description = permissionFunds, "a transfer or a withdrawal"
-	case *pb.Write_Settings:
-		permission, description = permissionFunds, "a change of an account's settings"
-	case *pb.Write_Deposit:
-		permission, description = permissionOperate, "a deposit"
-	}
-	if c.hasAnyPermission(permission) {
+	case nil:
 		return nil
+	case *pb.Write_Post:
+		// The hot path needs no table.
+		if method = "PostObligation"; c.Claims.GetPermissions()&permissionPost != 0 {
+			return nil
+		}
+	case *pb.Write_Amend:
+		method = "AmendObligation"
+	case *pb.Write_Cancel:
+		method = "CancelObligation"
+	case *pb.Write_Hold:
+		method = "HoldObligation"
+	case *pb.Write_Confirm:
+		method = "ConfirmObligation"
+	case *pb.Write_Settings:
+		method = "UpdateAccountSettings"
+	case *pb.Write_Pay:
+		method = "PayObligation"
+	case *pb.Write_Transfer:
+		method = "Transfer"
+	case *pb.Write_Withdraw:
+		method = "Withdraw"
+	case *pb.Write_Deposit:
+		method = "Deposit"
 	}
-	return c.newDenial(description)
+	return c.AuthorizeMethod(method)
 }
 
 // AuthorizeControls checks which controls request changes.

@@ -43,6 +43,8 @@ type Claims struct {
 	// TokenID names the token in a revocation.
 	TokenID string `json:"token_id"`
 	Scope   Scope  `json:"scope"`
+	// Permissions is 0 unless the token has a limit.
+	Permissions Permissions `json:"permissions,omitempty"`
 	// Subject is the participant's ID or the operator's name.
 	Subject   string    `json:"subject"`
 	ExpiresAt time.Time `json:"expires_at"`
@@ -60,9 +62,14 @@ type Claims struct {
 	Epoch uint64 `json:"epoch,omitempty"`
 }
 
+// GetLastExpiry returns the time after which no renewal of the token is valid.
+func (c *Claims) GetLastExpiry() time.Time {
+	return time.UnixMilli(max(c.ExpiresAt.UnixMilli(), c.RenewableUntilMS))
+}
+
 type jwtClaims struct {
 	jwt.RegisteredClaims
-	Scope            Scope    `json:"scope"`
+	Scope            string   `json:"scope"`
 	IssuedAtMS       int64    `json:"issued_ms"`
 	LifetimeMS       int64    `json:"lifetime_ms"`
 	RenewableUntilMS int64    `json:"renewable_until_ms"`
@@ -72,8 +79,8 @@ type jwtClaims struct {
 
 // Validate is called by the JWT parser after its own checks.
 func (c jwtClaims) Validate() error {
-	if c.Scope != ScopeParticipant && c.Scope != ScopeOperator && c.Scope != ScopeAuditor {
-		return fmt.Errorf("scope=%q: expected %s, %s or %s", c.Scope, ScopeParticipant, ScopeOperator, ScopeAuditor)
+	if _, _, err := parseScopeClaim(c.Scope); err != nil {
+		return err
 	}
 	if c.Subject == "" || c.ID == "" {
 		return errors.New("the subject and the token ID must not be empty")
@@ -81,9 +88,11 @@ func (c jwtClaims) Validate() error {
 	return nil
 }
 
+// convertToClaims requires valid claims.
 func (c jwtClaims) convertToClaims() Claims {
+	scope, permissions, _ := parseScopeClaim(c.Scope)
 	return Claims{
-		TokenID: c.ID, Scope: c.Scope, Subject: c.Subject, ExpiresAt: c.ExpiresAt.UTC(), Issuer: c.Issuer,
+		TokenID: c.ID, Scope: scope, Permissions: permissions, Subject: c.Subject, ExpiresAt: c.ExpiresAt.UTC(), Issuer: c.Issuer,
 		IssuedAtMS: c.IssuedAtMS, LifetimeMS: c.LifetimeMS, RenewableUntilMS: c.RenewableUntilMS,
 		AncestorIDs: c.AncestorIDs, Epoch: c.Epoch,
 	}
@@ -119,9 +128,10 @@ func GetDefaultRenewalPeriod(scope Scope) time.Duration {
 
 // TokenTerms describes a new token. The fields that Claims also has are copied to it.
 type TokenTerms struct {
-	Scope    Scope
-	Subject  string
-	Lifetime time.Duration
+	Scope       Scope
+	Permissions Permissions
+	Subject     string
+	Lifetime    time.Duration
 	// RenewalPeriod is how long from now renewals can keep the token valid.
 	RenewalPeriod time.Duration
 	Issuer        string
@@ -129,6 +139,8 @@ type TokenTerms struct {
 	Epoch         uint64
 	// MinIssuedAtMS can postpone the time of issue, but not the expiry.
 	MinIssuedAtMS int64
+	// NotAfter, unless it is zero, limits the expiry and the renewals.
+	NotAfter time.Time
 }
 
 // IssueToken is SignToken with the default renewal period, in epoch 0.
@@ -150,10 +162,14 @@ func (i *TokenIssuer) SignToken(terms TokenTerms) (string, Claims, error) {
 	claims := Claims{
 		TokenID: newTokenID(), Scope: terms.Scope, Subject: terms.Subject, ExpiresAt: now.Add(terms.Lifetime),
 		IssuedAtMS: max(now.UnixMilli(), terms.MinIssuedAtMS), LifetimeMS: terms.Lifetime.Milliseconds(),
-		Issuer: terms.Issuer, AncestorIDs: terms.AncestorIDs, Epoch: terms.Epoch,
+		Issuer: terms.Issuer, AncestorIDs: terms.AncestorIDs, Epoch: terms.Epoch, Permissions: terms.Permissions,
 	}
 	if terms.RenewalPeriod > terms.Lifetime {
 		claims.RenewableUntilMS = roundUpExpiry(now.Add(terms.RenewalPeriod)).UnixMilli()
+	}
+	if limitMS := terms.NotAfter.UnixMilli(); !terms.NotAfter.IsZero() {
+		claims.ExpiresAt = time.UnixMilli(min(claims.ExpiresAt.UnixMilli(), limitMS))
+		claims.RenewableUntilMS = min(claims.RenewableUntilMS, limitMS)
 	}
 	return i.signClaims(claims)
 }
@@ -184,7 +200,7 @@ func (i *TokenIssuer) signClaims(content Claims) (string, Claims, error) {
 			ID: content.TokenID, Subject: content.Subject, Issuer: content.Issuer,
 			ExpiresAt: jwt.NewNumericDate(roundUpExpiry(content.ExpiresAt)),
 		},
-		Scope: content.Scope, IssuedAtMS: content.IssuedAtMS,
+		Scope: formatScopeClaim(content.Scope, content.Permissions), IssuedAtMS: content.IssuedAtMS,
 		LifetimeMS: content.LifetimeMS, RenewableUntilMS: content.RenewableUntilMS, AncestorIDs: content.AncestorIDs,
 		Epoch: content.Epoch,
 	}

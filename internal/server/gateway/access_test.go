@@ -104,7 +104,7 @@ func makeForbiddenCalls(ctx context.Context, c *client.Client) map[string]error 
 		"issue token": apitest.GetError(c.IssueToken(ctx, &pb.IssueTokenRequest{
 			Role: pb.TokenRole_TOKEN_ROLE_OPERATOR, Subject: "mallory",
 		})),
-		"revoke token": apitest.GetError(c.RevokeToken(ctx, &pb.RevokeTokenRequest{TokenId: "x"})),
+		"revoke token": apitest.GetError(c.RevokeToken(ctx, &pb.RevokeTokenRequest{Participant: "alice"})),
 		"inject fault": apitest.GetError(c.InjectFault(ctx, &pb.InjectFaultRequest{
 			Action: "pause", Target: "ledger/1", DurationMs: 1,
 		})),

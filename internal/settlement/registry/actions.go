@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -35,6 +36,9 @@ func DescribeIssue(token *pb.TokenRecord) *pb.OperatorAction {
 	action := &pb.OperatorAction{
 		Kind:    pb.ActionKind_ACTION_KIND_ISSUE_TOKEN,
 		Details: fmt.Sprintf("token_id=%s scope=%s subject=%s", token.TokenId, token.Scope, token.Subject),
+	}
+	if len(token.Permissions) > 0 {
+		action.Details += " permissions=" + strings.Join(token.Permissions, ",")
 	}
 	// An operator may have the name of a participant.
 	if token.Scope == "participant" {

@@ -3974,7 +3974,9 @@ type Identity struct {
 	// The latest expiry that RenewToken can give, or 0.
 	RenewableUntilMs int64 `protobuf:"varint,5,opt,name=renewable_until_ms,json=renewableUntilMs,proto3" json:"renewable_until_ms,omitempty"`
 	// A participant's token is valid only in this epoch of its member. Each revocation of the member begins the next one.
-	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Those of "read", "post", "funds" and "admin" that the token has.
+	Permissions   []string `protobuf:"bytes,7,rep,name=permissions,proto3" json:"permissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4049,6 +4051,13 @@ func (x *Identity) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Identity) GetPermissions() []string {
+	if x != nil {
+		return x.Permissions
+	}
+	return nil
 }
 
 type GetNetworkRequest struct {
@@ -5696,7 +5705,9 @@ type IssueTokenRequest struct {
 	LifetimeMs int64 `protobuf:"varint,3,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
 	// How long from now its holder can keep the token valid by renewing it, at most 366 days. If absent, that is 366
 	// days for a participant and 0 for the other roles.
-	RenewableMs   *int64 `protobuf:"varint,4,opt,name=renewable_ms,json=renewableMs,proto3,oneof" json:"renewable_ms,omitempty"`
+	RenewableMs *int64 `protobuf:"varint,4,opt,name=renewable_ms,json=renewableMs,proto3,oneof" json:"renewable_ms,omitempty"`
+	// As in Identity. Empty selects those of the caller's token, which must have each one.
+	Permissions   []string `protobuf:"bytes,5,rep,name=permissions,proto3" json:"permissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5757,6 +5768,13 @@ func (x *IssueTokenRequest) GetRenewableMs() int64 {
 		return *x.RenewableMs
 	}
 	return 0
+}
+
+func (x *IssueTokenRequest) GetPermissions() []string {
+	if x != nil {
+		return x.Permissions
+	}
+	return nil
 }
 
 type IssueTokenResponse struct {
@@ -6610,14 +6628,15 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\atime_ms\x18\f \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\r \x01(\tR\tclusterId\"\x14\n" +
-	"\x12GetIdentityRequest\"\xd2\x01\n" +
+	"\x12GetIdentityRequest\"\xf4\x01\n" +
 	"\bIdentity\x12)\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x15.cervane.v1.TokenRoleR\x04role\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x19\n" +
 	"\btoken_id\x18\x03 \x01(\tR\atokenId\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x03R\vexpiresAtMs\x12,\n" +
 	"\x12renewable_until_ms\x18\x05 \x01(\x03R\x10renewableUntilMs\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"\x13\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12 \n" +
+	"\vpermissions\x18\a \x03(\tR\vpermissions\"\x13\n" +
 	"\x11GetNetworkRequest\"\x96\x01\n" +
 	"\x11LedgerDescription\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x1a\n" +
@@ -6748,13 +6767,14 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x06resent\x18\x02 \x01(\bR\x06resent\"-\n" +
 	"\x13RetireLedgerRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\"\x16\n" +
-	"\x14RetireLedgerResponse\"\xb2\x01\n" +
+	"\x14RetireLedgerResponse\"\xd4\x01\n" +
 	"\x11IssueTokenRequest\x12)\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x15.cervane.v1.TokenRoleR\x04role\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1f\n" +
 	"\vlifetime_ms\x18\x03 \x01(\x03R\n" +
 	"lifetimeMs\x12&\n" +
-	"\frenewable_ms\x18\x04 \x01(\x03H\x00R\vrenewableMs\x88\x01\x01B\x0f\n" +
+	"\frenewable_ms\x18\x04 \x01(\x03H\x00R\vrenewableMs\x88\x01\x01\x12 \n" +
+	"\vpermissions\x18\x05 \x03(\tR\vpermissionsB\x0f\n" +
 	"\r_renewable_ms\"\\\n" +
 	"\x12IssueTokenResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x120\n" +

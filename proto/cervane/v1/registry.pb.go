@@ -480,7 +480,9 @@ type TokenRecord struct {
 	// Only release 0.4.0 sets and reads it. In versions 5 and 6, the registry keeps the first.
 	Observation *TokenObservation `protobuf:"bytes,11,opt,name=observation,proto3" json:"observation,omitempty"`
 	// See auth.Claims.
-	Epoch         uint64 `protobuf:"varint,12,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,12,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Empty unless the token has a limit. It is sent only once the ledgers log version 7.
+	Permissions   []string `protobuf:"bytes,13,rep,name=permissions,proto3" json:"permissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,6 +592,13 @@ func (x *TokenRecord) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *TokenRecord) GetPermissions() []string {
+	if x != nil {
+		return x.Permissions
+	}
+	return nil
 }
 
 // TokenObservation is the result of a read of the ledgers that began after a token existed.
@@ -1234,7 +1243,7 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\rActionBatches\x121\n" +
 	"\abatches\x18\x01 \x03(\v2\x17.cervane.v1.ActionBatchR\abatches\";\n" +
 	"\vMemberNames\x12,\n" +
-	"\x05names\x18\x01 \x03(\v2\x16.cervane.v1.MemberNameR\x05names\"\x8f\x03\n" +
+	"\x05names\x18\x01 \x03(\v2\x16.cervane.v1.MemberNameR\x05names\"\xb1\x03\n" +
 	"\vTokenRecord\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x18\n" +
@@ -1247,7 +1256,8 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\x12renewable_until_ms\x18\b \x01(\x03R\x10renewableUntilMs\x12*\n" +
 	"\x11skipped_before_ms\x18\t \x01(\x03R\x0fskippedBeforeMs\x12>\n" +
 	"\vobservation\x18\v \x01(\v2\x1c.cervane.v1.TokenObservationR\vobservation\x12\x14\n" +
-	"\x05epoch\x18\f \x01(\x04R\x05epochJ\x04\b\n" +
+	"\x05epoch\x18\f \x01(\x04R\x05epoch\x12 \n" +
+	"\vpermissions\x18\r \x03(\tR\vpermissionsJ\x04\b\n" +
 	"\x10\v\"l\n" +
 	"\x10TokenObservation\x12\x1f\n" +
 	"\vledger_mask\x18\x01 \x01(\x04R\n" +

@@ -32,6 +32,7 @@ func describeClaims(claims auth.Claims) *pb.Identity {
 	identity := &pb.Identity{
 		Subject: claims.Subject, TokenId: claims.TokenID,
 		ExpiresAtMs: claims.ExpiresAt.UnixMilli(), RenewableUntilMs: claims.RenewableUntilMS, Epoch: claims.Epoch,
+		Permissions: claims.GetPermissions().ListNames(),
 	}
 	for role, scope := range tokenScopes {
 		if scope == claims.Scope {
@@ -52,6 +53,9 @@ func (s *Service) IssueToken(ctx context.Context, request *pb.IssueTokenRequest)
 	if !isKnown {
 		return nil, pb.NewError(apierror.InvalidArgument,
 			"role=%s, expected TOKEN_ROLE_PARTICIPANT, TOKEN_ROLE_OPERATOR or TOKEN_ROLE_AUDITOR", request.Role)
+	}
+	if client := access.GetCaller(ctx); !client.IsOperator() {
+		request.Subject = cmp.Or(request.Subject, client.Claims.Subject)
 	}
 	if err := swap.ValidateParticipant("subject", request.Subject); err != nil {
 		return nil, err
@@ -77,10 +81,8 @@ func (s *Service) IssueToken(ctx context.Context, request *pb.IssueTokenRequest)
 		Scope: scope, Subject: request.Subject, Lifetime: time.Duration(lifetimeMS) * time.Millisecond,
 		RenewalPeriod: renewalPeriod, AncestorIDs: append(slices.Clip(client.Claims.AncestorIDs), client.Claims.TokenID),
 	}
-	if scope == auth.ScopeParticipant {
-		if err := s.admitMember(ctx, &terms); err != nil {
-			return nil, err
-		}
+	if err := s.completeTerms(ctx, &terms, request.Permissions); err != nil {
+		return nil, err
 	}
 	token, claims, err := s.config.Issuer.SignToken(terms)
 	if err := s.checkSignature(client, token, err); err != nil {
@@ -92,6 +94,36 @@ func (s *Service) IssueToken(ctx context.Context, request *pb.IssueTokenRequest)
 	access.LogAction(ctx, s.config.Logger, "token issued",
 		"token_id", claims.TokenID, "scope", scope, "subject", claims.Subject)
 	return &pb.IssueTokenResponse{Token: token, Identity: describeClaims(claims)}, nil
+}
+
+// completeTerms gives terms no permission that the caller lacks, and ties a participant's token to its member.
+func (s *Service) completeTerms(ctx context.Context, terms *auth.TokenTerms, permissionNames []string) *pb.Error {
+	client := access.GetCaller(ctx)
+	requested, err := auth.ParsePermissions(permissionNames)
+	if err != nil {
+		return pb.NewError(apierror.InvalidArgument, "%v", err)
+	}
+	granted := client.Claims.GetPermissions()
+	if terms.Scope == auth.ScopeAuditor {
+		if requested&^auth.PermissionRead != 0 {
+			return pb.NewError(apierror.InvalidArgument, "permissions=%s, but an auditor only reads", requested)
+		}
+		requested = auth.PermissionRead
+	} else {
+		terms.Permissions = cmp.Or(requested, client.Claims.Permissions)
+	}
+	switch {
+	case requested&^granted != 0:
+		return pb.NewError(apierror.PermissionDenied, "the caller's token lacks permissions=%s", requested&^granted)
+	case (terms.Permissions != 0 || !client.IsOperator()) && !s.replicator.hasEpochs():
+		return pb.NewError(apierror.InvalidArgument,
+			`a token with permissions, or one that a member issues, needs "cervane cluster finish-upgrade"`)
+	case !client.IsOperator():
+		return s.deriveMemberTerms(ctx, terms)
+	case terms.Scope == auth.ScopeParticipant:
+		return s.admitMember(ctx, terms)
+	}
+	return nil
 }
 
 // admitMember makes the subject of terms a member, and sets the terms that keep its earlier revocations from covering the

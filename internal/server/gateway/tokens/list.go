@@ -27,7 +27,7 @@ func (s *Service) queueRecord(claims auth.Claims) {
 	defer s.mutex.Unlock()
 	if len(s.unrecorded) < maxCachedTokens &&
 		claims.ExpiresAt.UnixMilli() > s.unrecorded[claims.TokenID].GetExpiresAtMs() {
-		s.unrecorded[claims.TokenID] = buildTokenRecord(claims)
+		s.unrecorded[claims.TokenID] = s.buildTokenRecord(claims)
 	}
 }
 
@@ -37,19 +37,25 @@ func (s *Service) listUnrecorded() []*pb.TokenRecord {
 	return slices.Collect(maps.Values(s.unrecorded))
 }
 
-func buildTokenRecord(claims auth.Claims) *pb.TokenRecord {
-	return &pb.TokenRecord{
+func (s *Service) buildTokenRecord(claims auth.Claims) *pb.TokenRecord {
+	record := &pb.TokenRecord{
 		TokenId: claims.TokenID, Scope: string(claims.Scope), Subject: claims.Subject, Issuer: claims.Issuer,
 		IssuedAtMs: claims.IssuedAtMS, ExpiresAtMs: claims.ExpiresAt.UnixMilli(),
 		AncestorIds: claims.AncestorIDs, RenewableUntilMs: claims.RenewableUntilMS, Epoch: claims.Epoch,
 	}
+	// A registry of release 0.4.0 would describe the issue without them, and so get another digest.
+	if claims.Permissions != 0 && s.replicator.hasEpochs() {
+		record.Permissions = claims.Permissions.ListNames()
+	}
+	return record
 }
 
 func convertTokenRecord(record *pb.TokenRecord) auth.Claims {
+	permissions, _ := auth.ParsePermissions(record.Permissions)
 	return auth.Claims{
 		TokenID: record.TokenId, Scope: auth.Scope(record.Scope), Subject: record.Subject,
 		IssuedAtMS: record.IssuedAtMs, ExpiresAt: time.UnixMilli(record.ExpiresAtMs), AncestorIDs: record.AncestorIds,
-		Epoch: record.Epoch,
+		Epoch: record.Epoch, Permissions: permissions, RenewableUntilMS: record.RenewableUntilMs,
 	}
 }
 
@@ -57,7 +63,7 @@ func convertTokenRecord(record *pb.TokenRecord) auth.Claims {
 func (s *Service) recordIssue(ctx context.Context, claims auth.Claims) *pb.Error {
 	ctx, cancel := context.WithTimeout(ctx, members.RegistryTimeout)
 	defer cancel()
-	records := &pb.TokenRecords{Tokens: []*pb.TokenRecord{buildTokenRecord(claims)}, SentAtMs: time.Now().UnixMilli()}
+	records := &pb.TokenRecords{Tokens: []*pb.TokenRecord{s.buildTokenRecord(claims)}, SentAtMs: time.Now().UnixMilli()}
 	_, err := s.members.ExecuteCommand(ctx, &pb.RegistryCommand{
 		Kind: &pb.RegistryCommand_RecordTokens{RecordTokens: records}, Action: access.NewActionTemplate(ctx),
 	})

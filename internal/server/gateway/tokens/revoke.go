@@ -20,6 +20,8 @@ func (s *Service) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 	case err != nil:
 	case given == "" || given != request.Token && given != request.TokenId && given != request.Participant:
 		err = pb.NewError(apierror.InvalidArgument, "expected exactly one of token, token_id and participant")
+	case !access.GetCaller(ctx).IsOperator():
+		response, err = s.revokeOwnToken(ctx, request)
 	case request.Participant != "":
 		response, err = s.revokeMember(ctx, request.Participant, callKey)
 	default:

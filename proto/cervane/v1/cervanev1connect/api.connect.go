@@ -337,13 +337,13 @@ type ClearingServiceClient interface {
 	// Closes a ledger to obligations, transfers and cycles for good. Its history stays. It fails while the ledger has a
 	// balance, an open obligation or an open leg, and lists them. Operators only.
 	RetireLedger(context.Context, *v1.RetireLedgerRequest) (*v1.RetireLedgerResponse, error)
-	// Signs a new token. Operators only.
+	// Signs a new token. A participant issues only its own, which end no later than the caller's renewals.
 	IssueToken(context.Context, *v1.IssueTokenRequest) (*v1.IssueTokenResponse, error)
 	// Returns the caller's token, with the same ID and a later expiry if it is renewable.
 	RenewToken(context.Context, *v1.RenewTokenRequest) (*v1.IssueTokenResponse, error)
 	// Lists the unexpired tokens that a gateway has issued or seen, by ID. A participant sees its own.
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
-	// Revokes a token on every gateway, and ends its open streams. Operators only.
+	// Revokes a token on every gateway, and ends its open streams. A participant revokes only single tokens of its own.
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error)
 	// Starts a fault. Operators only, and only on a gateway that has a fault injector, as in the demo.
 	InjectFault(context.Context, *v1.InjectFaultRequest) (*v1.InjectFaultResponse, error)
@@ -1466,13 +1466,13 @@ type ClearingServiceHandler interface {
 	// Closes a ledger to obligations, transfers and cycles for good. Its history stays. It fails while the ledger has a
 	// balance, an open obligation or an open leg, and lists them. Operators only.
 	RetireLedger(context.Context, *v1.RetireLedgerRequest) (*v1.RetireLedgerResponse, error)
-	// Signs a new token. Operators only.
+	// Signs a new token. A participant issues only its own, which end no later than the caller's renewals.
 	IssueToken(context.Context, *v1.IssueTokenRequest) (*v1.IssueTokenResponse, error)
 	// Returns the caller's token, with the same ID and a later expiry if it is renewable.
 	RenewToken(context.Context, *v1.RenewTokenRequest) (*v1.IssueTokenResponse, error)
 	// Lists the unexpired tokens that a gateway has issued or seen, by ID. A participant sees its own.
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
-	// Revokes a token on every gateway, and ends its open streams. Operators only.
+	// Revokes a token on every gateway, and ends its open streams. A participant revokes only single tokens of its own.
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error)
 	// Starts a fault. Operators only, and only on a gateway that has a fault injector, as in the demo.
 	InjectFault(context.Context, *v1.InjectFaultRequest) (*v1.InjectFaultResponse, error)
