@@ -12,13 +12,15 @@ const minSleep = 3 * time.Millisecond
 
 // pacer holds each row of a sequence back until its at_ms.
 type pacer struct {
-	run *run
+	startTime time.Time
 	// dueMS is the at_ms of the preceding row.
 	dueMS int64
+	// beforeSleep may be nil.
+	beforeSleep func()
 }
 
-func (r *run) newPacer() *pacer {
-	return &pacer{run: r, dueMS: -1}
+func (r *run) newPacer(beforeSleep func()) *pacer {
+	return &pacer{startTime: r.startTime, dueMS: -1, beforeSleep: beforeSleep}
 }
 
 func (p *pacer) waitUntilDue(ctx context.Context, atMS int64) error {
@@ -26,11 +28,12 @@ func (p *pacer) waitUntilDue(ctx context.Context, atMS int64) error {
 		return nil
 	}
 	p.dueMS = atMS
-	if delay := time.Duration(atMS)*time.Millisecond - time.Since(p.run.startTime); delay > 0 {
-		if err := wait.SleepFor(ctx, max(delay, minSleep)); err != nil {
-			return err
-		}
+	delay := time.Duration(atMS)*time.Millisecond - time.Since(p.startTime)
+	if delay <= 0 {
+		return context.Cause(ctx)
 	}
-	p.run.recorder.recordLateness(atMS)
-	return nil
+	if p.beforeSleep != nil {
+		p.beforeSleep()
+	}
+	return wait.SleepFor(ctx, max(delay, minSleep))
 }

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,12 +88,22 @@ func (r *run) sendTraffic(ctx context.Context) error {
 
 // sendEvents stops when scheduleContext ends. What it has started runs until ctx ends.
 func (r *run) sendEvents(ctx, scheduleContext context.Context) error {
-	clock, events := r.newPacer(), r.day.Events
+	senders := r.startSenders(ctx, scheduleContext)
+	scheduleErr := r.scheduleEvents(ctx, senders)
+	if err := cmp.Or(senders.finishSending(), scheduleErr); err != nil || r.day.Pool != nil {
+		return err
+	}
+	return wait.SleepFor(scheduleContext, r.day.Length-time.Since(r.startTime))
+}
+
+// scheduleEvents gives each row to senders when it is due.
+func (r *run) scheduleEvents(ctx context.Context, senders *senderGroup) error {
+	clock, events := r.newPacer(senders.flushBatches), r.day.Events
 	if r.isDivided() {
 		events = r.day.generator.GenerateLedgerEvents(r.partition.IsLocalLedger)
 	}
 	for event := range events {
-		if err := clock.waitUntilDue(scheduleContext, event.AtMS); err != nil {
+		if err := clock.waitUntilDue(senders.ctx, event.AtMS); err != nil {
 			return err
 		}
 		switch event.Action {
@@ -105,15 +116,10 @@ func (r *run) sendEvents(ctx, scheduleContext context.Context) error {
 			if event.Action != dayfile.ActionPost && r.funding != nil {
 				r.funding.observeChange(event)
 			}
-			if err := r.writer.sendEvent(ctx, event); err != nil {
-				return err
-			}
+			senders.addEvent(event)
 		}
 	}
-	if r.day.Pool != nil {
-		return nil
-	}
-	return wait.SleepFor(scheduleContext, r.day.Length-time.Since(r.startTime))
+	return nil
 }
 
 // waitForWrites waits for the result of every write, except on a ledger that is permanently down.

@@ -53,10 +53,13 @@ func (r *run) submitCycles(ctx context.Context) error {
 }
 
 func (r *run) submitAtRate(ctx context.Context, submitters []*submitter) error {
-	clock, sequence := r.newPacer(), 0
+	clock, sequence := r.newPacer(nil), 0
 	for atMS := range r.day.Pool.ScheduleSubmissions() {
-		if err := clock.waitUntilDue(ctx, atMS); err != nil {
-			return err
+		if atMS != clock.dueMS {
+			if err := clock.waitUntilDue(ctx, atMS); err != nil {
+				return err
+			}
+			r.recorder.recordLateness(atMS)
 		}
 		if err := submitters[sequence%len(submitters)].sendSubmission(ctx, sequence, atMS, func() {}); err != nil {
 			return err

@@ -33,7 +33,7 @@ type writer struct {
 	requestCount atomic.Int64
 	// unresolved counts each ledger's changes that may yet be sent again.
 	unresolved []sync.WaitGroup
-	// These belong to the caller of sendEvent. nextSampleMS is the at_ms from which a ledger's next posting is timed.
+	// Each ledger's elements belong to its sender. nextSampleMS is the at_ms from which a ledger's next posting is timed.
 	postBlocks   [audit.MaxLedgerCount]postBlock
 	nextSampleMS [audit.MaxLedgerCount]int64
 }
