@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"iter"
 	"time"
@@ -13,6 +14,7 @@ import (
 const closePollInterval = 200 * time.Millisecond
 
 // CloseDayAndWait begins the close of a day, unless that has been done, and returns once its statements are final.
+// With AllowPartial, it waits only for the ledgers that answer.
 // The close continues if ctx ends. Once it has begun, any other failure is UNAVAILABLE.
 func (c *Client) CloseDayAndWait(ctx context.Context, request *pb.CloseDayRequest) (*pb.BusinessDay, error) {
 	for hasBegun := false; ; hasBegun = true {
@@ -59,12 +61,24 @@ func (c *Client) IterateDayStatement(
 	return iterateList(ctx, request, c.GetDayStatement, (*pb.GetDayStatementResponse).GetAccounts)
 }
 
-// WriteDayStatement writes the file of a request that has a format. After an error, the file is incomplete.
+// PartialError ends an answer that has everything but the part of some ledgers.
+type PartialError struct{ OmittedLedgers []uint32 }
+
+func (e *PartialError) Error() string {
+	return fmt.Sprintf("the answer is partial: it lacks ledgers=%v, which are down or wait for one that is", e.OmittedLedgers)
+}
+
+// WriteDayStatement writes the file of a request that has a format. After an error, the file is incomplete. After a
+// *PartialError, which needs AllowPartial, it is well-formed.
 func (c *Client) WriteDayStatement(ctx context.Context, request *pb.GetDayStatementRequest, writer io.Writer) error {
 	if request.Format == pb.StatementFormat_STATEMENT_FORMAT_UNSPECIFIED {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "format is unspecified, expected CSV or CAMT053")
 	}
-	getText := func(page *pb.GetDayStatementResponse) []*string { return []*string{&page.Text} }
+	var omittedLedgers []uint32
+	getText := func(page *pb.GetDayStatementResponse) []*string {
+		omittedLedgers = page.OmittedLedgers
+		return []*string{&page.Text}
+	}
 	for text, err := range iterateList(ctx, request, c.GetDayStatement, getText) {
 		if err == nil {
 			_, err = io.WriteString(writer, *text)
@@ -72,6 +86,9 @@ func (c *Client) WriteDayStatement(ctx context.Context, request *pb.GetDayStatem
 		if err != nil {
 			return err
 		}
+	}
+	if len(omittedLedgers) > 0 {
+		return &PartialError{OmittedLedgers: omittedLedgers}
 	}
 	return nil
 }

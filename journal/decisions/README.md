@@ -11,6 +11,7 @@
 - [One calendar for value dates and closes](calendar-time-zone.md)
 - [Close of day](close-of-day.md)
 - [The close pays inside the ledger](close-payments.md) (known issue)
+- [A close continues without a ledger that is down](close-without-a-ledger.md) (known issue)
 - [Columnar history](columnar-history.md)
 - [Completion of the legs that a ledger has lost](completion-of-lost-legs.md) (known issue)
 - [Serving every member at once](connected-members.md) (known issue)

@@ -15,12 +15,18 @@ const payDueUsage = "first pay the due debts, oldest first, by set-off and from 
 var dayTable = messageTable[*pb.BusinessDay]{
 	columns: []tableColumn{{"DATE", 0}, {"PHASE", 0}, {"CUT-OFF", 0}, {"CLOSED BY", 0}, {"PAY DUE", 0}},
 	getCells: func(_ *session, day *pb.BusinessDay) []any {
-		cutOff := "-"
-		if day.Phase >= pb.DayCutOff {
-			cutOff = formatTime(day.Ledgers[0].CutOffAtMs)
+		cutOff, phase := "-", formatEnum(day.Phase, "DAY_PHASE_")
+		if cutOffAtMS := day.Ledgers[0].CutOffAtMs; day.Phase >= pb.DayCutOff && cutOffAtMS != 0 {
+			cutOff = formatTime(cutOffAtMS)
 		}
 		closedBy := cmp.Or(day.Actor.GetSubject(), "(automatic)")
-		return []any{day.Date, formatEnum(day.Phase, "DAY_PHASE_"), cutOff, closedBy, day.PayDue}
+		if len(day.UnreachableLedgers) > 0 {
+			phase += fmt.Sprintf(" without ledgers %v", day.UnreachableLedgers)
+			if day.UnreachableLedgers[0] == 1 {
+				closedBy = "-"
+			}
+		}
+		return []any{day.Date, phase, cutOff, closedBy, day.PayDue}
 	},
 }
 
@@ -35,7 +41,8 @@ func newDayCloseCommand() *cobra.Command {
 		Use:   "close DATE",
 		Short: "Close a business date, which covers everything since the previous close",
 		Long: `Settlement continues meanwhile. The close also continues if this command is interrupted.
-For a date that is already closed with the same --pay-due, the command only prints the totals.`,
+For a date that is already closed with the same --pay-due, the command only prints the totals.
+While a ledger is down, the others close the date, and it does so after its return.`,
 		Example: "  cervane day close 2027-01-29 --pay-due",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -43,22 +50,31 @@ For a date that is already closed with the same --pay-due, the command only prin
 	command.Flags().BoolVar(&request.PayDue, "pay-due", false, payDueUsage)
 	command.RunE = addConnectionFlags(command).withSession(func(s *session) error {
 		request.Date = s.getArgument(0)
-		day, err := s.api.CloseDayAndWait(s.ctx, request)
+		day, err := closeReachableLedgers(s, request)
 		if err != nil {
 			return explainWriteError(err, sameArguments)
 		}
-		return reportAppliedWrite(sameArguments, func() error { return printClosedDay(s, day) })
+		_, unclosed := splitClosedLedgers(day)
+		printDay := func() error { return printClosedDay(s, day) }
+		return cmp.Or(reportAppliedWrite(sameArguments, printDay), newPartialError(unclosed))
 	})
 	return command
 }
 
 func printClosedDay(s *session, day *pb.BusinessDay) error {
 	return printResult(s.command, day, func(writer io.Writer) {
-		fmt.Fprintf(writer, "Closed %s.\n\n", day.Date)
+		if closed, unclosed := splitClosedLedgers(day); len(unclosed) > 0 {
+			fmt.Fprintf(writer, "Closed %s on ledgers %v. Ledgers %v close it once every ledger is up.\n\n", day.Date, closed, unclosed)
+		} else {
+			fmt.Fprintf(writer, "Closed %s.\n\n", day.Date)
+		}
 		writeCells(writer, "LEDGER", "CURRENCY", "CUT-OFF", "ENTRIES", "PAYMENTS", "PAID", "UNPAID DEBTS", "UNPAID",
 			"PAID BY SET-OFF")
 		for _, closed := range day.Ledgers {
 			ledger, totals := closed.Ledger, closed.Totals
+			if closed.Phase != pb.DayClosed {
+				continue
+			}
 			writeCells(writer, ledger, s.getCurrency(ledger), formatTime(closed.CutOffAtMs), totals.EntryCount,
 				totals.PaidCount, s.formatAmount(ledger, totals.PaidAmount),
 				totals.UnpaidCount, s.formatAmount(ledger, totals.UnpaidAmount), s.formatAmount(ledger, totals.SetOffAmount))
@@ -71,12 +87,12 @@ func newDayListCommand() *cobra.Command {
 	var fromDate string
 	command.Flags().StringVar(&fromDate, "from", "", "the first `date` (default: the first close)")
 	command.RunE = addConnectionFlags(command).withSession(func(s *session) error {
-		listed, err := s.api.ListDays(s.ctx, &pb.ListDaysRequest{FromDate: fromDate, Limit: 1})
+		listed, err := listReachableDays(s, fromDate)
 		if err != nil {
 			return err
 		}
 		warnOfWaitingCloses(s, listed)
-		return dayTable.printList(s, s.api.IterateDays(s.ctx, fromDate), 0)
+		return cmp.Or(dayTable.printAll(s, listed.Days), newPartialError(listed.UnreachableLedgers))
 	})
 	return command
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -139,10 +140,13 @@ func newDayStatementCommand() *cobra.Command {
   cervane day statement alice --date 2027-01-01 --through 2027-01-29 --archive archive > january.csv`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	flags, request, formatName := addArchiveFlags(command), &pb.GetDayStatementRequest{}, ""
+	flags, request, formatName := addArchiveFlags(command), &pb.GetDayStatementRequest{AllowPartial: true}, ""
 	command.Flags().StringVar(&request.FromDate, "date", "", "the first `date` (default: the latest closed day)")
 	command.Flags().StringVar(&request.ThroughDate, "through", "", "the last `date` (default: --date)")
 	command.Flags().StringVar(&formatName, "format", "csv", "csv or camt053")
+	command.Flags().StringVar(&request.Currency, "currency", "",
+		"only the ledgers of this `code`, which then need no other ledger to be up or closed")
+	command.MarkFlagsMutuallyExclusive("currency", "archive")
 	readCluster := flags.connection.withSession(func(s *session) error {
 		return s.api.WriteDayStatement(s.ctx, request, command.OutOrStdout())
 	})
@@ -185,29 +189,62 @@ func newDayUnpaidCommand() *cobra.Command {
 		Args: cobra.MaximumNArgs(1),
 	}
 	flags := addArchiveFlags(command)
-	command.RunE = flags.withArchive(func(arguments []string, source archive.Source, dates []string) error {
+	readCluster := flags.connection.withSession(writeClusterUnpaid)
+	readExport := flags.withArchive(func(arguments []string, source archive.Source, dates []string) error {
 		dates, err := selectCompletePeriod(command.Context(), source, dates, cmp.Or(arguments...), "")
 		if err != nil {
 			return err
 		}
-		writer := dayfile.NewWriter(command.OutOrStdout(),
-			"date", "ledger", "currency", "debtor", "id", "creditor", "amount", "held", "reference")
-		for part, err := range source.IterateStatements(command.Context(), dates, "") {
-			if err != nil {
-				return err
-			}
-			for _, debt := range part.Unpaid {
-				if debt.Debtor == part.Participant {
-					writer.AddText(part.Date).AddInteger(int64(part.Ledger)).AddText(part.Currency).
-						AddText(debt.Debtor).AddText(debt.ObligationId).AddText(debt.Creditor).
-						AddAmount(debt.Amount, int(part.DecimalPlaces)).AddText(fmt.Sprint(debt.IsHeld)).
-						AddText(debt.Reference).EndRow()
-				}
+		return writeUnpaid(command.OutOrStdout(), source.IterateStatements(command.Context(), dates, ""))
+	})
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		if flags.directory.Path == "" {
+			return readCluster(command, arguments)
+		}
+		return readExport(command, arguments)
+	}
+	return command
+}
+
+// writeClusterUnpaid covers the ledgers that have closed the day, if one is down.
+func writeClusterUnpaid(s *session) error {
+	listed, err := listReachableDays(s, "")
+	if err != nil {
+		return err
+	}
+	var closedDates []string
+	hasClosed := func(ledger *pb.BusinessDayLedger) bool { return ledger.Phase == pb.DayClosed }
+	for _, day := range listed.Days {
+		if day.Phase != pb.DayClosed && (len(day.UnreachableLedgers) == 0 || !slices.ContainsFunc(day.Ledgers, hasClosed)) {
+			break
+		}
+		closedDates = append(closedDates, day.Date)
+	}
+	dates, err := selectDates(closedDates, s.getArgument(0), "")
+	if err != nil {
+		return errors.Join(err, newPartialError(listed.UnreachableLedgers))
+	}
+	closed, unclosed := splitClosedLedgers(listed.Days[slices.Index(closedDates, dates[0])])
+	parts := archive.Source(s.api.ReadArchive).IterateLedgerStatements(s.ctx, dates[0], closed)
+	return cmp.Or(writeUnpaid(s.command.OutOrStdout(), parts), newPartialError(unclosed))
+}
+
+func writeUnpaid(output io.Writer, parts iter.Seq2[*pb.AccountStatement, error]) error {
+	writer := dayfile.NewWriter(output, "date", "ledger", "currency", "debtor", "id", "creditor", "amount", "held", "reference")
+	for part, err := range parts {
+		if err != nil {
+			return err
+		}
+		for _, debt := range part.Unpaid {
+			if debt.Debtor == part.Participant {
+				writer.AddText(part.Date).AddInteger(int64(part.Ledger)).AddText(part.Currency).
+					AddText(debt.Debtor).AddText(debt.ObligationId).AddText(debt.Creditor).
+					AddAmount(debt.Amount, int(part.DecimalPlaces)).AddText(fmt.Sprint(debt.IsHeld)).
+					AddText(debt.Reference).EndRow()
 			}
 		}
-		return writer.Flush()
-	})
-	return command
+	}
+	return writer.Flush()
 }
 
 func newDayExportCommand() *cobra.Command {

@@ -44,7 +44,11 @@ func newDayScheduleCommand() *cobra.Command {
 }
 
 func printCloseSchedule(s *session) error {
-	response, err := s.api.ListDays(s.ctx, &pb.ListDaysRequest{Limit: 1})
+	response, err := s.api.ListDays(s.ctx, &pb.ListDaysRequest{Limit: 1, AllowPartial: true})
+	if slices.Contains(response.GetUnreachableLedgers(), 1) {
+		// Ledger 1 has the schedule.
+		response, err = s.api.ListDays(s.ctx, &pb.ListDaysRequest{Limit: 1})
+	}
 	if err != nil {
 		return err
 	}

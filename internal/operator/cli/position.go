@@ -59,13 +59,35 @@ func newPositionCommand() *cobra.Command {
 				return err
 			}
 		}
-		return positionTable.printList(s, iteratePositions(s, request), 0)
+		if request.Ledger != 0 {
+			return positionTable.printList(s, s.api.IteratePositions(s.ctx, request), 0)
+		}
+		downLedgers, err := findDownLedgers(s, request.Participant)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(positionTable.printList(s, iteratePositions(s, request, downLedgers), 0), newPartialError(downLedgers))
 	})
 	return command
 }
 
-func iteratePositions(s *session, request *pb.ListPositionsRequest) iter.Seq2[*pb.Position, error] {
-	if !request.ByCounterparty || request.Ledger != 0 {
+// iteratePositions covers every ledger but downLedgers.
+func iteratePositions(s *session, request *pb.ListPositionsRequest, downLedgers []uint32) iter.Seq2[*pb.Position, error] {
+	if len(downLedgers) > 0 {
+		return func(yield func(*pb.Position, error) bool) {
+			for _, request.Ledger = range s.listLedgers() {
+				if slices.Contains(downLedgers, request.Ledger) {
+					continue
+				}
+				for position, err := range s.api.IteratePositions(s.ctx, request) {
+					if !yield(position, err) || err != nil {
+						return
+					}
+				}
+			}
+		}
+	}
+	if !request.ByCounterparty {
 		return s.api.IteratePositions(s.ctx, request)
 	}
 	return func(yield func(*pb.Position, error) bool) {

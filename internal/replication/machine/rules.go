@@ -173,6 +173,8 @@ const (
 const (
 	// VersionClosePaymentRounds: a ledger computes the payments and set-offs of a close itself, in rounds.
 	VersionClosePaymentRounds = 7
+	// VersionLedgerBusinessDates: a shard has a business date for each ledger, so a close can leave out one that is down.
+	VersionLedgerBusinessDates = 7
 	// VersionCalendarTimeZone: a ledger stores the offsets of the calendar's time zone, in which value dates start.
 	VersionCalendarTimeZone = 7
 	// VersionTimeGapConfirmation: ledger 1 records a gap in its time until an operator confirms it.

@@ -165,6 +165,23 @@ func (s Source) IterateStatements(
 	}
 }
 
+// IterateLedgerStatements is IterateStatements for every account of some ledgers on one date.
+func (s Source) IterateLedgerStatements(
+	ctx context.Context, date string, ledgers []uint32,
+) iter.Seq2[*pb.AccountStatement, error] {
+	return func(yield func(*pb.AccountStatement, error) bool) {
+		for _, ledger := range ledgers {
+			index, err := s.ReadIndex(ctx, date, ledger)
+			if err != nil {
+				yield(nil, err)
+			}
+			if err != nil || !s.yieldStatements(ctx, index, "", yield) {
+				return
+			}
+		}
+	}
+}
+
 func (s Source) yieldStatements(
 	ctx context.Context, index *Index, participant string, yield func(*pb.AccountStatement, error) bool,
 ) bool {

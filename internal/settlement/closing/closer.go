@@ -4,18 +4,16 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
-	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const (
-	// maxConcurrentLedgers bounds the memory and the cores that a close takes from its gateway.
-	maxConcurrentLedgers = 2
-	// maxShardWaitMS after the cut-off, a day is fenced without its shards. It is twice the default first timeout.
-	maxShardWaitMS = 60_000
 	// maxResumptionMS covers the calls of one command that resumes every ledger. A close pays nothing on a paused one.
 	maxResumptionMS = 10_000
+	// maxLedgerWaitMS after a ledger has first failed to answer, the closes continue without it.
+	maxLedgerWaitMS = 5000
 )
 
 // Closer continues the closes that have begun, and begins the scheduled ones. It is not safe for concurrent use.
@@ -25,8 +23,10 @@ type Closer struct {
 	name string
 	// Every day up to closedDate is known to be closed.
 	closedDate uint32
-	// closedDigests is the result of GetClosedDigests.
-	closedDigests string
+	// sealDigests has the index digest of each ledger's last seal.
+	sealDigests []string
+	// partialSinceMS is when a ledger first failed to answer, on the clock of ledger 1, or 0 while all answer.
+	partialSinceMS int64
 	// partlyResumedAtMS is when awaitsResumption first saw a resumed ledger, on the clock of ledger 1, or 0.
 	partlyResumedAtMS int64
 	// hasReloadedTimeZone is true once the closer has compared the stored offsets with its machine's data.
@@ -37,12 +37,6 @@ type Closer struct {
 	failures []statementFailure
 }
 
-// statementFailure is an error that is not retryable. The closer does not build the statements of date again.
-type statementFailure struct {
-	date uint32
-	err  *pb.Error
-}
-
 // NewCloser returns a closer, which does nothing until AdvanceCloses is called.
 func NewCloser(environment Environment, name string) *Closer {
 	return &Closer{environment: environment, name: name}
@@ -51,9 +45,9 @@ func NewCloser(environment Environment, name string) *Closer {
 // GetClosedDate returns the last date that the closer has seen closed, or 0.
 func (c *Closer) GetClosedDate() uint32 { return c.closedDate }
 
-// GetClosedDigests concatenates the index digests of GetClosedDate, each of which covers the ledger's earlier days. It
-// changes with each closed day, and when a ledger has lost one.
-func (c *Closer) GetClosedDigests() string { return c.closedDigests }
+// GetClosedDigests concatenates the index digest of each ledger's last sealed day, which covers its earlier days. It
+// changes with each seal, and when a ledger has lost one.
+func (c *Closer) GetClosedDigests() string { return strings.Join(c.sealDigests, "") }
 
 // AwaitsTimeConfirmation reports whether, at the last AdvanceCutOffs, dates closed only by a command.
 func (c *Closer) AwaitsTimeConfirmation() bool { return c.awaitsTimeConfirmation }
@@ -69,19 +63,32 @@ func (c *Closer) AdvanceCloses(ctx context.Context) (isInProgress bool, err *pb.
 	return isInProgress, cmp.Or(statementErr, err)
 }
 
-// progress is the state of the closes in one calendar.
+// progress is the state of the closes on the reachable ledgers of one calendar.
 type progress struct {
 	calendar *Calendar
 	unclosed []*pb.LedgerDay
 	// uncut is the first day that a ledger has yet to cut off, or nil.
-	uncut      *pb.LedgerDay
-	cutOffDate uint32
+	uncut     *pb.LedgerDay
+	hasCutOff bool
 }
 
-// readProgress returns only a partial calendar with an error.
+// checkReachability fails while the closes wait for the ledgers that calendar lacks.
+func (c *Closer) checkReachability(calendar *Calendar) *pb.Error {
+	err := calendar.CheckComplete()
+	if err == nil {
+		c.partialSinceMS = 0
+		return nil
+	}
+	if c.partialSinceMS = cmp.Or(c.partialSinceMS, calendar.timeMS); calendar.timeMS >= c.partialSinceMS+maxLedgerWaitMS {
+		return calendar.checkClosable()
+	}
+	return err
+}
+
+// readProgress returns only the calendar with an error.
 func (c *Closer) readProgress(ctx context.Context) (p progress, err *pb.Error) {
-	p.calendar, err = readPartialCalendar(ctx, c.environment, c.closedDate+1)
-	if err != nil {
+	p.calendar, err = readStates(ctx, c.environment, c.closedDate+1)
+	if err = cmp.Or(err, c.checkReachability(p.calendar)); err != nil {
 		return p, err
 	}
 	// Each state includes the day before the requested date, so it shows a ledger that has lost a closed day.
@@ -91,18 +98,20 @@ func (c *Closer) readProgress(ctx context.Context) (p progress, err *pb.Error) {
 	}
 	for _, date := range p.calendar.listDates() {
 		day := p.calendar.mergeDay(date)
-		if day.Phase == pb.DayClosed && len(p.unclosed) == 0 {
-			c.closedDate = max(c.closedDate, date)
-		} else if date > c.closedDate {
+		switch {
+		case date <= c.closedDate:
+		case day.Phase != pb.DayClosed || len(p.unclosed) > 0:
 			p.unclosed = append(p.unclosed, day)
+		case len(p.calendar.UnreachableLedgers) == 0:
+			c.closedDate = date
 		}
-		if day.Phase >= pb.DayCutOff {
-			p.cutOffDate = date
-		}
+		p.hasCutOff = p.hasCutOff || day.Phase >= pb.DayCutOff
 	}
-	c.closedDigests = ""
-	for _, state := range p.calendar.States {
-		c.closedDigests += string(state.FindDay(c.closedDate).GetSeal().GetIndexSha256())
+	c.sealDigests = append(c.sealDigests, make([]string, max(len(p.calendar.States)-len(c.sealDigests), 0))...)
+	for index, state := range p.calendar.States {
+		if state != nil {
+			c.sealDigests[index] = string(findLastSeal(state).GetIndexSha256())
+		}
 	}
 	for _, day := range p.unclosed {
 		// A day covers the ledgers that are added before it is fenced, because its cycles may use them.
@@ -132,12 +141,12 @@ func (c *Closer) AdvanceCutOffs(ctx context.Context) (isInProgress bool, err *pb
 	}
 	// A restored cluster is paused until an operator has checked it.
 	date, scheduleErr := findDueDate(calendar.States[0], calendar.timeMS)
-	if date > calendar.getLastDate() && calendar.pausedCount < len(calendar.States) {
+	if date > calendar.getLastDate() && calendar.pausedCount < calendar.countReachable() {
 		if gap := calendar.States[0].UnconfirmedTimeGap; gap != nil {
 			return false, newTimeGapError(date, gap)
 		}
 		due := &pb.LedgerDay{Date: date, PayDue: scheduleErr == nil && calendar.States[0].Schedule.GetPayDue()}
-		_, err := BeginClose(ctx, c.environment, due)
+		_, err := calendar.BeginClose(ctx, c.environment, due)
 		return true, err
 	}
 	return false, scheduleErr
@@ -158,7 +167,7 @@ func (c *Closer) followCalendar(ctx context.Context, calendar *Calendar) {
 // restored ledgers. It continues without those that stay paused.
 func (c *Closer) awaitsResumption(calendar *Calendar, day *pb.LedgerDay) bool {
 	isRestored := day.IsReapplied && day.Phase < pb.DayCutOff && calendar.pausedCount > 0
-	if !isRestored || calendar.pausedCount == len(calendar.States) {
+	if !isRestored || calendar.pausedCount == calendar.countReachable() {
 		c.partlyResumedAtMS = 0
 		return isRestored
 	}
@@ -169,36 +178,35 @@ func (c *Closer) awaitsResumption(calendar *Calendar, day *pb.LedgerDay) bool {
 // AdvanceStatements is the rest of AdvanceCloses. It waits while a day lacks its cut-off.
 func (c *Closer) AdvanceStatements(ctx context.Context) (isInProgress bool, err *pb.Error) {
 	p, err := c.readProgress(ctx)
-	if err != nil || p.uncut != nil || p.cutOffDate == 0 {
+	if err != nil || p.uncut != nil || !p.hasCutOff {
 		return p.uncut != nil, err
 	}
 	// An added or restored group has missed the earlier closes.
-	err = cmp.Or(c.retainOutcomes(ctx, p.calendar), c.raiseBusinessDates(ctx, p.cutOffDate),
+	err = cmp.Or(c.retainOutcomes(ctx, p.calendar), c.raiseBusinessDates(ctx, p.calendar),
 		c.retainHistories(ctx, p.calendar))
 	if len(p.unclosed) == 0 {
 		return false, err
 	}
-	return true, cmp.Or(c.finishDay(ctx, p.calendar, p.unclosed[0]), err)
+	return true, cmp.Or(c.finishDays(ctx, p.calendar, p.unclosed), err)
 }
 
-func (c *Closer) forEachLedger(day *pb.LedgerDay, limit int, run func(ledger uint32) *pb.Error) *pb.Error {
-	if err := checkLedgerCount(day, len(c.environment.ListLedgers())); err != nil {
+// forEachLedger calls run for each reachable ledger of day.
+func (c *Closer) forEachLedger(calendar *Calendar, day *pb.LedgerDay, limit int, run func(ledger uint32) *pb.Error) *pb.Error {
+	if err := checkLedgerCount(day, len(calendar.States)); err != nil {
 		return err
 	}
-	return forEachGroup(c.environment, int(day.LedgerCount), limit, run)
-}
-
-// advanceLedgers moves every ledger of day to phase. Ledger 1 must have decided the day's parameters.
-func (c *Closer) advanceLedgers(ctx context.Context, day *pb.LedgerDay, phase pb.DayPhase) *pb.Error {
-	return c.forEachLedger(day, int(day.LedgerCount), func(ledger uint32) *pb.Error {
-		return c.advanceToPhase(ctx, ledger, day, phase)
+	return forEachGroup(c.environment, int(day.LedgerCount), limit, func(ledger uint32) *pb.Error {
+		if !calendar.isReachable(ledger) {
+			return nil
+		}
+		return run(ledger)
 	})
 }
 
 func buildAdvance(day *pb.LedgerDay, phase pb.DayPhase) *pb.LedgerDay {
 	return &pb.LedgerDay{
 		Date: day.Date, Phase: phase, PayDue: day.PayDue, LedgerCount: day.LedgerCount,
-		CompleteFromMs: day.CompleteFromMs, AllRefuseLaterLegs: day.AllRefuseLaterLegs,
+		CompleteFromMs: day.CompleteFromMs, AllRefuseLaterLegs: day.AllRefuseLaterLegs, HasAbsentLedger: day.HasAbsentLedger,
 	}
 }
 
@@ -209,30 +217,35 @@ func (c *Closer) cutOffDay(ctx context.Context, calendar *Calendar, day *pb.Ledg
 		return err
 	}
 	isCutOff := func(state *pb.DayState) bool { return state.FindDay(day.Date).GetPhase() >= pb.DayCutOff }
-	hasPayments := day.PayDue && !slices.ContainsFunc(calendar.States, isCutOff)
+	hasAbsentLedger := func(state *pb.DayState) bool { return state.FindDay(day.Date).GetHasAbsentLedger() }
+	// A ledger that begins after another's cut-off may hold funds of the next day, unless that cut-off has left it out.
+	hasPayments := day.PayDue &&
+		(!slices.ContainsFunc(calendar.States, isCutOff) || slices.ContainsFunc(calendar.States, hasAbsentLedger))
 	if err := calendar.checkPaymentsSupported(day.Date); hasPayments && err != nil {
 		return err
 	}
-	if day, err = c.beginOnLedgers(ctx, day, hasPayments); err != nil {
+	if day, err = c.beginOnLedgers(ctx, calendar, day, hasPayments); err != nil {
 		return err
 	}
 	if hasPayments {
 		pay := func(ledger uint32) *pb.Error { return c.payDueDebts(ctx, ledger, day.Date) }
-		if err := c.forEachLedger(day, int(day.LedgerCount), pay); err != nil {
+		if err := c.forEachLedger(calendar, day, int(day.LedgerCount), pay); err != nil {
 			return err
 		}
 	}
+	err = c.forEachLedger(calendar, day, int(day.LedgerCount), func(ledger uint32) *pb.Error {
+		return c.advanceToPhase(ctx, calendar, ledger, buildAdvance(day, pb.DayCutOff))
+	})
 	// The shards are last, so that no cycle of the next day funds a transfer of this one.
-	if err := c.advanceLedgers(ctx, day, pb.DayCutOff); err != nil {
-		return err
-	}
-	return c.raiseBusinessDates(ctx, day.Date)
+	return cmp.Or(err, c.raiseBusinessDates(ctx, calendar))
 }
 
-// beginOnLedgers returns the parameters of day, with AllRefuseLaterLegs.
-func (c *Closer) beginOnLedgers(ctx context.Context, day *pb.LedgerDay, hasPayments bool) (*pb.LedgerDay, *pb.Error) {
+// beginOnLedgers returns the parameters of day, with AllRefuseLaterLegs and HasAbsentLedger.
+func (c *Closer) beginOnLedgers(
+	ctx context.Context, calendar *Calendar, day *pb.LedgerDay, hasPayments bool,
+) (*pb.LedgerDay, *pb.Error) {
 	begun, refusesLaterLegs := buildAdvance(day, pb.DayBegun), make([]bool, day.LedgerCount)
-	err := c.forEachLedger(day, int(day.LedgerCount), func(ledger uint32) *pb.Error {
+	err := c.forEachLedger(calendar, day, int(day.LedgerCount), func(ledger uint32) *pb.Error {
 		command := buildAdvance(day, pb.DayBegun)
 		command.PaysAtCutOff = hasPayments
 		result, err := c.environment.ExecuteOnLedger(ctx, ledger, pb.NewAdvanceCommand(command))
@@ -240,6 +253,7 @@ func (c *Closer) beginOnLedgers(ctx context.Context, day *pb.LedgerDay, hasPayme
 		return err
 	})
 	begun.AllRefuseLaterLegs = !slices.Contains(refusesLaterLegs, false)
+	begun.HasAbsentLedger = len(calendar.UnreachableLedgers) > 0
 	return begun, err
 }
 
@@ -254,110 +268,21 @@ func (c *Closer) cutOffReachableLedgers(ctx context.Context, calendar *Calendar)
 			}
 		}
 	}
-	if latest == nil {
-		return nil
-	}
-	err := forEachGroup(c.environment, len(calendar.States), len(calendar.States), func(ledger uint32) (err *pb.Error) {
-		if own := calendar.States[ledger-1].FindDay(latest.Date); own.GetPhase() == pb.DayBegun && !own.IsReapplied {
-			err = c.advanceToPhase(ctx, ledger, latest, pb.DayCutOff)
-		}
-		return err
-	})
-	return cmp.Or(err, c.raiseBusinessDates(ctx, latest.Date))
-}
-
-func (c *Closer) forEachShard(ctx context.Context, date uint32, run func(int, *pb.ShardDayStatus) *pb.Error) *pb.Error {
-	query := &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_UndecidedUntilDate{UndecidedUntilDate: date}}
-	shardCount := c.environment.GetShardCount()
-	return forEachGroup(c.environment, shardCount, shardCount, func(shard uint32) *pb.Error {
-		result, err := c.environment.QueryShard(ctx, int(shard), query)
-		if err != nil {
-			return err
-		}
-		return run(int(shard), result.Day)
-	})
-}
-
-// raiseBusinessDates makes each shard date its new cycles after cutOffDate.
-func (c *Closer) raiseBusinessDates(ctx context.Context, cutOffDate uint32) *pb.Error {
-	return c.forEachShard(ctx, 0, func(shard int, status *pb.ShardDayStatus) *pb.Error {
-		if status.GetBusinessDate() > cutOffDate {
+	err := forEachGroup(c.environment, len(calendar.States), len(calendar.States), func(ledger uint32) *pb.Error {
+		own := calendar.States[ledger-1].FindDay(latest.GetDate())
+		if own.GetPhase() != pb.DayBegun || own.IsReapplied {
 			return nil
 		}
-		return c.environment.ExecuteOnShard(ctx, shard, &pb.CoordinatorRequest{BusinessDate: cutOffDate + 1})
+		return c.advanceToPhase(ctx, calendar, ledger, buildAdvance(latest, pb.DayCutOff))
 	})
+	return cmp.Or(err, c.raiseBusinessDates(ctx, calendar))
 }
 
 func (c *Closer) retainHistories(ctx context.Context, calendar *Calendar) *pb.Error {
 	return forEachGroup(c.environment, len(calendar.States), 1, func(ledger uint32) (err *pb.Error) {
-		if !calendar.States[ledger-1].GetRetainsHistory() {
+		if calendar.isReachable(ledger) && !calendar.States[ledger-1].GetRetainsHistory() {
 			_, err = advanceDay(ctx, c.environment, ledger, &pb.LedgerDay{})
 		}
 		return err
 	})
-}
-
-// finishDay requires that calendar was read after the day's cut-off, and that the earlier days are closed.
-func (c *Closer) finishDay(ctx context.Context, calendar *Calendar, day *pb.LedgerDay) *pb.Error {
-	if day.Phase < pb.DayFenced {
-		return c.fenceDay(ctx, calendar, day)
-	}
-	c.failures = append(c.failures, make([]statementFailure, max(int(day.LedgerCount)-len(c.failures), 0))...)
-	return c.forEachLedger(day, maxConcurrentLedgers, func(ledger uint32) *pb.Error {
-		state, failure := calendar.States[ledger-1], &c.failures[ledger-1]
-		if state.FindDay(day.Date).GetPhase() == pb.DayClosed {
-			return nil
-		}
-		if failure.date == day.Date {
-			return failure.err
-		}
-		query := &pb.DayQuery{Kind: &pb.DayQuery_OpenLegsDate{OpenLegsDate: day.Date}}
-		result, err := queryDay(ctx, c.environment, ledger, query)
-		if err != nil || result.Day.GetHasOpenLegs() {
-			return err
-		}
-		lease := buildAdvance(day, pb.DayFenced)
-		lease.LeaseHolder = c.name
-		leased, err := advanceDay(ctx, c.environment, ledger, lease)
-		if err != nil || leased.LeaseHolder != c.name {
-			return err
-		}
-		err = c.writeStatements(ctx, ledger, leased, state.FindPreviousDay(day.Date))
-		if err != nil && !err.Retryable {
-			err = pb.NewError(err.Code, "the statements of date=%s and ledger=%d are not built again until the "+
-				"gateway restarts: %s", swap.FormatDate(day.Date), ledger, err.Message)
-			*failure = statementFailure{date: day.Date, err: err}
-		}
-		return err
-	})
-}
-
-func (c *Closer) fenceDay(ctx context.Context, calendar *Calendar, day *pb.LedgerDay) *pb.Error {
-	if first := calendar.States[0].FindDay(day.Date); first.GetPhase() < pb.DayFenced {
-		if calendar.timeMS < first.GetCutOffAtMs()+maxShardWaitMS {
-			if isWaiting, err := c.hasUndecidedCycles(ctx, day); isWaiting || err != nil {
-				return err
-			}
-		}
-		if calendar.States[0].FindPreviousDay(day.Date) == nil {
-			// A positive value marks the first day, also if no ledger has a horizon yet.
-			day.CompleteFromMs = max(day.CompleteFromMs, calendar.completeFromMS, 1)
-		}
-	}
-	day, err := advanceDay(ctx, c.environment, 1, buildAdvance(day, pb.DayFenced))
-	if err != nil {
-		return err
-	}
-	return c.advanceLedgers(ctx, day, pb.DayFenced)
-}
-
-// hasUndecidedCycles reports whether a shard may still reserve a leg of day, or knows a ledger that day lacks.
-func (c *Closer) hasUndecidedCycles(ctx context.Context, day *pb.LedgerDay) (bool, *pb.Error) {
-	isUndecided := make([]bool, c.environment.GetShardCount())
-	err := c.forEachShard(ctx, day.Date, func(shard int, status *pb.ShardDayStatus) *pb.Error {
-		isUndecided[shard-1] = status.GetBusinessDate() <= day.Date || status.HasUndecidedCycles ||
-			status.LedgerCount > day.LedgerCount
-		return nil
-	})
-	return slices.Contains(isUndecided, true), err
 }

@@ -3,22 +3,21 @@
 // A close has no owner and no state but that of the groups, so any gateway continues it after any failure:
 //
 //  1. Ledger 1 logs the date, and then every ledger does. Each pays its due debts, if that was asked for.
-//  2. Each ledger logs its cut-off, and then the shards date new cycles with the next day. If a ledger fails
-//     meanwhile, they do so without it, and it refuses those cycles until it has its cut-off.
+//  2. Each ledger logs its cut-off, and then the shards date the new cycles of those ledgers with the next day.
 //  3. Once no shard has an undecided cycle of the day, or after a timeout, each ledger is fenced: it refuses new legs
 //     of the day.
 //  4. Once a ledger has no open leg of the day, its statements are built from its journal, stored and sealed.
 //
 // A cycle is whole in one day because its date is in its terms, and step 4 follows its last change on each ledger.
 // That holds whatever the shards do; the wait in step 3 only keeps the fence from refusing cycles.
+//
+// A ledger other than ledger 1 may be down. The others then take these steps without it, and it takes them after its
+// return. See journal/decisions/close-without-a-ledger.md.
 package closing
 
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
-	"math"
-	"slices"
 
 	"github.com/cervane/cervane/internal/base/extsort"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -56,147 +55,6 @@ func newUnavailableError(format string, arguments ...any) *pb.Error {
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, format, arguments...)
 }
 
-// Calendar is every ledger's record of the days from one date on, and of the day before them.
-type Calendar struct {
-	// States is indexed by ledger - 1.
-	States []*pb.DayState
-	// timeMS is the clock of ledger 1.
-	timeMS int64
-	// completeFromMS is the first timeout from which every ledger has all of a cycle's history.
-	completeFromMS int64
-	fromDate       uint32
-	pausedCount    int
-	// minVersion is the lowest version of the rules of the ledgers that have answered.
-	minVersion uint32
-}
-
-// ReadCalendar needs every ledger, including those that a day covers and environment does not list yet.
-func ReadCalendar(ctx context.Context, environment Environment, fromDate uint32) (*Calendar, *pb.Error) {
-	calendar, err := readPartialCalendar(ctx, environment, fromDate)
-	if err != nil {
-		return nil, err
-	}
-	for _, date := range calendar.listDates() {
-		if err := checkLedgerCount(calendar.mergeDay(date), len(calendar.States)); err != nil {
-			return nil, err
-		}
-	}
-	return calendar, nil
-}
-
-func checkLedgerCount(day *pb.LedgerDay, knownCount int) *pb.Error {
-	if int(day.LedgerCount) > knownCount {
-		return newUnavailableError("date=%s covers %d ledgers, and this gateway knows %d",
-			swap.FormatDate(day.Date), day.LedgerCount, knownCount)
-	}
-	return nil
-}
-
-// readPartialCalendar also returns a calendar with an error. The state of a ledger that has not answered is nil.
-func readPartialCalendar(ctx context.Context, environment Environment, fromDate uint32) (*Calendar, *pb.Error) {
-	results := make([]*pb.LedgerQueryResult, len(environment.ListLedgers()))
-	query := &pb.DayQuery{Kind: &pb.DayQuery_StateFromDate{StateFromDate: fromDate}}
-	err := forEachGroup(environment, len(results), len(results), func(ledger uint32) (err *pb.Error) {
-		results[ledger-1], err = queryDay(ctx, environment, ledger, query)
-		return err
-	})
-	calendar := &Calendar{timeMS: results[0].GetTimeMs(), fromDate: fromDate, minVersion: math.MaxUint32}
-	for _, result := range results {
-		calendar.States = append(calendar.States, result.GetDay().GetState())
-		calendar.completeFromMS = max(calendar.completeFromMS, result.GetCompleteFromMs())
-		if result != nil {
-			calendar.minVersion = min(calendar.minVersion, result.Day.GetVersion())
-		}
-		if result.GetDay().GetIsPaused() {
-			calendar.pausedCount++
-		}
-	}
-	return calendar, err
-}
-
-// listDates returns the dates that any ledger knows, in order. After a restore, the ledgers may know different ones.
-func (c *Calendar) listDates() (dates []uint32) {
-	for _, state := range c.States {
-		for _, day := range state.GetDays() {
-			dates = append(dates, day.Date)
-		}
-	}
-	slices.Sort(dates)
-	return slices.Compact(dates)
-}
-
-func (c *Calendar) getLastDate() (date uint32) {
-	for _, state := range c.States {
-		date = max(date, state.GetLastDay().GetDate())
-	}
-	return date
-}
-
-// mergeDay returns what all ledgers have in common for date: the earliest phase, and the close's parameters.
-func (c *Calendar) mergeDay(date uint32) *pb.LedgerDay {
-	merged := &pb.LedgerDay{Date: date, Phase: pb.DayClosed}
-	for _, state := range c.States {
-		day := state.FindDay(date)
-		merged.PayDue, merged.IsReapplied = merged.PayDue || day.GetPayDue(), merged.IsReapplied || day.GetIsReapplied()
-		merged.LedgerCount = max(merged.LedgerCount, day.GetLedgerCount())
-		merged.CompleteFromMs = max(merged.CompleteFromMs, day.GetCompleteFromMs())
-	}
-	for index := range int(max(merged.LedgerCount, 1)) {
-		if index == len(c.States) {
-			merged.Phase = min(merged.Phase, pb.DayCutOff)
-			break
-		}
-		merged.Phase = min(merged.Phase, c.States[index].FindDay(date).GetPhase())
-	}
-	// A fence follows every cut-off, except in a backup of release 0.3.0, whose ledgers are from different moments.
-	isFenced := func(state *pb.DayState) bool { return state.FindDay(date).GetPhase() >= pb.DayFenced }
-	if merged.Phase < pb.DayCutOff && slices.ContainsFunc(c.States, isFenced) {
-		merged.IsReapplied = true
-	}
-	return merged
-}
-
-// ListDays describes the days from the calendar's first date on.
-func (c *Calendar) ListDays() (days []*pb.BusinessDay) {
-	var previousDate uint32
-	for _, date := range c.listDates() {
-		if date >= c.fromDate {
-			days = append(days, c.describeDay(date, previousDate))
-		}
-		previousDate = date
-	}
-	return days
-}
-
-// isCutOffOnInitialLedgers reports whether every ledger that date covered at the cut-off of ledger 1 has its own.
-func (c *Calendar) isCutOffOnInitialLedgers(date uint32) bool {
-	ledgerCount := int(c.States[0].FindDay(date).GetCutOffLedgerCount())
-	lacksCutOff := func(state *pb.DayState) bool { return state.FindDay(date).GetPhase() < pb.DayCutOff }
-	return ledgerCount > 0 && !slices.ContainsFunc(c.States[:min(ledgerCount, len(c.States))], lacksCutOff)
-}
-
-func (c *Calendar) describeDay(date, previousDate uint32) *pb.BusinessDay {
-	merged := c.mergeDay(date)
-	if c.isCutOffOnInitialLedgers(date) {
-		merged.Phase = max(merged.Phase, pb.DayCutOff)
-	}
-	described := &pb.BusinessDay{
-		Date: swap.FormatDate(date), PreviousDate: swap.FormatDate(previousDate),
-		Phase: max(merged.Phase, pb.DayBegun), PayDue: merged.PayDue, Actor: c.States[0].FindDay(date).GetActor(),
-	}
-	for index, state := range c.States[:min(int(merged.LedgerCount), len(c.States))] {
-		day := state.FindDay(date)
-		described.Ledgers = append(described.Ledgers, &pb.BusinessDayLedger{
-			Ledger: uint32(index + 1), Phase: day.GetPhase(),
-			CutOffCursor: day.GetCutOffCursor(), CutOffAtMs: day.GetCutOffAtMs(),
-			Totals: day.GetSeal().GetTotals(), IndexSha256: hex.EncodeToString(day.GetSeal().GetIndexSha256()),
-			PreviousCutOffCursor: state.FindPreviousDay(date).GetCutOffCursor(),
-			LastCursor:           day.GetSeal().GetLastCursor(), NextAfterCursor: day.GetSeal().GetNextAfterCursor(),
-		})
-	}
-	return described
-}
-
 // BeginClose logs the close of request.Date with its PayDue and Actor, and reports whether that close is new.
 // A Closer does the rest.
 func BeginClose(ctx context.Context, environment Environment, request *pb.LedgerDay) (isNew bool, err *pb.Error) {
@@ -204,17 +62,25 @@ func BeginClose(ctx context.Context, environment Environment, request *pb.Ledger
 	if err != nil {
 		return false, err
 	}
-	day := calendar.mergeDay(request.Date)
+	return calendar.BeginClose(ctx, environment, request)
+}
+
+// BeginClose is the function of that name for a calendar from request.Date or earlier, which may be partial.
+func (c *Calendar) BeginClose(ctx context.Context, environment Environment, request *pb.LedgerDay) (isNew bool, err *pb.Error) {
+	if err := c.checkClosable(); err != nil {
+		return false, err
+	}
+	day := c.mergeDay(request.Date)
 	if day.LedgerCount == 0 {
-		if err := calendar.checkNewDate(request.Date); err != nil {
+		if err := c.checkNewDate(request.Date); err != nil {
 			return false, err
 		}
-		if err := calendar.checkPaymentsSupported(request.Date); request.PayDue && err != nil {
+		if err := c.checkPaymentsSupported(request.Date); request.PayDue && err != nil {
 			return false, err
 		}
 		command := pb.NewAdvanceCommand(&pb.LedgerDay{
 			Date: request.Date, Phase: pb.DayBegun, PayDue: request.PayDue, Actor: request.Actor,
-			LedgerCount: uint32(len(calendar.States)),
+			LedgerCount: uint32(len(c.States)),
 		})
 		command.GetDay().StoresAction = true
 		result, err := environment.ExecuteOnLedger(ctx, 1, command)
@@ -232,8 +98,11 @@ func BeginClose(ctx context.Context, environment Environment, request *pb.Ledger
 
 // ReadBegunDay describes date after BeginClose has succeeded. Every error is UNAVAILABLE, because OVERLOADED would say
 // that the call had no effect.
-func ReadBegunDay(ctx context.Context, environment Environment, date uint32) (*pb.BusinessDay, *pb.Error) {
-	calendar, err := ReadCalendar(ctx, environment, date)
+func ReadBegunDay(ctx context.Context, environment Environment, date uint32, allowPartial bool) (*pb.BusinessDay, *pb.Error) {
+	calendar, err := ReadPartialCalendar(ctx, environment, date)
+	if err == nil && (!allowPartial || !calendar.isReachable(1)) {
+		err = calendar.CheckComplete()
+	}
 	if err != nil {
 		return nil, newUnavailableError("the close of date=%s has begun, and the read of its phase failed with %v",
 			swap.FormatDate(date), err)

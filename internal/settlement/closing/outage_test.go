@@ -2,25 +2,31 @@ package closing_test
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/closing"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// outageEnvironment has one idle shard, and its ledger 2 is down.
+// outageEnvironment has one idle shard, and one ledger that is down.
 type outageEnvironment struct {
 	*fixture
-	businessDate uint32
+	downLedger uint32
+	// shardVersion is 0 for a shard of the previous release. ledgerBusinessDates has the last request's.
+	businessDate, shardVersion uint32
+	ledgerBusinessDates        []uint32
 }
 
-var errLedgerDown = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "ledger=2 did not answer")
+var errLedgerDown = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the ledger did not answer")
 
 func (e *outageEnvironment) QueryLedger(
 	ctx context.Context, number uint32, query *pb.LedgerQuery,
 ) (*pb.LedgerQueryResult, *pb.Error) {
-	if number == 2 {
+	if number == e.downLedger {
 		return nil, errLedgerDown
 	}
 	return e.fixture.QueryLedger(ctx, number, query)
@@ -29,7 +35,7 @@ func (e *outageEnvironment) QueryLedger(
 func (e *outageEnvironment) ExecuteOnLedger(
 	ctx context.Context, number uint32, command *pb.LedgerCommand,
 ) (*pb.LedgerResult, *pb.Error) {
-	if number == 2 {
+	if number == e.downLedger {
 		return nil, errLedgerDown
 	}
 	return e.fixture.ExecuteOnLedger(ctx, number, command)
@@ -40,17 +46,21 @@ func (*outageEnvironment) GetShardCount() int { return 1 }
 func (e *outageEnvironment) QueryShard(
 	context.Context, int, *pb.CoordinatorQuery,
 ) (*pb.CoordinatorQueryResult, *pb.Error) {
-	return &pb.CoordinatorQueryResult{Day: &pb.ShardDayStatus{BusinessDate: e.businessDate, LedgerCount: 2}}, nil
+	return &pb.CoordinatorQueryResult{Day: &pb.ShardDayStatus{
+		BusinessDate: e.businessDate, LedgerBusinessDates: e.ledgerBusinessDates, LedgerCount: 2, Version: e.shardVersion,
+	}}, nil
 }
 
 func (e *outageEnvironment) ExecuteOnShard(_ context.Context, _ int, request *pb.CoordinatorRequest) *pb.Error {
-	e.businessDate = max(e.businessDate, request.BusinessDate)
+	if request.BusinessDate != 0 {
+		e.businessDate, e.ledgerBusinessDates = max(e.businessDate, request.BusinessDate), request.LedgerBusinessDates
+	}
 	return nil
 }
 
 // advanceClosesInOutage returns the shard's business date.
 func (f *fixture) advanceClosesInOutage() uint32 {
-	environment := &outageEnvironment{fixture: f}
+	environment := &outageEnvironment{fixture: f, downLedger: 2}
 	closer := closing.NewCloser(environment, "gateway-1")
 	for range 10 {
 		// Errors are expected, as long as the other groups progress.
@@ -109,7 +119,7 @@ func (overloadedEnvironment) QueryLedger(context.Context, uint32, *pb.LedgerQuer
 }
 
 func TestFailedReadOfBegunDayIsUnavailable(t *testing.T) {
-	_, err := closing.ReadBegunDay(t.Context(), overloadedEnvironment{newFixture(t)}, monday)
+	_, err := closing.ReadBegunDay(t.Context(), overloadedEnvironment{newFixture(t)}, monday, true)
 	if expected := pb.ErrorCode_ERROR_CODE_UNAVAILABLE; err.GetCode() != expected {
 		t.Errorf("error=%v, expected code=%s", err, expected)
 	}
@@ -121,5 +131,116 @@ func TestShardThatMissedFenceGetsItsDateWhileLedgerIsDown(t *testing.T) {
 	f.closeDay(monday)
 	if businessDate := f.advanceClosesInOutage(); businessDate != monday+1 {
 		t.Errorf("business_date=%d, expected %d", businessDate, monday+1)
+	}
+}
+
+// ListLedgers gives each ledger its own currency.
+func (e *outageEnvironment) ListLedgers() []*pb.LedgerDescription {
+	return []*pb.LedgerDescription{{Ledger: 1, Currency: "USD"}, {Ledger: 2, Currency: "CHF"}}
+}
+
+// startOutage makes the fixture's closer lose downLedger.
+func (f *fixture) startOutage(downLedger uint32) *outageEnvironment {
+	environment := &outageEnvironment{fixture: f, downLedger: downLedger, shardVersion: machine.NewestVersion}
+	f.closer = closing.NewCloser(environment, "gateway-1")
+	return environment
+}
+
+// closeReachableLedgers begins the close of date with payments, and advances it beyond the wait for a ledger.
+func (e *outageEnvironment) closeReachableLedgers(date uint32) *pb.Error {
+	calendar, err := closing.ReadPartialCalendar(e.t.Context(), e, date)
+	if err == nil {
+		_, err = calendar.BeginClose(e.t.Context(), e, &pb.LedgerDay{Date: date, PayDue: true})
+	}
+	if err != nil {
+		return err
+	}
+	for range 10 {
+		e.runUntil(e.timeMS + 2000)
+		_, err = e.closer.AdvanceCloses(e.t.Context())
+	}
+	return err
+}
+
+func (f *fixture) requireLedgerPhases(date uint32, expected ...pb.DayPhase) {
+	f.t.Helper()
+	for index, state := range f.readCalendar().States {
+		if actual := state.FindDay(date).GetPhase(); actual != expected[index] {
+			f.t.Fatalf("date=%d has phase=%s on ledger=%d, expected %s", date, actual, index+1, expected[index])
+		}
+	}
+}
+
+func TestLedgerThatWasDownClosesAndPaysAfterTheOthers(t *testing.T) {
+	f := newFixture(t)
+	outage := f.startOutage(2)
+	for _, date := range []uint32{monday, monday + 1} {
+		if err := outage.closeReachableLedgers(date); err != nil {
+			t.Fatal(err)
+		}
+		f.requireLedgerPhases(date, pb.DayClosed, pb.DayPhase_DAY_PHASE_UNSPECIFIED)
+	}
+	if actual, expected := outage.ledgerBusinessDates, []uint32{monday + 2, 0}; !slices.Equal(actual, expected) ||
+		f.closer.GetClosedDate() != 0 {
+		t.Errorf("ledger_business_dates=%v and closed_date=%d, expected %v and 0", actual, f.closer.GetClosedDate(), expected)
+	}
+	outage.downLedger = 0
+	f.advanceCloses()
+	if actual := outage.ledgerBusinessDates; actual[1] != monday+2 || f.closer.GetClosedDate() != monday+1 {
+		t.Errorf("ledger_business_dates=%v and closed_date=%d, expected %d and %d", actual, f.closer.GetClosedDate(),
+			monday+2, monday+1)
+	}
+	f.requireStatements("0 +100 -100rent 0", "0 +100 100", "0 0", "100 100")
+}
+
+func TestCloseWithoutALedgerIsRefusedBeforeTheUpgrade(t *testing.T) {
+	f := newFixtureWithVersion(t, machine.PreviousVersion)
+	if err := f.startOutage(2).closeReachableLedgers(monday); !strings.Contains(err.GetMessage(), "every ledger until") {
+		t.Errorf("error=%v, expected one that asks for the upgrade", err)
+	}
+}
+
+func TestFirstDayWaitsForEveryLedgerOfItsCurrency(t *testing.T) {
+	f := newFixture(t)
+	outage := f.startOutage(2)
+	f.closer = closing.NewCloser(singleCurrencyEnvironment{outage}, "gateway-1")
+	if err := outage.closeReachableLedgers(monday); err != nil {
+		t.Fatal(err)
+	}
+	f.requireLedgerPhases(monday, pb.DayFenced, pb.DayPhase_DAY_PHASE_UNSPECIFIED)
+	outage.downLedger = 0
+	f.advanceCloses()
+	f.requireLedgerPhases(monday, pb.DayClosed, pb.DayClosed)
+	outage.downLedger = 2
+	if err := outage.closeReachableLedgers(monday + 1); err != nil {
+		t.Fatal(err)
+	}
+	f.requireLedgerPhases(monday+1, pb.DayClosed, pb.DayPhase_DAY_PHASE_UNSPECIFIED)
+}
+
+type singleCurrencyEnvironment struct{ *outageEnvironment }
+
+func (e singleCurrencyEnvironment) ListLedgers() []*pb.LedgerDescription {
+	return e.fixture.ListLedgers()
+}
+
+func TestHistorySinceAnOutageIsKeptUntilTheLedgerHasClosed(t *testing.T) {
+	f := newFixture(t)
+	f.closeDay(monday - 1)
+	outage := f.startOutage(2)
+	for date := uint32(monday); date < monday+3; date++ {
+		f.runUntil(int64(date+1) * swap.DayMS)
+		if err := outage.closeReachableLedgers(date); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if fromMS := f.getRetainedFromMS(); fromMS > startTimeMS {
+		t.Errorf("ledger=1 retains history from %d, expected at most %d", fromMS, startTimeMS)
+	}
+	outage.downLedger = 0
+	f.advanceCloses()
+	f.closeDay(monday + 3)
+	if fromMS := f.getRetainedFromMS(); fromMS <= startTimeMS {
+		t.Errorf("after the outage, ledger=1 retains history from %d, expected more than %d", fromMS, startTimeMS)
 	}
 }

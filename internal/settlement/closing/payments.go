@@ -31,12 +31,15 @@ func (c *Closer) payDueDebts(ctx context.Context, ledger, date uint32) *pb.Error
 	}
 }
 
-// advanceToPhase repeats its command until the ledger has reached phase, because payments may precede a cut-off.
-func (c *Closer) advanceToPhase(ctx context.Context, ledger uint32, day *pb.LedgerDay, phase pb.DayPhase) *pb.Error {
+// advanceToPhase repeats its command until the ledger has reached its phase, because payments may precede a cut-off.
+func (c *Closer) advanceToPhase(ctx context.Context, calendar *Calendar, ledger uint32, command *pb.LedgerDay) *pb.Error {
 	for {
-		own, err := advanceDay(ctx, c.environment, ledger, buildAdvance(day, phase))
-		if err != nil || own.Phase >= phase {
+		own, err := advanceDay(ctx, c.environment, ledger, command)
+		if err != nil {
 			return err
+		}
+		if calendar.storeDay(ledger, own); own.Phase >= command.Phase {
+			return nil
 		}
 	}
 }

@@ -3,7 +3,6 @@ package closing
 import (
 	"context"
 	"math"
-	"slices"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -12,14 +11,7 @@ import (
 func (c *Calendar) getOpenDayStartMS() int64 {
 	startMS := int64(math.MaxInt64)
 	for _, state := range c.States {
-		var ledgerStartMS int64
-		for _, day := range slices.Backward(state.GetDays()) {
-			if day.Seal != nil {
-				ledgerStartMS = day.Seal.NextFromMs
-				break
-			}
-		}
-		startMS = min(startMS, ledgerStartMS)
+		startMS = min(startMS, findLastSeal(state).GetNextFromMs())
 	}
 	return max(startMS, 1)
 }

@@ -35,11 +35,14 @@ type statementTask struct {
 	// lease is the ledger's latest record of the day.
 	lease       *pb.LedgerDay
 	recordCount int
+	// holdsHistory is true if the previous day may be open on another ledger.
+	holdsHistory bool
 }
 
 // writeStatements builds, stores and seals one ledger's day.
 func (c *Closer) writeStatements(ctx context.Context, ledger uint32, day, previous *pb.LedgerDay) *pb.Error {
 	task := &statementTask{environment: c.environment, ledger: ledger, holder: c.name, lease: day}
+	task.holdsHistory = previous != nil && previous.Date > c.closedDate
 	debts := newDebtJoin(extsort.NewSorter(maxSortRunBytes, c.environment.CreateSortFile))
 	accounts := &accountStatements{sorter: extsort.NewSorter(maxSortRunBytes, c.environment.CreateSortFile)}
 	defer debts.sorter.Close()
@@ -208,6 +211,10 @@ func (t *statementTask) storeStatements(ctx context.Context, collector *dayColle
 	// The audit's default period starts at the previous cut-off, and a shard's outcome can precede every ledger's batch.
 	if previous != nil {
 		seal.NextFromMs = min(seal.NextFromMs, previous.CutOffAtMs)
+	}
+	// If a ledger that is down has lost data, the completion of its legs needs the others' history since its failure.
+	if t.holdsHistory {
+		seal.NextFromMs = min(seal.NextFromMs, previous.Seal.GetNextFromMs())
 	}
 	if err := writer.FinishDay(seal); err != nil {
 		return err

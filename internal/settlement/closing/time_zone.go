@@ -51,8 +51,8 @@ func getTimeZone(state *pb.DayState) (*pb.TimeZone, *pb.Error) {
 // PublishTimeZone follows a change of the calendar's zone, so that each reachable ledger applies it to the next post.
 // Every Closer repeats it for the others.
 func PublishTimeZone(ctx context.Context, environment Environment) *pb.Error {
-	current, readErr := readPartialCalendar(ctx, environment, math.MaxUint32)
-	return cmp.Or(current.publishTimeZone(ctx, environment, true), readErr)
+	current, readErr := readStates(ctx, environment, math.MaxUint32)
+	return cmp.Or(current.publishTimeZone(ctx, environment, true), readErr, current.CheckComplete())
 }
 
 // publishTimeZone has ledger 1 store the offsets of the calendar's zone, and copies its revision to each other ledger

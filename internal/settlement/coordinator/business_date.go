@@ -7,11 +7,40 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// raiseBusinessDate sets the business date of later cycles. It never moves back.
-func (m *Machine) raiseBusinessDate(date uint32, caller machine.Role) {
-	if caller == machine.RoleGateway && m.entry.Version >= machine.VersionBusinessDays {
-		m.businessDate = max(m.businessDate, date)
+// raiseBusinessDates sets the business dates of later cycles. No ledger's date moves back.
+func (m *Machine) raiseBusinessDates(request *pb.CoordinatorRequest, caller machine.Role) {
+	if request.BusinessDate == 0 || caller != machine.RoleGateway || m.entry.Version < machine.VersionBusinessDays {
+		return
 	}
+	var dates []uint32
+	if m.entry.Version >= machine.VersionLedgerBusinessDates {
+		for index := range max(len(m.ledgerBusinessDates), len(request.LedgerBusinessDates)) {
+			dates = append(dates, max(selectBusinessDate(m.businessDate, m.ledgerBusinessDates, index),
+				selectBusinessDate(request.BusinessDate, request.LedgerBusinessDates, index)))
+		}
+	}
+	m.businessDate = max(m.businessDate, request.BusinessDate)
+	for len(dates) > 0 && dates[len(dates)-1] == m.businessDate {
+		dates = dates[:len(dates)-1]
+	}
+	m.ledgerBusinessDates = dates
+}
+
+// selectBusinessDate returns the date of the ledger with number index + 1.
+func selectBusinessDate(date uint32, ledgerDates []uint32, index int) uint32 {
+	if index < len(ledgerDates) {
+		return min(date, ledgerDates[index])
+	}
+	return date
+}
+
+// getBusinessDate returns the date of a new cycle. A later one than a ledger's open day could fund a transfer of that day.
+func (m *Machine) getBusinessDate(ledgers []uint8) uint32 {
+	date := m.businessDate
+	for _, ledger := range ledgers {
+		date = selectBusinessDate(date, m.ledgerBusinessDates, int(ledger)-1)
+	}
+	return date
 }
 
 func (m *Machine) raiseOpenDayStart(timeMS int64, caller machine.Role) {
@@ -31,7 +60,10 @@ func (m *Machine) GetRetainedFromMS() int64 {
 
 // prepareDayQuery tells whether a cycle with a business date up to date may still reserve a leg. Date 0 scans nothing.
 func (m *Machine) prepareDayQuery(date uint32, result *pb.CoordinatorQueryResult) queryStep {
-	result.Day = &pb.ShardDayStatus{BusinessDate: m.businessDate, LedgerCount: uint32(len(m.policy.GetCurrencies()))}
+	result.Day = &pb.ShardDayStatus{
+		BusinessDate: m.businessDate, LedgerBusinessDates: m.ledgerBusinessDates,
+		LedgerCount: uint32(len(m.policy.GetCurrencies())), Version: uint32(m.version),
+	}
 	result.OpenDayStartMs = m.openDayStartMS
 	if date == 0 {
 		return nil

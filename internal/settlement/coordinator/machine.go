@@ -38,8 +38,9 @@ type state struct {
 	admission           *pb.AdmissionConditions
 	conditions          conditions
 	finderLease         *pb.FinderLease
-	// businessDate is that of new cycles.
-	businessDate uint32
+	// These date new cycles, as in pb.CoordinatorRequest. The slice is replaced, never modified.
+	businessDate        uint32
+	ledgerBusinessDates []uint32
 	// openDayStartMS is 0 until the first close.
 	openDayStartMS int64
 	// admissionHeldUntilMS is the end of a backup's hold.
@@ -107,7 +108,7 @@ func (m *Machine) applyRequest(encoded machine.Request, response *pb.Coordinator
 	if err := m.inspectBatch(request.SubmissionBatch, encoded.Caller); err != nil {
 		return err
 	}
-	m.raiseBusinessDate(request.BusinessDate, encoded.Caller)
+	m.raiseBusinessDates(request, encoded.Caller)
 	m.raiseOpenDayStart(request.OpenDayStartMs, encoded.Caller)
 	m.holdAdmission(request.AdmissionHoldMs, encoded.Caller, response)
 	if request.DriverUpdate != nil {

@@ -34,6 +34,7 @@ func (m *Machine) Snapshot() func(writer io.Writer) error {
 		IndexBuckets:           slices.Clone(m.index.buckets[:]),
 		IndexValueCount:        m.index.valueCount,
 		BusinessDate:           m.businessDate,
+		LedgerBusinessDates:    m.ledgerBusinessDates,
 		OpenDayStartMs:         m.openDayStartMS,
 		AdmissionHeldUntilMs:   m.admissionHeldUntilMS,
 	}
@@ -81,7 +82,7 @@ func (m *Machine) LoadSnapshot(snapshot *pb.CoordinatorSnapshot) error {
 		cursor: snapshot.Cursor, timeMS: snapshot.TimeMs, eventCursor: snapshot.EventCursor,
 		finderLease: snapshot.FinderLease, businessDate: snapshot.BusinessDate, openDayStartMS: snapshot.OpenDayStartMs,
 		submittedCount: snapshot.SubmittedCount, supersededAttemptCount: snapshot.SupersededAttemptCount,
-		admissionHeldUntilMS: snapshot.AdmissionHeldUntilMs,
+		admissionHeldUntilMS: snapshot.AdmissionHeldUntilMs, ledgerBusinessDates: snapshot.LedgerBusinessDates,
 	}
 	m.setConditions(snapshot.Policy, snapshot.Admission)
 	copy(m.index.buckets[:], snapshot.IndexBuckets)

@@ -201,7 +201,8 @@ func (m *Machine) beginCycle(submission *wire.Submission, record *Record) timing
 	}
 
 	timing := m.measureTiming(terms.GetLedgers())
-	terms.Amount, terms.RefundGuard, terms.BusinessDate = submission.Amount, m.policy.RefundGuard, m.businessDate
+	terms.Amount, terms.RefundGuard = submission.Amount, m.policy.RefundGuard
+	terms.BusinessDate = m.getBusinessDate(terms.GetLedgers())
 	terms.FirstTimeoutMS = timing.latestClockMS + m.policy.FirstTimeoutMs
 	terms.StaggerMS, terms.LeaseUntilMS = m.clampStaggerMS(timing.requiredStaggerMS), terms.FirstTimeoutMS
 	if submission.DeadlineMS != 0 {

@@ -131,6 +131,7 @@ func (l *Ledger) moveDayToPhase(day, command *pb.LedgerDay) {
 	if previousPhase < pb.DayCutOff && day.Phase >= pb.DayCutOff {
 		day.CutOffCursor, day.CutOffAtMs, day.PostedCount = l.cursor, l.timeMS, l.debts.GetLastSequence()
 		day.AllRefuseLaterLegs = command.AllRefuseLaterLegs && l.version >= machine.VersionLaterLegRefusal
+		day.HasAbsentLedger = command.HasAbsentLedger && l.version >= machine.VersionLedgerBusinessDates
 		if l.version >= machine.VersionCutOffLedgerCount {
 			day.CutOffLedgerCount = day.LedgerCount
 		}

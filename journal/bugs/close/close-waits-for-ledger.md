@@ -1,6 +1,7 @@
 # A close waits for a dead ledger without a limit
 
-Open. A review of the project's own records found it, and `TestKnownIssueHistoryIsBoundedWhileLedgerIsDown` shows it.
+Partly fixed: the other ledgers now [close without it](../../decisions/close-without-a-ledger.md). The day as a whole still waits, and history still grows.
+The rest of this file describes the state before that. A review of the project's own records found it, and `TestKnownIssueHistoryIsBoundedWhileLedgerIsDown` shows it.
 
 ## Cause
 

@@ -2546,7 +2546,9 @@ type CloseDayRequest struct {
 	// YYYY-MM-DD: after the latest close, and at most tomorrow in UTC.
 	Date string `protobuf:"bytes,1,opt,name=date,proto3" json:"date,omitempty"`
 	// Before the cut-off, pay the due debts, oldest first, by set-off and from their debtors' free funds.
-	PayDue        bool `protobuf:"varint,2,opt,name=pay_due,json=payDue,proto3" json:"pay_due,omitempty"`
+	PayDue bool `protobuf:"varint,2,opt,name=pay_due,json=payDue,proto3" json:"pay_due,omitempty"`
+	// Begins the close although a ledger other than ledger 1 is down, as a schedule does.
+	AllowPartial  bool `protobuf:"varint,3,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2591,6 +2593,13 @@ func (x *CloseDayRequest) GetDate() string {
 func (x *CloseDayRequest) GetPayDue() bool {
 	if x != nil {
 		return x.PayDue
+	}
+	return false
+}
+
+func (x *CloseDayRequest) GetAllowPartial() bool {
+	if x != nil {
+		return x.AllowPartial
 	}
 	return false
 }
@@ -2689,6 +2698,7 @@ type ListDaysRequest struct {
 	// Empty starts at the first close.
 	FromDate      string `protobuf:"bytes,1,opt,name=from_date,json=fromDate,proto3" json:"from_date,omitempty"`
 	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	AllowPartial  bool   `protobuf:"varint,3,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2737,6 +2747,13 @@ func (x *ListDaysRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListDaysRequest) GetAllowPartial() bool {
+	if x != nil {
+		return x.AllowPartial
+	}
+	return false
+}
+
 type ListDaysResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Days  []*BusinessDay         `protobuf:"bytes,1,rep,name=days,proto3" json:"days,omitempty"`
@@ -2749,8 +2766,10 @@ type ListDaysResponse struct {
 	UnconfirmedTimeGap *TimeGap `protobuf:"bytes,5,opt,name=unconfirmed_time_gap,json=unconfirmedTimeGap,proto3" json:"unconfirmed_time_gap,omitempty"`
 	// True until "cluster finish-upgrade". A close with pay_due is then refused, or waits if it is scheduled or has begun.
 	AwaitsUpgrade bool `protobuf:"varint,6,opt,name=awaits_upgrade,json=awaitsUpgrade,proto3" json:"awaits_upgrade,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If this has ledger 1, the schedule, the time zone, the gap and the actors are unknown.
+	UnreachableLedgers []uint32 `protobuf:"varint,7,rep,packed,name=unreachable_ledgers,json=unreachableLedgers,proto3" json:"unreachable_ledgers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListDaysResponse) Reset() {
@@ -2825,15 +2844,26 @@ func (x *ListDaysResponse) GetAwaitsUpgrade() bool {
 	return false
 }
 
+func (x *ListDaysResponse) GetUnreachableLedgers() []uint32 {
+	if x != nil {
+		return x.UnreachableLedgers
+	}
+	return nil
+}
+
 type GetDayStatementRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Participant string                 `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
 	// Both are included. Either defaults to the other, and both to the latest closed day. A statement is final, so
 	// through_date may not follow that day.
-	FromDate      string          `protobuf:"bytes,2,opt,name=from_date,json=fromDate,proto3" json:"from_date,omitempty"`
-	ThroughDate   string          `protobuf:"bytes,3,opt,name=through_date,json=throughDate,proto3" json:"through_date,omitempty"`
-	Format        StatementFormat `protobuf:"varint,4,opt,name=format,proto3,enum=cervane.v1.StatementFormat" json:"format,omitempty"`
-	PageToken     string          `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	FromDate    string          `protobuf:"bytes,2,opt,name=from_date,json=fromDate,proto3" json:"from_date,omitempty"`
+	ThroughDate string          `protobuf:"bytes,3,opt,name=through_date,json=throughDate,proto3" json:"through_date,omitempty"`
+	Format      StatementFormat `protobuf:"varint,4,opt,name=format,proto3,enum=cervane.v1.StatementFormat" json:"format,omitempty"`
+	PageToken   string          `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Selects the ledgers of one currency. A day then counts as closed once those have closed it.
+	Currency string `protobuf:"bytes,6,opt,name=currency,proto3" json:"currency,omitempty"`
+	// While a selected ledger is down, leaves it out, and also each ledger that has yet to close through_date.
+	AllowPartial  bool `protobuf:"varint,7,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2903,6 +2933,20 @@ func (x *GetDayStatementRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *GetDayStatementRequest) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *GetDayStatementRequest) GetAllowPartial() bool {
+	if x != nil {
+		return x.AllowPartial
+	}
+	return false
+}
+
 type GetDayStatementResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without a format: in order of date and ledger.
@@ -2910,8 +2954,10 @@ type GetDayStatementResponse struct {
 	// With a format: the texts of all pages, joined, are the file.
 	Text          string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
 	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The ledgers that allow_partial has left out. They are the same in every page.
+	OmittedLedgers []uint32 `protobuf:"varint,4,rep,packed,name=omitted_ledgers,json=omittedLedgers,proto3" json:"omitted_ledgers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetDayStatementResponse) Reset() {
@@ -2963,6 +3009,13 @@ func (x *GetDayStatementResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *GetDayStatementResponse) GetOmittedLedgers() []uint32 {
+	if x != nil {
+		return x.OmittedLedgers
+	}
+	return nil
 }
 
 type GetArchiveSignatureRequest struct {
@@ -6517,35 +6570,41 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x14GetStatementResponse\x123\n" +
 	"\tstatement\x18\x01 \x01(\v2\x15.cervane.v1.StatementR\tstatement\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x19\n" +
-	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\">\n" +
+	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\"c\n" +
 	"\x0fCloseDayRequest\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\tR\x04date\x12\x17\n" +
-	"\apay_due\x18\x02 \x01(\bR\x06payDue\"P\n" +
+	"\apay_due\x18\x02 \x01(\bR\x06payDue\x12#\n" +
+	"\rallow_partial\x18\x03 \x01(\bR\fallowPartial\"P\n" +
 	"\x18SetCloseScheduleResponse\x12\x1c\n" +
 	"\tduplicate\x18\x01 \x01(\bR\tduplicate\x12\x16\n" +
 	"\x06resent\x18\x02 \x01(\bR\x06resent\"\x15\n" +
-	"\x13ConfirmTimeResponse\"D\n" +
+	"\x13ConfirmTimeResponse\"i\n" +
 	"\x0fListDaysRequest\x12\x1b\n" +
 	"\tfrom_date\x18\x01 \x01(\tR\bfromDate\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xa7\x02\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12#\n" +
+	"\rallow_partial\x18\x03 \x01(\bR\fallowPartial\"\xd8\x02\n" +
 	"\x10ListDaysResponse\x12+\n" +
 	"\x04days\x18\x01 \x03(\v2\x17.cervane.v1.BusinessDayR\x04days\x12$\n" +
 	"\x0enext_from_date\x18\x02 \x01(\tR\fnextFromDate\x125\n" +
 	"\bschedule\x18\x03 \x01(\v2\x19.cervane.v1.CloseScheduleR\bschedule\x12\x1b\n" +
 	"\ttime_zone\x18\x04 \x01(\tR\btimeZone\x12E\n" +
 	"\x14unconfirmed_time_gap\x18\x05 \x01(\v2\x13.cervane.v1.TimeGapR\x12unconfirmedTimeGap\x12%\n" +
-	"\x0eawaits_upgrade\x18\x06 \x01(\bR\rawaitsUpgrade\"\xce\x01\n" +
+	"\x0eawaits_upgrade\x18\x06 \x01(\bR\rawaitsUpgrade\x12/\n" +
+	"\x13unreachable_ledgers\x18\a \x03(\rR\x12unreachableLedgers\"\x8f\x02\n" +
 	"\x16GetDayStatementRequest\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12\x1b\n" +
 	"\tfrom_date\x18\x02 \x01(\tR\bfromDate\x12!\n" +
 	"\fthrough_date\x18\x03 \x01(\tR\vthroughDate\x123\n" +
 	"\x06format\x18\x04 \x01(\x0e2\x1b.cervane.v1.StatementFormatR\x06format\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x05 \x01(\tR\tpageToken\"\x8f\x01\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\x12\x1a\n" +
+	"\bcurrency\x18\x06 \x01(\tR\bcurrency\x12#\n" +
+	"\rallow_partial\x18\a \x01(\bR\fallowPartial\"\xb8\x01\n" +
 	"\x17GetDayStatementResponse\x128\n" +
 	"\baccounts\x18\x01 \x03(\v2\x1c.cervane.v1.AccountStatementR\baccounts\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"0\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12'\n" +
+	"\x0fomitted_ledgers\x18\x04 \x03(\rR\x0eomittedLedgers\"0\n" +
 	"\x1aGetArchiveSignatureRequest\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\tR\x04date\"l\n" +
 	"\x10ArchiveSignature\x12\x18\n" +

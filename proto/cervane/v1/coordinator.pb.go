@@ -145,6 +145,9 @@ type CoordinatorRequest struct {
 	Refusals []*DerivedRefusal `protobuf:"bytes,40,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// From a gateway: raises the business date of new cycles.
 	BusinessDate uint32 `protobuf:"varint,60,opt,name=business_date,json=businessDate,proto3" json:"business_date,omitempty"`
+	// From version 7 on: for the first ledgers, the date to use in place of business_date. It is earlier for a ledger that
+	// lacks a cut-off. A cycle gets the earliest date of its ledgers.
+	LedgerBusinessDates []uint32 `protobuf:"varint,70,rep,packed,name=ledger_business_dates,json=ledgerBusinessDates,proto3" json:"ledger_business_dates,omitempty"`
 	// From a gateway: the token of every submission in submission_batch.
 	Actor *Actor `protobuf:"bytes,61,opt,name=actor,proto3" json:"actor,omitempty"`
 	// From a gateway: the ledger time at which the oldest open day starts, or 1 if no day has closed. From the first such
@@ -219,6 +222,13 @@ func (x *CoordinatorRequest) GetBusinessDate() uint32 {
 		return x.BusinessDate
 	}
 	return 0
+}
+
+func (x *CoordinatorRequest) GetLedgerBusinessDates() []uint32 {
+	if x != nil {
+		return x.LedgerBusinessDates
+	}
+	return nil
 }
 
 func (x *CoordinatorRequest) GetActor() *Actor {
@@ -2798,6 +2808,7 @@ type CoordinatorSnapshot struct {
 	IndexBuckets         [][]byte `protobuf:"bytes,14,rep,name=index_buckets,json=indexBuckets,proto3" json:"index_buckets,omitempty"`
 	IndexValueCount      uint64   `protobuf:"varint,15,opt,name=index_value_count,json=indexValueCount,proto3" json:"index_value_count,omitempty"`
 	BusinessDate         uint32   `protobuf:"varint,60,opt,name=business_date,json=businessDate,proto3" json:"business_date,omitempty"`
+	LedgerBusinessDates  []uint32 `protobuf:"varint,70,rep,packed,name=ledger_business_dates,json=ledgerBusinessDates,proto3" json:"ledger_business_dates,omitempty"`
 	OpenDayStartMs       int64    `protobuf:"varint,61,opt,name=open_day_start_ms,json=openDayStartMs,proto3" json:"open_day_start_ms,omitempty"`
 	AdmissionHeldUntilMs int64    `protobuf:"varint,62,opt,name=admission_held_until_ms,json=admissionHeldUntilMs,proto3" json:"admission_held_until_ms,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -2932,6 +2943,13 @@ func (x *CoordinatorSnapshot) GetBusinessDate() uint32 {
 	return 0
 }
 
+func (x *CoordinatorSnapshot) GetLedgerBusinessDates() []uint32 {
+	if x != nil {
+		return x.LedgerBusinessDates
+	}
+	return nil
+}
+
 func (x *CoordinatorSnapshot) GetOpenDayStartMs() int64 {
 	if x != nil {
 		return x.OpenDayStartMs
@@ -2951,13 +2969,14 @@ var File_cervane_v1_coordinator_proto protoreflect.FileDescriptor
 const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ccervane/v1/coordinator.proto\x12\n" +
-	"cervane.v1\x1a\x15cervane/v1/days.proto\x1a\x16cervane/v1/types.proto\"\xb9\x03\n" +
+	"cervane.v1\x1a\x15cervane/v1/days.proto\x1a\x16cervane/v1/types.proto\"\xed\x03\n" +
 	"\x12CoordinatorRequest\x12)\n" +
 	"\x10submission_batch\x18\x01 \x01(\fR\x0fsubmissionBatch\x12A\n" +
 	"\ffinder_lease\x18\x02 \x01(\v2\x1e.cervane.v1.FinderLeaseRequestR\vfinderLease\x12=\n" +
 	"\rdriver_update\x18\x03 \x01(\v2\x18.cervane.v1.DriverUpdateR\fdriverUpdate\x126\n" +
 	"\brefusals\x18( \x03(\v2\x1a.cervane.v1.DerivedRefusalR\brefusals\x12#\n" +
-	"\rbusiness_date\x18< \x01(\rR\fbusinessDate\x12'\n" +
+	"\rbusiness_date\x18< \x01(\rR\fbusinessDate\x122\n" +
+	"\x15ledger_business_dates\x18F \x03(\rR\x13ledgerBusinessDates\x12'\n" +
 	"\x05actor\x18= \x01(\v2\x11.cervane.v1.ActorR\x05actor\x12)\n" +
 	"\x11open_day_start_ms\x18> \x01(\x03R\x0eopenDayStartMs\x12/\n" +
 	"\x11admission_hold_ms\x18? \x01(\x03H\x00R\x0fadmissionHoldMs\x88\x01\x01B\x14\n" +
@@ -3185,7 +3204,7 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"unadmitted\x12,\n" +
 	"\x12has_distant_clocks\x18= \x01(\bR\x10hasDistantClocksB\x15\n" +
 	"\x13_blocking_leg_indexB\x16\n" +
-	"\x14_contended_leg_indexJ\x04\b\x0e\x10\x0f\"\xf2\x05\n" +
+	"\x14_contended_leg_indexJ\x04\b\x0e\x10\x0f\"\xa6\x06\n" +
 	"\x13CoordinatorSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x17\n" +
@@ -3201,7 +3220,8 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\arecords\x18\v \x03(\v2\x17.cervane.v1.CycleRecordR\arecords\x12#\n" +
 	"\rindex_buckets\x18\x0e \x03(\fR\findexBuckets\x12*\n" +
 	"\x11index_value_count\x18\x0f \x01(\x04R\x0findexValueCount\x12#\n" +
-	"\rbusiness_date\x18< \x01(\rR\fbusinessDate\x12)\n" +
+	"\rbusiness_date\x18< \x01(\rR\fbusinessDate\x122\n" +
+	"\x15ledger_business_dates\x18F \x03(\rR\x13ledgerBusinessDates\x12)\n" +
 	"\x11open_day_start_ms\x18= \x01(\x03R\x0eopenDayStartMs\x125\n" +
 	"\x17admission_held_until_ms\x18> \x01(\x03R\x14admissionHeldUntilMsJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e*\x82\x01\n" +
 	"\x13ReservationStrategy\x12$\n" +

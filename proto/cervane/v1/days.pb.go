@@ -147,9 +147,11 @@ type BusinessDay struct {
 	PayDue  bool                 `protobuf:"varint,4,opt,name=pay_due,json=payDue,proto3" json:"pay_due,omitempty"`
 	Ledgers []*BusinessDayLedger `protobuf:"bytes,5,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
 	// The token that began the close. Absent if the cluster did, as on its schedule.
-	Actor         *Actor `protobuf:"bytes,6,opt,name=actor,proto3" json:"actor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Actor *Actor `protobuf:"bytes,6,opt,name=actor,proto3" json:"actor,omitempty"`
+	// With allow_partial: the ledgers that did not answer. phase is then that of the others, and not that of the day.
+	UnreachableLedgers []uint32 `protobuf:"varint,7,rep,packed,name=unreachable_ledgers,json=unreachableLedgers,proto3" json:"unreachable_ledgers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *BusinessDay) Reset() {
@@ -220,6 +222,13 @@ func (x *BusinessDay) GetLedgers() []*BusinessDayLedger {
 func (x *BusinessDay) GetActor() *Actor {
 	if x != nil {
 		return x.Actor
+	}
+	return nil
+}
+
+func (x *BusinessDay) GetUnreachableLedgers() []uint32 {
+	if x != nil {
+		return x.UnreachableLedgers
 	}
 	return nil
 }
@@ -1460,9 +1469,11 @@ type LedgerDay struct {
 	CutOffLedgerCount uint32 `protobuf:"varint,82,opt,name=cut_off_ledger_count,json=cutOffLedgerCount,proto3" json:"cut_off_ledger_count,omitempty"`
 	// From version 6 on: a closer has started the day's payments, so the cut-off first pays what is left. From version 7
 	// on, each command for the cut-off requests a round, and the day stays BEGUN until one leaves nothing to pay.
-	PaysAtCutOff  bool `protobuf:"varint,83,opt,name=pays_at_cut_off,json=paysAtCutOff,proto3" json:"pays_at_cut_off,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PaysAtCutOff bool `protobuf:"varint,83,opt,name=pays_at_cut_off,json=paysAtCutOff,proto3" json:"pays_at_cut_off,omitempty"`
+	// From version 7 on: the cut-off has left out a ledger that was down, which then gets no cycle of a later day.
+	HasAbsentLedger bool `protobuf:"varint,14,opt,name=has_absent_ledger,json=hasAbsentLedger,proto3" json:"has_absent_ledger,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LedgerDay) Reset() {
@@ -1610,6 +1621,13 @@ func (x *LedgerDay) GetCutOffLedgerCount() uint32 {
 func (x *LedgerDay) GetPaysAtCutOff() bool {
 	if x != nil {
 		return x.PaysAtCutOff
+	}
+	return false
+}
+
+func (x *LedgerDay) GetHasAbsentLedger() bool {
+	if x != nil {
+		return x.HasAbsentLedger
 	}
 	return false
 }
@@ -1873,8 +1891,8 @@ type isDayCommand_Kind interface {
 
 type DayCommand_Advance struct {
 	// Moves a day to a phase up to FENCED, and creates it if needed. It reads the fields up to complete_from_ms,
-	// lease_holder, is_reapplied, actor, all_refuse_later_legs and pays_at_cut_off. With date 0, it only makes the
-	// ledger retain its history.
+	// lease_holder, is_reapplied, actor, has_absent_ledger, all_refuse_later_legs and pays_at_cut_off. With date 0, it
+	// only makes the ledger retain its history.
 	Advance *LedgerDay `protobuf:"bytes,1,opt,name=advance,proto3,oneof"`
 }
 
@@ -2598,8 +2616,12 @@ type ShardDayStatus struct {
 	BusinessDate       uint32 `protobuf:"varint,1,opt,name=business_date,json=businessDate,proto3" json:"business_date,omitempty"`
 	HasUndecidedCycles bool   `protobuf:"varint,2,opt,name=has_undecided_cycles,json=hasUndecidedCycles,proto3" json:"has_undecided_cycles,omitempty"`
 	LedgerCount        uint32 `protobuf:"varint,3,opt,name=ledger_count,json=ledgerCount,proto3" json:"ledger_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// As in CoordinatorRequest.
+	LedgerBusinessDates []uint32 `protobuf:"varint,4,rep,packed,name=ledger_business_dates,json=ledgerBusinessDates,proto3" json:"ledger_business_dates,omitempty"`
+	// The version of the shard's rules. It is 0 from release 0.4.0.
+	Version       uint32 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardDayStatus) Reset() {
@@ -2653,19 +2675,34 @@ func (x *ShardDayStatus) GetLedgerCount() uint32 {
 	return 0
 }
 
+func (x *ShardDayStatus) GetLedgerBusinessDates() []uint32 {
+	if x != nil {
+		return x.LedgerBusinessDates
+	}
+	return nil
+}
+
+func (x *ShardDayStatus) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 var File_cervane_v1_days_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_days_proto_rawDesc = "" +
 	"\n" +
 	"\x15cervane/v1/days.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x17cervane/v1/events.proto\x1a\x16cervane/v1/types.proto\"\xed\x01\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x17cervane/v1/events.proto\x1a\x16cervane/v1/types.proto\"\x9e\x02\n" +
 	"\vBusinessDay\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\tR\x04date\x12#\n" +
 	"\rprevious_date\x18\x02 \x01(\tR\fpreviousDate\x12*\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x14.cervane.v1.DayPhaseR\x05phase\x12\x17\n" +
 	"\apay_due\x18\x04 \x01(\bR\x06payDue\x127\n" +
 	"\aledgers\x18\x05 \x03(\v2\x1d.cervane.v1.BusinessDayLedgerR\aledgers\x12'\n" +
-	"\x05actor\x18\x06 \x01(\v2\x11.cervane.v1.ActorR\x05actor\"\xf6\x02\n" +
+	"\x05actor\x18\x06 \x01(\v2\x11.cervane.v1.ActorR\x05actor\x12/\n" +
+	"\x13unreachable_ledgers\x18\a \x03(\rR\x12unreachableLedgers\"\xf6\x02\n" +
 	"\x11BusinessDayLedger\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.cervane.v1.DayPhaseR\x05phase\x12$\n" +
@@ -2773,7 +2810,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\vLaterChange\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x05R\aaccount\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\x9e\x05\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xca\x05\n" +
 	"\tLedgerDay\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.cervane.v1.DayPhaseR\x05phase\x12\x17\n" +
@@ -2793,7 +2830,8 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x15all_refuse_later_legs\x18P \x01(\bR\x12allRefuseLaterLegs\x126\n" +
 	"\x17has_ended_reapplication\x18Q \x01(\bR\x15hasEndedReapplication\x12/\n" +
 	"\x14cut_off_ledger_count\x18R \x01(\rR\x11cutOffLedgerCount\x12%\n" +
-	"\x0fpays_at_cut_off\x18S \x01(\bR\fpaysAtCutOff\"\xcf\x02\n" +
+	"\x0fpays_at_cut_off\x18S \x01(\bR\fpaysAtCutOff\x12*\n" +
+	"\x11has_absent_ledger\x18\x0e \x01(\bR\x0fhasAbsentLedger\"\xcf\x02\n" +
 	"\aDaySeal\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x121\n" +
 	"\x05index\x18\x02 \x01(\v2\x1b.cervane.v1.ArchiveLocationR\x05index\x12!\n" +
@@ -2870,11 +2908,13 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x17is_paused_without_lease\x18S \x01(\bR\x14isPausedWithoutLease\x12*\n" +
 	"\x11has_payments_left\x18\n" +
 	" \x01(\bR\x0fhasPaymentsLeft\x12\x18\n" +
-	"\aversion\x18\v \x01(\rR\aversion\"\x8a\x01\n" +
+	"\aversion\x18\v \x01(\rR\aversion\"\xd8\x01\n" +
 	"\x0eShardDayStatus\x12#\n" +
 	"\rbusiness_date\x18\x01 \x01(\rR\fbusinessDate\x120\n" +
 	"\x14has_undecided_cycles\x18\x02 \x01(\bR\x12hasUndecidedCycles\x12!\n" +
-	"\fledger_count\x18\x03 \x01(\rR\vledgerCount*}\n" +
+	"\fledger_count\x18\x03 \x01(\rR\vledgerCount\x122\n" +
+	"\x15ledger_business_dates\x18\x04 \x03(\rR\x13ledgerBusinessDates\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\rR\aversion*}\n" +
 	"\bDayPhase\x12\x19\n" +
 	"\x15DAY_PHASE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fDAY_PHASE_BEGUN\x10\x01\x12\x15\n" +

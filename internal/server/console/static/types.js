@@ -192,7 +192,7 @@
  * @property {ListResponse & {statement: Statement}} GetStatement
  * @property {ListResponse & {actions: OperatorAction[]}} ListOperatorActions
  * @property {WriteResult} AmendObligation
- * @property {{days: BusinessDay[], nextFromDate: string}} ListDays
+ * @property {{days: BusinessDay[], nextFromDate: string, unreachableLedgers: number[]}} ListDays
  * @property {{text: string, nextPageToken: string}} GetDayStatement
  * @property {WriteResult} HoldObligation
  * @property {WriteResult} PayObligation

@@ -19,8 +19,7 @@ func (s *Service) recordDayActionsPeriodically(ctx context.Context) {
 }
 
 func (s *Service) readLatestDay(ctx context.Context) (*pb.LedgerQueryResult, *pb.Error) {
-	query := &pb.LedgerQuery_Day{Day: &pb.DayQuery{Kind: &pb.DayQuery_StateFromDate{StateFromDate: math.MaxUint32}}}
-	return s.groups.Ledgers[0].ExecuteQuery(ctx, &pb.LedgerQuery{Kind: query})
+	return s.groups.Ledgers[0].ExecuteQuery(ctx, newStateQuery(math.MaxUint32))
 }
 
 // recordDayActions moves the closes and schedules that ledger 1 keeps into the registry. After an error they stay on

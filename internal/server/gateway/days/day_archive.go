@@ -10,7 +10,6 @@ import (
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/settlement/archive"
 	"github.com/cervane/cervane/internal/settlement/closing"
-	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -129,14 +128,36 @@ func (a *dayArchive) findLocations(
 		}
 		return []*pb.ArchiveLocation{index.Blocks[blockNumber].Location}, nil
 	}
-	seals, err := a.listSeals(ctx, dateText)
-	if err == nil {
-		err = swap.ValidateLedger(ledger, len(seals))
-	}
+	seal, err := a.findSeal(ctx, dateText, ledger)
 	if err != nil {
 		return nil, err
 	}
-	return archive.ListIndexParts(seals[ledger-1]), nil
+	return archive.ListIndexParts(seal), nil
+}
+
+// findSeal needs no other ledger.
+func (a *dayArchive) findSeal(ctx context.Context, dateText string, ledger uint32) (*pb.DaySeal, *pb.Error) {
+	date, err := apierror.ParseRequiredDate("date", dateText)
+	if err != nil {
+		return nil, err
+	}
+	a.mutex.Lock()
+	calendar := a.calendar
+	a.mutex.Unlock()
+	if calendar != nil && int(ledger-1) < len(calendar.States) {
+		if seal := calendar.States[ledger-1].FindDay(date).GetSeal(); seal != nil {
+			return seal, nil
+		}
+	}
+	result, err := a.environment.QueryLedger(ctx, ledger, newStateQuery(date))
+	if err != nil {
+		return nil, err
+	}
+	seal := result.Day.GetState().FindDay(date).GetSeal()
+	if seal == nil {
+		return nil, pb.NewError(apierror.NotFound, "date=%s is not a closed day of ledger=%d", dateText, ledger)
+	}
+	return seal, nil
 }
 
 // listSeals returns the seal of each ledger of a closed day.

@@ -96,7 +96,7 @@ func (s *Service) AdvanceClosesPeriodically(ctx context.Context) {
 	tasks.Go(func() { s.recordDayActionsPeriodically(ctx) })
 	cutOffs := make(chan struct{}, 1)
 	tasks.Go(func() {
-		closer := closing.NewCloser(s.environment, s.name)
+		closer := closing.NewCloser(s.partialEnvironment, s.name)
 		s.repeatCloseStep(ctx, s.closeRequests, func() (bool, *pb.Error) {
 			wasAwaiting := closer.AwaitsTimeConfirmation()
 			isInProgress, err := closer.AdvanceCutOffs(ctx)
@@ -112,7 +112,7 @@ func (s *Service) AdvanceClosesPeriodically(ctx context.Context) {
 			return isInProgress, err
 		})
 	})
-	closer := closing.NewCloser(s.environment, s.name)
+	closer := closing.NewCloser(s.partialEnvironment, s.name)
 	s.repeatCloseStep(ctx, cutOffs, func() (bool, *pb.Error) {
 		isInProgress, err := closer.AdvanceStatements(ctx)
 		s.closedDate.Set(float64(int64(closer.GetClosedDate()) * swap.DayMS / 1000))
@@ -155,7 +155,11 @@ func (s *Service) CloseDay(ctx context.Context, request *pb.CloseDayRequest) (*p
 		return nil, err
 	}
 	begun := &pb.LedgerDay{Date: date, PayDue: request.PayDue, Actor: access.DescribeOperator(ctx)}
-	isNew, err := closing.BeginClose(ctx, s.environment, begun)
+	calendar, err := s.readCalendar(ctx, date, request.AllowPartial)
+	if err != nil {
+		return nil, err
+	}
+	isNew, err := calendar.BeginClose(ctx, s.environment, begun)
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +168,11 @@ func (s *Service) CloseDay(ctx context.Context, request *pb.CloseDayRequest) (*p
 		access.LogAction(ctx, s.logger, "close of day begun", "request", request.String())
 	}
 	s.recordDayActions(ctx)
-	day, err := closing.ReadBegunDay(ctx, s.environment, date)
+	environment := s.environment
+	if request.AllowPartial {
+		environment = s.partialEnvironment
+	}
+	day, err := closing.ReadBegunDay(ctx, environment, date, request.AllowPartial)
 	if err != nil {
 		return nil, err
 	}
@@ -177,7 +185,7 @@ func (s *Service) ListDays(ctx context.Context, request *pb.ListDaysRequest) (*p
 	if err != nil {
 		return nil, err
 	}
-	calendar, err := closing.ReadCalendar(ctx, s.environment, fromDate)
+	calendar, err := s.readCalendar(ctx, fromDate, request.AllowPartial)
 	if err != nil {
 		return nil, err
 	}
@@ -185,6 +193,7 @@ func (s *Service) ListDays(ctx context.Context, request *pb.ListDaysRequest) (*p
 	response := &pb.ListDaysResponse{
 		Days: calendar.ListDays(), Schedule: first.GetSchedule(), TimeZone: first.GetTimeZone().GetName(),
 		UnconfirmedTimeGap: first.GetUnconfirmedTimeGap(), AwaitsUpgrade: calendar.AwaitsUpgrade(),
+		UnreachableLedgers: calendar.UnreachableLedgers,
 	}
 	if pageSize := min(pb.GetPageSize(request.Limit), maxListedDays); len(response.Days) > pageSize {
 		response.Days, response.NextFromDate = response.Days[:pageSize], response.Days[pageSize].Date

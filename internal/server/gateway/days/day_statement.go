@@ -1,7 +1,6 @@
 package days
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -11,7 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/server/access"
 	"github.com/cervane/cervane/internal/server/gateway/paging"
 	"github.com/cervane/cervane/internal/settlement/archive"
-	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -28,6 +27,7 @@ type statementPosition struct{ dayIndex, blockIndex int }
 // statementPage collects one response.
 type statementPage struct {
 	participant, lastDate string
+	ledgers               wire.LedgerSet
 	// renderer is nil if the response has messages instead of text.
 	renderer  statement.Renderer
 	response  pb.GetDayStatementResponse
@@ -50,12 +50,16 @@ func (s *Service) GetDayStatement(
 	if err != nil {
 		return nil, err
 	}
-	days, err := s.selectClosedDays(ctx, request)
+	blockIndex, size := binary.Uvarint(start.Token)
+	// A token without omitted ledgers ends after blockIndex.
+	omitted, _ := binary.Uvarint(start.Token[size:])
+	period, err := s.selectPeriod(ctx, request, start.Token == nil, wire.LedgerSet(omitted))
 	if err != nil {
 		return nil, err
 	}
+	days := period.days
 	page.participant, page.lastDate = request.Participant, days[len(days)-1].Date
-	blockIndex, _ := binary.Uvarint(start.Token)
+	page.ledgers, page.response.OmittedLedgers = period.selected&^period.omitted, period.omitted.ListLedgers()
 	position := statementPosition{dayIndex: start.SourceIndex, blockIndex: int(blockIndex)}
 	// A page has the entries of one day at most, so its time does not grow with the period.
 	for position.dayIndex < len(days) && page.byteCount == 0 {
@@ -65,12 +69,15 @@ func (s *Service) GetDayStatement(
 		}
 	}
 	switch {
+	case !page.hasHeader && period.omitted != 0:
+		return nil, pb.NewError(apierror.Unavailable, "participant=%q has no account on the ledgers that can be read, "+
+			"which exclude ledgers=%v", request.Participant, page.response.OmittedLedgers)
 	case !page.hasHeader:
 		return nil, statement.NewNoAccountError(request.Participant, request.FromDate, request.ThroughDate)
 	case position.dayIndex < len(days):
+		token := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(position.blockIndex)), uint64(period.omitted))
 		page.response.NextPageToken = s.pageTokens.SealToken(request,
-			&paging.Position{SourceIndex: position.dayIndex,
-				Token: binary.AppendUvarint(nil, uint64(position.blockIndex))})
+			&paging.Position{SourceIndex: position.dayIndex, Token: token})
 	case page.renderer != nil:
 		page.text = page.renderer.AppendFooter(page.text)
 	}
@@ -78,41 +85,15 @@ func (s *Service) GetDayStatement(
 	return &page.response, nil
 }
 
-// selectClosedDays fills in the request's dates, and returns its days. There is at least one.
-func (s *Service) selectClosedDays(
-	ctx context.Context, request *pb.GetDayStatementRequest,
-) ([]*pb.BusinessDay, *pb.Error) {
-	_, fromError := swap.ParseDate("from_date", request.FromDate)
-	_, throughError := swap.ParseDate("through_date", request.ThroughDate)
-	if err := apierror.GetFirst(fromError, throughError); err != nil {
-		return nil, err
-	}
-	request.ThroughDate = cmp.Or(request.ThroughDate, request.FromDate)
-	days, _, err := s.archive.listClosedDays(ctx, request.ThroughDate)
-	if err != nil {
-		return nil, err
-	}
-	var dates []string
-	for _, day := range days {
-		dates = append(dates, day.Date)
-	}
-	first, end, err := archive.SelectDates(dates, request.FromDate, request.ThroughDate)
-	if err != nil {
-		return nil, err
-	}
-	request.FromDate = cmp.Or(request.FromDate, dates[first])
-	request.ThroughDate = cmp.Or(request.ThroughDate, dates[end-1])
-	return days[first:end], nil
-}
-
 // fillStatementPage adds blocks of day from position on, and returns the position after them.
 func (s *Service) fillStatementPage(
 	ctx context.Context, page *statementPage, day *pb.BusinessDay, position statementPosition,
 ) (statementPosition, *pb.Error) {
 	participant := page.participant
-	indexes, errs := make([]*archive.Index, len(day.Ledgers)), make([]*pb.Error, len(day.Ledgers))
+	ledgers := slices.DeleteFunc(page.ledgers.ListLedgers(), func(ledger uint32) bool { return int(ledger) > len(day.Ledgers) })
+	indexes, errs := make([]*archive.Index, len(ledgers)), make([]*pb.Error, len(ledgers))
 	s.environment.RunConcurrently(len(indexes), len(indexes), func(index int) {
-		indexes[index], errs[index] = s.archive.getIndex(ctx, day.Date, uint32(index+1))
+		indexes[index], errs[index] = s.archive.getIndex(ctx, day.Date, ledgers[index])
 	})
 	if err := apierror.GetFirst(errs...); err != nil {
 		return position, err

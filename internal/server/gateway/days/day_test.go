@@ -23,7 +23,8 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// schemaVariable names the file camt.053.001.08.xsd that ISO 20022 publishes.
+// schemaVariable names the file camt.053.001.08.xsd that iso20022.org publishes. If it is set, the statements are
+// validated against that schema.
 const schemaVariable = "CERVANE_CAMT053_SCHEMA"
 
 func readStatementFile(t *testing.T, c *client.Client, format pb.StatementFormat, fromDate, throughDate string) []byte {

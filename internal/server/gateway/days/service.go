@@ -27,14 +27,15 @@ type Config struct {
 
 // Service implements those methods of ClearingService.
 type Service struct {
-	name        string
-	signContent func(content []byte) (signature, certificate []byte, err error)
-	logger      *slog.Logger
-	groups      *groupclient.Cluster
-	environment closing.Environment
-	actions     *actions.Service
-	pageTokens  *paging.TokenCodec
-	archive     *dayArchive
+	name               string
+	signContent        func(content []byte) (signature, certificate []byte, err error)
+	logger             *slog.Logger
+	groups             *groupclient.Cluster
+	environment        closing.Environment
+	partialEnvironment *partialEnvironment
+	actions            *actions.Service
+	pageTokens         *paging.TokenCodec
+	archive            *dayArchive
 	// closeRequests has capacity 1, and says that a close has begun.
 	closeRequests      chan struct{}
 	closedDate         prometheus.Gauge
@@ -49,7 +50,8 @@ func NewService(config Config, groups *groupclient.Cluster, actions *actions.Ser
 	return &Service{
 		name: config.Name, signContent: config.SignContent, logger: config.Logger,
 		groups: groups, environment: environment, actions: actions, pageTokens: pageTokens,
-		archive: &dayArchive{environment: environment}, closeRequests: make(chan struct{}, 1),
+		partialEnvironment: &partialEnvironment{Environment: environment},
+		archive:            &dayArchive{environment: environment}, closeRequests: make(chan struct{}, 1),
 		closedDate: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "closed_date_seconds", Help: "The start, in Unix time, of the latest closed business date, or 0.",
 		}),

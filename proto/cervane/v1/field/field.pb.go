@@ -265,6 +265,7 @@ const (
 	CoordinatorSnapshotIndexBuckets           = 14
 	CoordinatorSnapshotIndexValueCount        = 15
 	CoordinatorSnapshotBusinessDate           = 60
+	CoordinatorSnapshotLedgerBusinessDates    = 70
 	CoordinatorSnapshotOpenDayStartMS         = 61
 	CoordinatorSnapshotAdmissionHeldUntilMS   = 62
 )

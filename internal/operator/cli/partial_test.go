@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+)
+
+func TestCommandsServeTheOtherLedgersWhileOneIsDown(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, "ledger_count=2", "replica_count=1", "finder_count=0", "ledger.2.currency=CHF")
+	config, err := cluster.NewClientConfig()
+	require.NoError(t, err)
+	operator := newRemoteUser(t, cluster, config.Token)
+	for _, ledger := range []string{"1", "2"} {
+		operator.getOutput(t, "account", "deposit", "alice", "--ledger", ledger, "--amount", "1")
+		operator.getOutput(t, "obligation", "post", "debt", "--ledger", ledger, "--debtor", "alice", "--creditor", "bob", "--amount", "3")
+	}
+	operator.getOutput(t, "day", "close", "2026-03-02")
+	_, restart := cluster.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "ledger/2"})
+	requirePartial := func(expected string, arguments ...string) {
+		t.Helper()
+		var errorOutput bytes.Buffer
+		command := operator.newCommand(t.Context(), arguments...)
+		command.Stderr = &errorOutput
+		output, err := command.Output()
+		if err == nil || !strings.Contains(errorOutput.String(), "partial: it lacks ledgers=[2]") ||
+			!strings.Contains(string(output), expected) || strings.Contains(string(output), "CHF") {
+			t.Errorf("arguments=%q returned %v, expected a partial answer with %q: %s%s", arguments, err, expected, output, &errorOutput)
+		}
+	}
+	requirePartial("CLOSED without ledgers [2]", "day", "list")
+	requirePartial("2026-03-02,alice,1,USD", "day", "statement", "alice")
+	requirePartial("3.00", "position", "alice")
+	requirePartial("Closed 2026-03-03 on ledgers [1]", "day", "close", "2026-03-03", "--pay-due")
+	requirePartial("2026-03-03,1,USD,alice,debt,bob,2.00", "day", "unpaid")
+	dollars := operator.getOutput(t, "day", "statement", "alice", "--currency", "USD")
+
+	restart()
+	operator.getOutput(t, "day", "close", "2026-03-03", "--pay-due")
+	if whole := operator.getOutput(t, "day", "statement", "alice"); !strings.HasPrefix(whole, dollars) {
+		t.Errorf("the final statement is %q, expected it to start with %q", whole, dollars)
+	}
+	if unpaid := operator.getOutput(t, "day", "unpaid"); !strings.Contains(unpaid, "2026-03-03,2,CHF,alice,debt,bob,2.00") {
+		t.Errorf("the unpaid debts are %q, expected 2.00 on ledger 2", unpaid)
+	}
+	operator.getOutput(t, "day", "verify")
+}

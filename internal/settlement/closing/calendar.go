@@ -1,0 +1,216 @@
+package closing
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"math"
+	"slices"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// Calendar is every ledger's record of the days from one date on, and of the day before them.
+type Calendar struct {
+	// States is indexed by ledger - 1.
+	States []*pb.DayState
+	// UnreachableLedgers have not answered. Their states are nil, and they count in no phase.
+	UnreachableLedgers []uint32
+	// timeMS is the clock of ledger 1.
+	timeMS int64
+	// completeFromMS has, for each ledger, the first timeout from which it has all of a cycle's history.
+	completeFromMS []int64
+	fromDate       uint32
+	pausedCount    int
+	// minVersion is the lowest version of the rules of the ledgers that have answered.
+	minVersion uint32
+}
+
+// ReadCalendar needs every ledger, including those that a day covers and environment does not list yet.
+func ReadCalendar(ctx context.Context, environment Environment, fromDate uint32) (*Calendar, *pb.Error) {
+	calendar, err := ReadPartialCalendar(ctx, environment, fromDate)
+	if err == nil {
+		err = calendar.CheckComplete()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return calendar, nil
+}
+
+// ReadPartialCalendar is ReadCalendar that needs only one ledger to answer.
+func ReadPartialCalendar(ctx context.Context, environment Environment, fromDate uint32) (*Calendar, *pb.Error) {
+	calendar, err := readStates(ctx, environment, fromDate)
+	for _, date := range calendar.listDates() {
+		err = cmp.Or(err, checkLedgerCount(calendar.mergeDay(date), len(calendar.States)))
+	}
+	if calendar.countReachable() == 0 {
+		err = cmp.Or(err, calendar.CheckComplete())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return calendar, nil
+}
+
+// CheckComplete fails if a ledger has not answered.
+func (c *Calendar) CheckComplete() *pb.Error {
+	if len(c.UnreachableLedgers) > 0 {
+		return newUnavailableError("ledger=%d did not answer", c.UnreachableLedgers[0])
+	}
+	return nil
+}
+
+// checkClosable fails if a close cannot continue without the ledgers that have not answered.
+func (c *Calendar) checkClosable() *pb.Error {
+	switch err := c.CheckComplete(); {
+	case !c.isReachable(1):
+		return newUnavailableError("%s, and it keeps the calendar", err.Message)
+	case err != nil && c.minVersion < machine.VersionLedgerBusinessDates:
+		return newUnavailableError(`%s, and a close needs every ledger until "cervane cluster finish-upgrade"`, err.Message)
+	}
+	return nil
+}
+
+func (c *Calendar) isReachable(ledger uint32) bool {
+	return !slices.Contains(c.UnreachableLedgers, ledger)
+}
+
+func (c *Calendar) countReachable() int { return len(c.States) - len(c.UnreachableLedgers) }
+
+// storeDay records the result of a command on a reachable ledger. Calls for different ledgers may be concurrent.
+func (c *Calendar) storeDay(ledger uint32, day *pb.LedgerDay) {
+	state := c.States[ledger-1]
+	if index, isKnown := state.SearchDate(day.Date); isKnown {
+		state.Days[index] = day
+	} else {
+		state.Days = slices.Insert(state.Days, index, day)
+	}
+}
+
+func checkLedgerCount(day *pb.LedgerDay, knownCount int) *pb.Error {
+	if int(day.LedgerCount) > knownCount {
+		return newUnavailableError("date=%s covers %d ledgers, and this gateway knows %d",
+			swap.FormatDate(day.Date), day.LedgerCount, knownCount)
+	}
+	return nil
+}
+
+// readStates also returns a calendar with an error, which is any failure but UNAVAILABLE.
+func readStates(ctx context.Context, environment Environment, fromDate uint32) (*Calendar, *pb.Error) {
+	results := make([]*pb.LedgerQueryResult, len(environment.ListLedgers()))
+	query := &pb.DayQuery{Kind: &pb.DayQuery_StateFromDate{StateFromDate: fromDate}}
+	err := forEachGroup(environment, len(results), len(results), func(ledger uint32) *pb.Error {
+		result, err := queryDay(ctx, environment, ledger, query)
+		if err == nil {
+			results[ledger-1] = result
+		} else if err.Code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
+			return nil
+		}
+		return err
+	})
+	calendar := &Calendar{timeMS: results[0].GetTimeMs(), fromDate: fromDate, minVersion: math.MaxUint32}
+	for index, result := range results {
+		calendar.States = append(calendar.States, result.GetDay().GetState())
+		calendar.completeFromMS = append(calendar.completeFromMS, result.GetCompleteFromMs())
+		if result == nil {
+			calendar.UnreachableLedgers = append(calendar.UnreachableLedgers, uint32(index+1))
+		} else {
+			calendar.minVersion = min(calendar.minVersion, result.Day.GetVersion())
+		}
+		if result.GetDay().GetIsPaused() {
+			calendar.pausedCount++
+		}
+	}
+	return calendar, err
+}
+
+// listDates returns the dates that any ledger knows, in order. After a restore, the ledgers may know different ones.
+func (c *Calendar) listDates() (dates []uint32) {
+	for _, state := range c.States {
+		for _, day := range state.GetDays() {
+			dates = append(dates, day.Date)
+		}
+	}
+	slices.Sort(dates)
+	return slices.Compact(dates)
+}
+
+func (c *Calendar) getLastDate() (date uint32) {
+	for _, state := range c.States {
+		date = max(date, state.GetLastDay().GetDate())
+	}
+	return date
+}
+
+// mergeDay returns what the reachable ledgers have in common for date: the earliest phase, and the close's parameters.
+func (c *Calendar) mergeDay(date uint32) *pb.LedgerDay {
+	merged := &pb.LedgerDay{Date: date, Phase: pb.DayClosed}
+	for _, state := range c.States {
+		day := state.FindDay(date)
+		merged.PayDue, merged.IsReapplied = merged.PayDue || day.GetPayDue(), merged.IsReapplied || day.GetIsReapplied()
+		merged.LedgerCount = max(merged.LedgerCount, day.GetLedgerCount())
+		merged.CompleteFromMs = max(merged.CompleteFromMs, day.GetCompleteFromMs())
+	}
+	for index := range int(max(merged.LedgerCount, 1)) {
+		if index == len(c.States) {
+			merged.Phase = min(merged.Phase, pb.DayCutOff)
+			break
+		}
+		if c.isReachable(uint32(index + 1)) {
+			merged.Phase = min(merged.Phase, c.States[index].FindDay(date).GetPhase())
+		}
+	}
+	// A fence follows every cut-off, except in a backup of release 0.3.0, whose ledgers are from different moments.
+	isFenced := func(state *pb.DayState) bool { return state.FindDay(date).GetPhase() >= pb.DayFenced }
+	if merged.Phase < pb.DayCutOff && slices.ContainsFunc(c.States, isFenced) {
+		merged.IsReapplied = true
+	}
+	return merged
+}
+
+// ListDays describes the days from the calendar's first date on.
+func (c *Calendar) ListDays() (days []*pb.BusinessDay) {
+	var previousDate uint32
+	for _, date := range c.listDates() {
+		if date >= c.fromDate {
+			days = append(days, c.describeDay(date, previousDate))
+		}
+		previousDate = date
+	}
+	return days
+}
+
+// isCutOffOnInitialLedgers reports whether every ledger that date covered at the cut-off of ledger 1 has its own.
+func (c *Calendar) isCutOffOnInitialLedgers(date uint32) bool {
+	ledgerCount := int(c.States[0].FindDay(date).GetCutOffLedgerCount())
+	lacksCutOff := func(state *pb.DayState) bool { return state.FindDay(date).GetPhase() < pb.DayCutOff }
+	return ledgerCount > 0 && !slices.ContainsFunc(c.States[:min(ledgerCount, len(c.States))], lacksCutOff)
+}
+
+func (c *Calendar) describeDay(date, previousDate uint32) *pb.BusinessDay {
+	merged := c.mergeDay(date)
+	if c.isCutOffOnInitialLedgers(date) {
+		merged.Phase = max(merged.Phase, pb.DayCutOff)
+	}
+	described := &pb.BusinessDay{
+		Date: swap.FormatDate(date), PreviousDate: swap.FormatDate(previousDate),
+		Phase: max(merged.Phase, pb.DayBegun), PayDue: merged.PayDue, Actor: c.States[0].FindDay(date).GetActor(),
+	}
+	for index, state := range c.States[:min(int(merged.LedgerCount), len(c.States))] {
+		if !c.isReachable(uint32(index + 1)) {
+			described.UnreachableLedgers = append(described.UnreachableLedgers, uint32(index+1))
+		}
+		day := state.FindDay(date)
+		described.Ledgers = append(described.Ledgers, &pb.BusinessDayLedger{
+			Ledger: uint32(index + 1), Phase: day.GetPhase(),
+			CutOffCursor: day.GetCutOffCursor(), CutOffAtMs: day.GetCutOffAtMs(),
+			Totals: day.GetSeal().GetTotals(), IndexSha256: hex.EncodeToString(day.GetSeal().GetIndexSha256()),
+			PreviousCutOffCursor: state.FindPreviousDay(date).GetCutOffCursor(),
+			LastCursor:           day.GetSeal().GetLastCursor(), NextAfterCursor: day.GetSeal().GetNextAfterCursor(),
+		})
+	}
+	return described
+}

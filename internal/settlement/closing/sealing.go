@@ -1,0 +1,131 @@
+package closing
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// maxConcurrentLedgers bounds the memory and the cores that a close takes from its gateway.
+	maxConcurrentLedgers = 2
+	// maxShardWaitMS after the cut-off, a day is fenced without its shards. It is twice the default first timeout.
+	maxShardWaitMS = 60_000
+)
+
+// statementFailure is an error that is not retryable. The closer does not build the statements of date again.
+type statementFailure struct {
+	date uint32
+	err  *pb.Error
+}
+
+// finishDays fences the first of unclosed that needs it, and has each ledger seal its next day. It requires that
+// calendar was read after their cut-offs.
+func (c *Closer) finishDays(ctx context.Context, calendar *Calendar, unclosed []*pb.LedgerDay) (err *pb.Error) {
+	fenced := unclosed
+	if index := slices.IndexFunc(unclosed, func(day *pb.LedgerDay) bool { return day.Phase < pb.DayFenced }); index >= 0 {
+		fenced, err = unclosed[:index], c.fenceDay(ctx, calendar, unclosed[index])
+	}
+	if len(fenced) == 0 {
+		return err
+	}
+	c.failures = append(c.failures, make([]statementFailure, max(len(calendar.States)-len(c.failures), 0))...)
+	return cmp.Or(c.forEachLedger(calendar, fenced[len(fenced)-1], maxConcurrentLedgers, func(ledger uint32) *pb.Error {
+		for _, day := range fenced {
+			if own := calendar.States[ledger-1].FindDay(day.Date); own.GetPhase() == pb.DayFenced {
+				return c.sealDay(ctx, calendar, ledger, own)
+			}
+		}
+		return nil
+	}), err)
+}
+
+func (c *Closer) fenceDay(ctx context.Context, calendar *Calendar, day *pb.LedgerDay) *pb.Error {
+	if first := calendar.States[0].FindDay(day.Date); first.GetPhase() < pb.DayFenced {
+		if calendar.timeMS < first.GetCutOffAtMs()+maxShardWaitMS {
+			if isWaiting, err := c.hasUndecidedCycles(ctx, day); isWaiting || err != nil {
+				return err
+			}
+		}
+		if calendar.States[0].FindPreviousDay(day.Date) == nil {
+			// A positive value marks the first day, also if no ledger has a horizon yet.
+			day.CompleteFromMs = max(day.CompleteFromMs, slices.Max(calendar.completeFromMS), 1)
+		}
+	}
+	day, err := advanceDay(ctx, c.environment, 1, buildAdvance(day, pb.DayFenced))
+	if err != nil {
+		return err
+	}
+	return c.forEachLedger(calendar, day, int(day.LedgerCount), func(ledger uint32) *pb.Error {
+		fence := buildAdvance(day, pb.DayFenced)
+		if day.CompleteFromMs > 0 && calendar.minVersion >= machine.VersionLedgerBusinessDates {
+			// A ledger that was down may have less history than the others.
+			fence.CompleteFromMs = max(day.CompleteFromMs, calendar.completeFromMS[ledger-1])
+		}
+		return c.advanceToPhase(ctx, calendar, ledger, fence)
+	})
+}
+
+// findCompleteFromMS returns the CompleteFromMs of the statements of ledger. The ledgers of a currency must leave out the
+// same cycles, so on the cluster's first day it is unknown until all of them are fenced.
+func (c *Closer) findCompleteFromMS(calendar *Calendar, ledger uint32, day *pb.LedgerDay) (timeMS int64, isKnown bool) {
+	if day.CompleteFromMs == 0 {
+		return 0, true
+	}
+	descriptions := c.environment.ListLedgers()
+	for index, state := range calendar.States[:day.LedgerCount] {
+		if descriptions[index].Currency == descriptions[ledger-1].Currency {
+			other := state.FindDay(day.Date)
+			if other.GetPhase() < pb.DayFenced {
+				return 0, false
+			}
+			timeMS = max(timeMS, other.CompleteFromMs)
+		}
+	}
+	return timeMS, true
+}
+
+// sealDay takes the ledger's record of its first day that is not closed. It does nothing while that has an open leg.
+func (c *Closer) sealDay(ctx context.Context, calendar *Calendar, ledger uint32, day *pb.LedgerDay) *pb.Error {
+	failure := &c.failures[ledger-1]
+	if failure.date == day.Date {
+		return failure.err
+	}
+	completeFromMS, isKnown := c.findCompleteFromMS(calendar, ledger, day)
+	if !isKnown {
+		return nil
+	}
+	query := &pb.DayQuery{Kind: &pb.DayQuery_OpenLegsDate{OpenLegsDate: day.Date}}
+	result, err := queryDay(ctx, c.environment, ledger, query)
+	if err != nil || result.Day.GetHasOpenLegs() {
+		return err
+	}
+	lease := buildAdvance(day, pb.DayFenced)
+	lease.LeaseHolder = c.name
+	leased, err := advanceDay(ctx, c.environment, ledger, lease)
+	if err != nil || leased.LeaseHolder != c.name {
+		return err
+	}
+	leased.CompleteFromMs = completeFromMS
+	err = c.writeStatements(ctx, ledger, leased, calendar.States[ledger-1].FindPreviousDay(day.Date))
+	if err != nil && !err.Retryable {
+		err = pb.NewError(err.Code, "the statements of date=%s and ledger=%d are not built again until the "+
+			"gateway restarts: %s", swap.FormatDate(day.Date), ledger, err.Message)
+		*failure = statementFailure{date: day.Date, err: err}
+	}
+	return err
+}
+
+// findLastSeal returns nil if state has no closed day.
+func findLastSeal(state *pb.DayState) *pb.DaySeal {
+	for _, day := range slices.Backward(state.GetDays()) {
+		if day.Seal != nil {
+			return day.Seal
+		}
+	}
+	return nil
+}

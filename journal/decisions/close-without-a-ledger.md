@@ -1,0 +1,42 @@
+# A close continues without a ledger that is down
+
+## Problem
+
+With the only CHF ledger stopped, `day close`, `day list`, yesterday's `day statement` and `position` all failed, also for USD. Every step of a
+close, and every read, began with a calendar that needed all ledgers.
+
+## What must hold
+
+A ledger must get no leg of day D+1 before its own cut-off of D, or that leg's money could fund a transfer of D, whose closing balance would be
+negative. A ledger that has logged `BEGUN` refuses such legs. One that was down before the close does not know of it, and after its return the
+shards would reach it before a gateway does.
+
+| Option | Verdict |
+|---|---|
+| A ledger refuses every date after its last cut-off plus one | An added ledger, or one that has lost a day, would refuse everything until a gateway tells it. It also changes a rule of the hot path. |
+| A calendar and a close for each currency | It is what users know from CLS, but a swap across currencies would have two dates, and an export one signature for each. A stopped ledger would still hold up its siblings. |
+| A shard has a business date for each ledger, and a cycle gets the earliest of its ledgers | Chosen. The late ledger sees only its own open day, and the fenced ledgers refuse a cycle that they share with it, by the existing rule. The list is empty unless a ledger is behind. |
+
+The unit is therefore the ledger and not the currency. All ledgers still close the same dates, so a cycle stays whole in one day.
+
+## Details
+
+- The closer waits for one query timeout and 5 s more, so that an election changes nothing. A gateway then stops waiting for that ledger, and probes
+  it in the background; otherwise each of a close's six steps, and each read, would take 5 s.
+- The late ledger pays its due debts. The first version let every ledger pay that began after another's cut-off, and an existing test failed: after a
+  loss of data such a ledger can hold funds of the next day. The cut-off now records `has_absent_ledger`.
+- A ledger seals its days independently, so one with a cycle in doubt no longer delays the others' next day.
+- The cluster's first day leaves out the cycles whose history has expired on any ledger. The horizon of a ledger that is down is unknown, so each
+  ledger stores its own at its fence, and a currency's ledgers use the latest of theirs. They therefore wait for each other on that day alone.
+- The healthy ledgers keep their history from the last day that all have closed. If the absent one has lost data, the completion of its legs needs it.
+- The API fails as before without `allow_partial`, because a client that polls for `CLOSED` takes it for final. The CLI prints the partial answer and
+  exits with status 1, so that a script does not store a partial statement as final.
+
+## Still open
+
+Ledger 1 decides the dates, the schedule and the ledgers that a day covers, so no close begins or is fenced while it is down. Reads do not need it.
+
+Another ledger cannot simply take over. Ledger 1 may have logged date M just before it failed, or behind a partition, while the others close N. A cycle
+would then be in M on one ledger and in N on the next. A day would have to wait at `BEGUN` until every ledger or shard 1 has recorded it, a ledger would
+have to withdraw a day that lost, and the schedule, the time gap and the ledger count would need copies. That was designed but not built. Moving the
+calendar to shard 1 only moves the single point, and makes a lost shard block every close.
