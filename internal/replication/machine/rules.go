@@ -167,6 +167,8 @@ const (
 const (
 	// VersionCompressedRequests: an entry may hold its requests in pb.LogEntry.CompressedRequests.
 	VersionCompressedRequests = 7
+	// VersionPackedHistory: runs of used IDs may be packed, and a shard's segments columnar.
+	VersionPackedHistory = 7
 )
 
 // Obligations and the close of day.

@@ -44,12 +44,14 @@ func BenchmarkUsedIDs(b *testing.B) {
 	options := storage.Options{Directory: b.TempDir(), Synchronous: true}
 	store, err := storage.Open(options)
 	requireNoError(b, err)
+	store.History.AllowPackedFormats(true)
 	emptyHeapBytes, entryCount := getHeapBytes(), (b.N+idsPerEntry-1)/idsPerEntry
 	reportCPU(b, "cpu-ns/put", b.N, func() {
 		for entry := range entryCount {
 			store.History.BeginEntry(uint64(entry+1), int64(entry)*10, 0)
 			for number := entry * idsPerEntry; number < min((entry+1)*idsPerEntry, b.N); number++ {
-				store.History.PutID(getBenchmarkIDKey(number), machine.IDRecord{Digest: uint64(number)})
+				record := machine.IDRecord{Digest: uint64(number) * 0x9e3779b97f4a7c15, Cursor: uint64(entry + 1)}
+				store.History.PutID(getBenchmarkIDKey(number), record)
 			}
 			requireNoError(b, store.History.EndEntry())
 			if (entry+1)%entriesPerSnapshot == 0 || entry == entryCount-1 {

@@ -157,6 +157,7 @@ func (r *testReplica) restoreState() error {
 func (r *testReplica) applyNext() error {
 	r.appliedIndex++
 	r.History.AllowColumnarSegments(r.appliedIndex >= firstColumnarIndex)
+	r.History.AllowPackedFormats(r.appliedIndex >= firstColumnarIndex)
 	beginEntry(r.appliedIndex, r.History)
 	applyEntry(r.appliedIndex, r.History)
 	return r.History.EndEntry()

@@ -84,6 +84,7 @@ func (a *Applier) raiseVersion(version uint8) error {
 		a.position.Digest, a.position.Checkpoint = 0, Checkpoint{}
 	}
 	a.store.History.AllowColumnarSegments(version >= machine.VersionColumnarHistory)
+	a.store.History.AllowPackedFormats(version >= machine.VersionPackedHistory)
 	if previous == 0 || isMigrated(previous) || !isMigrated(version) {
 		return nil
 	}

@@ -67,6 +67,8 @@ type History struct {
 	// allowsColumnar is set by AllowColumnarSegments.
 	allowsColumnar bool
 
+	// allowsPacked is set by AllowPackedFormats.
+	allowsPacked   atomic.Bool
 	workers        workerGroup
 	isMergeAborted atomic.Bool
 	blocks         blockCache
@@ -113,6 +115,9 @@ func (h *History) BeginEntry(index uint64, timeMS, horizonMS int64) {
 func (h *History) AllowColumnarSegments(isAllowed bool) {
 	h.allowsColumnar = isAllowed && !h.options.IsUncompressed
 }
+
+// AllowPackedFormats is AllowColumnarSegments for the formats of machine.VersionPackedHistory.
+func (h *History) AllowPackedFormats(isAllowed bool) { h.allowsPacked.Store(isAllowed) }
 
 // Get implements machine.History.
 func (h *History) Get(key []byte) []byte {

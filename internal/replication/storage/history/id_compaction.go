@@ -8,15 +8,16 @@ import (
 )
 
 const (
-	// idMergeFactor is the least growth of a run in a merge, so an ID is written at
-	// most 6 times on its way from a full memtable to the largest run.
-	idMergeFactor = 4
-	// maxIDRunMemtables limits a run to 67 million IDs, or 2.9 GB, which bounds
+	// A merge grows a run by at least idMergeFactor, or by smallIDMergeFactor if it is smaller than half a memtable. An ID
+	// that arrives at a high rate is thus written at most 4 times, and a ledger with a low rate still has few runs.
+	idMergeFactor      = 8
+	smallIDMergeFactor = 4
+	// maxIDRunMemtables limits a run to 67 million IDs, or 2 GB, which bounds
 	// the time and the extra space that a merge takes.
-	maxIDRunMemtables = 512
-	// minIDRunDivisor makes a run count as at least an eighth of a memtable. Each
+	maxIDRunMemtables = 128
+	// minIDRunDivisor makes a run count as at least 16,384 IDs. Each
 	// snapshot flushes a small run, and every run adds to the cost of a miss.
-	minIDRunDivisor = 8
+	minIDRunDivisor = 32
 	// idBacklogRunCount is more than the merges leave if they keep up with the flushes.
 	idBacklogRunCount = 40
 )
@@ -46,7 +47,10 @@ func (h *History) getActiveIDMemtable() *idMemtable {
 func (h *History) flushIDs(frozen *idMemtable, horizonMS int64, checkpoint *Checkpoint) error {
 	var written []*idRun
 	if len(frozen.entries) > 0 {
-		job := idRunJob{visitSource: frozen.visitSorted, maxIDCount: len(frozen.entries), horizonMS: horizonMS}
+		job := idRunJob{
+			visitSource: frozen.visitSorted, maxIDCount: len(frozen.entries), horizonMS: horizonMS,
+			isPacked: h.allowsPacked.Load(),
+		}
 		flushed, err := writeIDRun(h.files, job)
 		if err != nil {
 			return err
@@ -86,7 +90,7 @@ func releaseIDRuns(runs []*idRun) {
 }
 
 // findIDMergeInputs returns the oldest adjacent runs that together are
-// idMergeFactor times the size of the first, or twice if no more fit in one run.
+// its merge factor times the size of the first, or twice if no more fit in one run.
 func findIDMergeInputs(runs []*idRun, memtableCapacity int) []*idRun {
 	getSize := func(run *idRun) int { return max(int(run.stored.IdCount), memtableCapacity/minIDRunDivisor, 1) }
 	maxSize := maxIDRunMemtables * memtableCapacity
@@ -95,9 +99,12 @@ func findIDMergeInputs(runs []*idRun, memtableCapacity int) []*idRun {
 		for ; end < len(runs) && totalSize+getSize(runs[end]) <= maxSize; end++ {
 			totalSize += getSize(runs[end])
 		}
-		requiredSize := idMergeFactor * getSize(runs[first])
+		firstSize := getSize(runs[first])
+		requiredSize := idMergeFactor * firstSize
 		if requiredSize > maxSize {
-			requiredSize = 2 * getSize(runs[first])
+			requiredSize = 2 * firstSize
+		} else if 2*firstSize < memtableCapacity {
+			requiredSize = smallIDMergeFactor * firstSize
 		}
 		if totalSize >= requiredSize {
 			return slices.Clone(runs[first:end])
@@ -128,6 +135,7 @@ func (h *History) mergeIDRuns(inputs []*idRun, horizonMS int64) error {
 	job := idRunJob{
 		visitSource: func(visit func(entry *idEntry) error) error { return visitMergedIDs(inputs, visit) },
 		horizonMS:   horizonMS,
+		isPacked:    h.allowsPacked.Load(),
 		afterWrite: func() error {
 			return h.pauseMerge(func() bool { return len(h.ids.runs) >= idBacklogRunCount })
 		},

@@ -39,7 +39,7 @@ func (k idKey) getProbe() probe {
 	return probe{blockHash: k.high, bitHash: k.low}
 }
 
-// idEntry is one version of a used ID. It has the same fields in memory and on disk.
+// idEntry is one version of a used ID.
 type idEntry struct {
 	key              idKey
 	digest           uint64
@@ -58,21 +58,6 @@ func (e *idEntry) getRecord() machine.IDRecord {
 		Digest: e.digest, Cursor: e.cursorAndVerdict >> verdictBits, Detail: e.detail,
 		Verdict: uint16(e.cursorAndVerdict),
 	}
-}
-
-func (e *idEntry) encodeTo(target *[idEntryBytes]byte) {
-	binary.LittleEndian.PutUint64(target[0:], e.key.high)
-	binary.LittleEndian.PutUint64(target[8:], e.key.low)
-	binary.LittleEndian.PutUint64(target[16:], e.digest)
-	binary.LittleEndian.PutUint64(target[24:], e.cursorAndVerdict)
-	binary.LittleEndian.PutUint32(target[32:], e.detail)
-	binary.LittleEndian.PutUint32(target[36:], e.second)
-}
-
-func (e *idEntry) decodeFrom(source *[idEntryBytes]byte) {
-	e.key.high, e.key.low = binary.LittleEndian.Uint64(source[0:]), binary.LittleEndian.Uint64(source[8:])
-	e.digest, e.cursorAndVerdict = binary.LittleEndian.Uint64(source[16:]), binary.LittleEndian.Uint64(source[24:])
-	e.detail, e.second = binary.LittleEndian.Uint32(source[32:]), binary.LittleEndian.Uint32(source[36:])
 }
 
 // idMemtable holds the latest IDs, one version of each. The zero value is ready.
@@ -102,7 +87,7 @@ func (m *idMemtable) putEntry(entry *idEntry) {
 }
 
 // visitSorted visits the entries in key order. A counting sort by the high bits leaves about one in each bucket. It
-// sorts their positions, which fit the second-level cache.
+// sorts their positions, which are a tenth of their size.
 func (m *idMemtable) visitSorted(visit func(entry *idEntry) error) error {
 	const prefetchCount = 32
 	bucketBits := bits.Len(uint(len(m.entries) / 2))

@@ -13,6 +13,7 @@ type idRunJob struct {
 	// visitSource visits at most maxIDCount entries in key order.
 	visitSource func(visit func(entry *idEntry) error) error
 	maxIDCount  int
+	isPacked    bool
 	// horizonMS drops the entries that were written earlier.
 	horizonMS int64
 	// afterWrite, if not nil, runs after each write and can abort the job.
@@ -21,21 +22,24 @@ type idRunJob struct {
 
 type idRunWriter struct {
 	*idRun
-	job        idRunJob
-	block      [idBlockEntries * idEntryBytes]byte
-	blockBytes int
-	lastKey    idKey
-	pending    []byte
+	job idRunJob
+	// entries belong to the next block.
+	entries          []idFields
+	payload, pending []byte
 }
 
 // writeIDRun returns a run whose file the caller has to release. The file is not synced.
 func writeIDRun(files *disk.FileSet, job idRunJob) (*idRun, error) {
-	file, err := files.Create(idRunFormat)
+	format := plainIDRunFormat
+	if job.isPacked {
+		format = packedIDRunFormat
+	}
+	file, err := files.Create(format)
 	if err != nil {
 		return nil, err
 	}
 	run := &idRun{
-		file: file, stored: &pb.StoredIDRun{},
+		file: file, stored: &pb.StoredIDRun{}, isPacked: job.isPacked,
 		fences: make([]uint64, 0, getIDBlockCount(uint64(job.maxIDCount))),
 		filter: newSizedFilter(job.maxIDCount * idFilterBits),
 	}
@@ -69,25 +73,31 @@ func (w *idRunWriter) addEntry(entry *idEntry) error {
 	if machine.IsIDExpired(entry.second, w.job.horizonMS) {
 		return nil
 	}
-	entry.encodeTo((*[idEntryBytes]byte)(w.block[w.blockBytes:]))
+	w.entries = append(w.entries, entry.listFields())
 	w.filter.addKey(entry.key.getProbe())
-	w.lastKey = entry.key
 	w.stored.IdCount++
 	w.stored.NewestSecond = max(w.stored.NewestSecond, entry.second)
-	w.blockBytes += idEntryBytes
-	if w.blockBytes < len(w.block) {
+	if len(w.entries) < idBlockEntries {
 		return nil
 	}
 	return w.finishBlock()
 }
 
 func (w *idRunWriter) finishBlock() error {
-	if w.blockBytes == 0 {
+	if len(w.entries) == 0 {
 		return nil
 	}
-	payload := w.block[:w.blockBytes]
-	w.fences, w.blockBytes = append(w.fences, w.lastKey.high), 0
-	return w.addFrame(payload)
+	layout, payload := fullIDLayout, w.payload[:0]
+	if w.isPacked {
+		layout = computeIDLayout(w.entries)
+		payload = layout.appendHeader(payload)
+	}
+	w.payload = layout.appendEntries(payload, w.entries)
+	if w.isPacked {
+		w.blockEnds = append(w.blockEnds, uint64(w.getBlockOffset(len(w.fences)))+uint64(disk.FrameOverhead+len(w.payload)))
+	}
+	w.fences, w.entries = append(w.fences, w.entries[len(w.entries)-1][0]), w.entries[:0]
+	return w.addFrame(w.payload)
 }
 
 func (w *idRunWriter) addFrame(payload []byte) error {

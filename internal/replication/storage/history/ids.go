@@ -7,8 +7,9 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 )
 
-// idMemtableFactor converts Options.MemtableBytes to a number of IDs: an entry, and its share of the index.
-const idMemtableFactor = 64
+// idMemtableFactor converts Options.MemtableBytes to a number of IDs. They take three times that size, which saves
+// each of them one merge. Only a busy ledger collects as many between two snapshots.
+const idMemtableFactor = 16
 
 // maxPendingIDs index slots fit the cache.
 const maxPendingIDs = 64

@@ -60,7 +60,8 @@ func TestNewestVersionOfEachIDIsFound(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			history, _ := openIDHistory(t, 250, false)
 			random, expected := rand.New(rand.NewPCG(1, 2)), map[int]machine.IDRecord{}
-			for range putCount {
+			for putIndex := range putCount {
+				history.AllowPackedFormats(putIndex >= putCount/3)
 				number := random.IntN(keyCount)
 				expectedRecord, isExpected := expected[number]
 				if actual, isFound := history.GetID(getKey(number)); actual != expectedRecord || isFound != isExpected {
@@ -101,9 +102,10 @@ func TestMissOfIDSeldomReadsAndNeverAllocates(t *testing.T) {
 }
 
 func TestIDMergesBoundRunsAndRewrites(t *testing.T) {
-	const capacity, idCount = 1 << 17, 400_000_000
+	const capacity, idCount = 1 << 19, 400_000_000
 	for name, flushSizes := range map[string][]uint64{
 		"full memtables": {capacity}, "snapshots between them": {capacity, capacity, 50_000}, "only snapshots": {9000},
+		"large snapshots": {300_000},
 	} {
 		var runs []*idRun
 		var storedCount, writtenCount uint64
@@ -131,6 +133,32 @@ func TestIDMergesBoundRunsAndRewrites(t *testing.T) {
 		t.Logf("%s: run_count=%d, max_run_count=%d, writes_per_id=%.1f", name, len(runs), maxRunCount, writesPerID)
 		if maxRunCount >= idBacklogRunCount || writesPerID > 8 {
 			t.Errorf("%s: expected fewer than %d runs and at most 8 writes of an ID", name, idBacklogRunCount)
+		}
+	}
+}
+
+func TestExpiredIDsLeaveMemoryAndDisk(t *testing.T) {
+	t.Parallel()
+	const retentionSeconds, idsPerSecond, maxBytesPerID = 100, 100, 30
+	history, _ := openIDHistory(t, 256, true)
+	history.AllowPackedFormats(true)
+	for second := range 10 * retentionSeconds {
+		timeMS := int64(second+retentionSeconds) * 1000
+		history.BeginEntry(uint64(second+1), timeMS, timeMS)
+		history.ExpireIDs(timeMS - retentionSeconds*1000)
+		for number := second * idsPerSecond; number < (second+1)*idsPerSecond; number++ {
+			key := getNumberedIDKey(number)
+			history.PutID(key, machine.IDRecord{Digest: newIDKey(key).low, Cursor: uint64(second + 1), Verdict: 256})
+		}
+		var fileBytes, filterBits int
+		for _, run := range history.ids.runs {
+			fileBytes, filterBits = fileBytes+int(run.file.GetSize()), filterBits+64*len(run.filter)
+		}
+		// A run is removed whole, so it may stay for another retention period.
+		const maxIDCount = 2 * retentionSeconds * idsPerSecond
+		if fileBytes > maxIDCount*maxBytesPerID || filterBits > maxIDCount*idFilterBits {
+			t.Fatalf("second=%d has file_bytes=%d and filter_bits=%d, expected at most those of %d IDs",
+				second, fileBytes, filterBits, maxIDCount)
 		}
 	}
 }
