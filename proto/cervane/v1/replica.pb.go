@@ -2722,7 +2722,7 @@ type LogEntry struct {
 	Settings *GroupSettings `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
 	// For one lease from the append of this entry, a replica applies only entries that the log archive has.
 	RenewsArchiveLease bool `protobuf:"varint,11,opt,name=renews_archive_lease,json=renewsArchiveLease,proto3" json:"renews_archive_lease,omitempty"`
-	// From version 7 it may replace requests: an S2 block of a LogEntry that has only those.
+	// From version 7 it may replace requests: a columnar message block of a LogEntry that has only those.
 	CompressedRequests []byte `protobuf:"bytes,12,opt,name=compressed_requests,json=compressedRequests,proto3" json:"compressed_requests,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

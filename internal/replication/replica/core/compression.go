@@ -5,16 +5,16 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/cervane/cervane/internal/replication/storage/columnar"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/field"
 )
 
 // Each entry is sent three times and written to four disks, so its leader compresses it once. The entropy, from which
 // a shard derives its secrets, stays outside the block, whose size would otherwise depend on it.
-// See journal/decisions/disk-bandwidth.md.
+// See journal/decisions/bytes-for-a-posting.md.
 //
 // minCompressedBytes is the size of the requests below which compression would not save a block of the disk.
 const minCompressedBytes = 4 << 10
@@ -36,7 +36,7 @@ func (b *compressionBuffers) compressRequests(logEntry *pb.LogEntry) {
 	b.encoded = slices.Grow(b.encoded[:0], size)[:size]
 	// The generated encoder has no failing path.
 	_, _ = requests.MarshalToSizedBufferVT(b.encoded)
-	b.compressed = s2.Encode(b.compressed[:cap(b.compressed)], b.encoded)
+	b.compressed = columnar.AppendMessageBlock(b.compressed[:0], b.encoded, columnar.RequestLayout)
 	if len(b.compressed) < size {
 		logEntry.Requests, logEntry.CompressedRequests = nil, b.compressed
 	}
@@ -47,7 +47,7 @@ func decompressRequests(logEntry *pb.LogEntry) error {
 	if len(logEntry.CompressedRequests) == 0 {
 		return nil
 	}
-	encoded, err := s2.Decode(nil, logEntry.CompressedRequests)
+	encoded, err := columnar.DecodeMessageBlock(nil, logEntry.CompressedRequests, columnar.RequestLayout)
 	if err != nil {
 		return fmt.Errorf("decompress the requests of the entry with time_ms=%d: %w", logEntry.TimeMs, err)
 	}
@@ -58,7 +58,7 @@ func decompressRequests(logEntry *pb.LogEntry) error {
 // getDecompressedSize returns about the size that the data of an entry would have without compression.
 func getDecompressedSize(data []byte) int {
 	block, _ := protowire.ConsumeBytes(findEntryField(data, field.LogEntryCompressedRequests))
-	if size, err := s2.DecodedLen(block); err == nil {
+	if size := columnar.GetMessageSize(block); size > 0 {
 		return len(data) - len(block) + size
 	}
 	return len(data)

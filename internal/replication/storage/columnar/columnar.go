@@ -1,6 +1,7 @@
-// Package columnar compresses blocks of a ledger's journal batches, without loss. It performs no I/O.
+// Package columnar compresses blocks of a ledger's journal batches, and [AppendMessageBlock] those of the messages
+// between nodes, without loss. It performs no I/O.
 //
-// It parses the records of legs and obligations, predicts each field from earlier records, and stores the
+// An Encoder parses the records of legs and obligations, predicts each field from earlier records, and stores the
 // differences in Huffman-coded columns. Any other bytes are opaque, and are compressed with S2.
 //
 // A claim repeats the terms of its lock, and the lock's hashlock is the SHA-256 of the claim's secret. An Encoder

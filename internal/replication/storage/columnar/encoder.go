@@ -87,7 +87,7 @@ func (e *Encoder) AddBlock(records []Record) {
 	var previous Record
 	for _, record := range records {
 		e.records.codeRecordHeader(&record, &previous)
-		e.addRecord(block, record.Data, uint64(record.TimeMS))
+		e.addRecord(block, slices.Clip(record.Data), uint64(record.TimeMS))
 		previous = record
 	}
 	for _, part := range [...]*section{&e.locks.section, &e.claims.section, &e.records} {

@@ -1,6 +1,10 @@
 package columnar
 
-import "bytes"
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+)
 
 // The caches of a section are direct-mapped. Their sizes are part of the stored format.
 const (
@@ -59,17 +63,25 @@ func (s *section) codeText(value *[]byte, previous []byte) {
 		*value = s.readText(previous)
 		return
 	}
-	text, prefixSize := *value, 0
-	limit := min(len(text), len(previous))
-	for prefixSize+wordBytes <= limit && [wordBytes]byte(text[prefixSize:]) == [wordBytes]byte(previous[prefixSize:]) {
-		prefixSize += wordBytes
-	}
-	for prefixSize < limit && text[prefixSize] == previous[prefixSize] {
-		prefixSize++
-	}
+	text, prefixSize := *value, getPrefixSize(*value, previous)
 	s.writeSymbol(columnTextSize, byte(len(text)))
 	s.writeSymbol(columnPrefixSize, byte(prefixSize))
 	s.symbols[columnText] = append(s.symbols[columnText], text[prefixSize:]...)
+}
+
+// getPrefixSize returns the number of leading bytes that left and right share. It reads their spare capacity too.
+func getPrefixSize(left, right []byte) (size int) {
+	limit := min(len(left), len(right))
+	for ; size < limit && size+wordBytes <= min(cap(left), cap(right)); size += wordBytes {
+		difference := binary.LittleEndian.Uint64(left[size:size+wordBytes]) ^ binary.LittleEndian.Uint64(right[size:size+wordBytes])
+		if difference != 0 {
+			return min(size+bits.TrailingZeros64(difference)/8, limit)
+		}
+	}
+	for size < limit && left[size] == right[size] {
+		size++
+	}
+	return min(size, limit)
 }
 
 func (s *section) readText(previous []byte) []byte {

@@ -213,9 +213,10 @@ func loadSegment(file *disk.File, stored *pb.StoredSegment, previousCursor uint6
 		file: file, size: file.GetSize(), lastCursors: cursors, offsets: stored.Offsets,
 		newestTimeMS: stored.NewestTimeMs,
 	}
-	err := file.CheckFormat(segmentFormat)
-	if errors.Is(err, disk.ErrUnsupportedVersion) {
-		loaded.isColumnar, err = true, file.CheckFormat(columnarSegmentFormat)
+	err := disk.ErrUnsupportedVersion
+	for loaded.kind < segmentOutcomes && errors.Is(err, disk.ErrUnsupportedVersion) {
+		loaded.kind++
+		err = file.CheckFormat(loaded.kind.getFormat())
 	}
 	return loaded, err
 }

@@ -51,6 +51,10 @@ type blockCache struct {
 
 func (s segment) readColumnarBlock(blockIndex int, cache *blockCache) ([]record, error) {
 	records, err := cache.records.getValue(s.file, blockIndex, func() (*[]record, error) {
+		if s.kind == segmentOutcomes {
+			records, err := s.decodeOutcomeBlock(blockIndex)
+			return &records, err
+		}
 		records, err := s.decodeColumnarBlock(blockIndex, cache)
 		return &records, err
 	})

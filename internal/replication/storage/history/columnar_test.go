@@ -64,8 +64,8 @@ func TestSegmentsBecomeColumnarOnceAllowed(t *testing.T) {
 	reloadHistory(t, history)
 	requireBatches(t, history, 1, lastCursor)
 	for _, stored := range history.streams[machine.StreamEvents].segments {
-		if expected := stored.getLastCursor() >= allowedCursor; stored.isColumnar != expected {
-			t.Errorf("segment up to cursor=%d has isColumnar=%t", stored.getLastCursor(), stored.isColumnar)
+		if expected := stored.getLastCursor() >= allowedCursor; (stored.kind == segmentJournal) != expected {
+			t.Errorf("segment up to cursor=%d has kind=%d", stored.getLastCursor(), stored.kind)
 		}
 	}
 }
@@ -121,5 +121,32 @@ func TestCorruptLocksFailTheBlockOfTheirClaims(t *testing.T) {
 	_, err = history.GetReader().GetRecord(machine.StreamEvents, stored.lastCursors[1])
 	if !errors.Is(err, disk.ErrCorrupt) {
 		t.Errorf("GetRecord returned %v, expected ErrCorrupt", err)
+	}
+}
+
+func TestOutcomeSegmentsBecomeColumnarOnceAllowed(t *testing.T) {
+	t.Parallel()
+	const allowedCursor, lastCursor = 20, 60
+	history := createHistory(t, vfs.NewMem(), "/files", Options{MemtableBytes: 1 << 20, SegmentBytes: 100_000})
+	history.AllowColumnarSegments(true)
+	for cursor := uint64(1); cursor <= lastCursor; cursor++ {
+		if cursor == allowedCursor {
+			requireNoError(t, history.writeRecords(&history.writers[0], &history.streams[0]))
+			history.AllowPackedFormats(true)
+		}
+		history.BeginEntry(cursor, int64(cursor), 0)
+		history.Append(machine.StreamEvents, columnartest.BuildMessages(cursor, 200).Outcomes)
+		requireNoError(t, history.EndEntry())
+	}
+	reloadHistory(t, history)
+	for cursor := uint64(1); cursor <= lastCursor; cursor++ {
+		if !bytes.Equal(history.GetRecord(machine.StreamEvents, cursor), columnartest.BuildMessages(cursor, 200).Outcomes) {
+			t.Fatalf("record at cursor=%d differs from the appended one", cursor)
+		}
+	}
+	for _, stored := range history.streams[machine.StreamEvents].segments {
+		if (stored.kind == segmentOutcomes) != (stored.getLastCursor() >= allowedCursor) {
+			t.Errorf("segment up to cursor=%d has kind=%d", stored.getLastCursor(), stored.kind)
+		}
 	}
 }

@@ -28,11 +28,21 @@ const (
 	recordHeaderBytes   = 18
 )
 
-// The blocks of a segment are S2-compressed items or, in a columnar segment, those of package columnar.
-var (
-	segmentFormat         = disk.Format{Name: "cervane-records", Version: 1}
-	columnarSegmentFormat = disk.Format{Name: "cervane-records", Version: 2}
+// segmentKind is the version of a segment's format.
+type segmentKind uint32
+
+const (
+	// segmentPlain has blocks of S2-compressed items.
+	segmentPlain segmentKind = iota + 1
+	// segmentJournal has the blocks of a columnar.Encoder.
+	segmentJournal
+	// segmentOutcomes has blocks of items in columnar.ItemLayout.
+	segmentOutcomes
 )
+
+func (k segmentKind) getFormat() disk.Format {
+	return disk.Format{Name: "cervane-records", Version: uint32(k)}
+}
 
 type record = columnar.Record
 
@@ -44,7 +54,7 @@ type segment struct {
 	lastCursors  []uint64
 	offsets      []int64
 	newestTimeMS int64
-	isColumnar   bool
+	kind         segmentKind
 }
 
 func (s segment) getLastCursor() uint64 {
@@ -129,10 +139,10 @@ func (h *History) maintainStream(streamID machine.Stream, hasExpiredSegment bool
 // readRecordsAfter returns the records after cursor in the first block that has any.
 func (s segment) readRecordsAfter(cursor uint64, cache *blockCache) (records []record, err error) {
 	blockIndex := sort.Search(len(s.lastCursors), func(index int) bool { return s.lastCursors[index] > cursor })
-	if s.isColumnar {
-		records, err = s.readColumnarBlock(blockIndex, cache)
-	} else {
+	if s.kind == segmentPlain {
 		records, err = s.readPlainBlock(blockIndex)
+	} else {
+		records, err = s.readColumnarBlock(blockIndex, cache)
 	}
 	if err != nil {
 		return nil, err

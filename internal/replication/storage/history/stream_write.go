@@ -29,16 +29,17 @@ type writtenBlock struct {
 // segmentWriter is the state that consecutive writes of one stream pass on. Only they change the stream's segments,
 // so they read those without the lock.
 type segmentWriter struct {
-	// encoder is nil until the stream is columnar.
+	// kind is that of new segments. encoder is nil unless it is segmentJournal.
+	kind    segmentKind
 	encoder *columnar.Encoder
-	// appendBlock encodes the blocks of any other stream.
+	// appendBlock encodes the blocks of segmentPlain.
 	appendBlock blockEncoder
 	// activeFile is the file of the last segment if that takes more blocks.
 	activeFile        *disk.File
 	activeStartTimeMS int64
-	// payload is scratch space for one block. frames has the blocks that the current write appends.
-	payload, frames []byte
-	blocks          []writtenBlock
+	// payload and compressed are scratch space for one block. frames has the blocks that the current write appends.
+	payload, compressed, frames []byte
+	blocks                      []writtenBlock
 }
 
 func (w *segmentWriter) hasWaitingBlocks() bool {
@@ -62,10 +63,7 @@ func (h *History) startRecordWrite(writer *streamWriter, target *stream, write r
 }
 
 func (h *History) runRecordWrite(w *segmentWriter, target *stream, write recordWrite) error {
-	if w.encoder == nil && write.allowsColumnar && len(write.records) > 0 &&
-		columnar.IsJournalBatch(write.records[0].Data) {
-		w.encoder, w.activeFile = new(columnar.Encoder), nil
-	}
+	h.selectSegmentKind(w, write)
 	// A segment is deleted whole, so it ends once its first block has expired.
 	if w.activeFile != nil &&
 		(w.activeFile.GetSize() >= h.options.SegmentBytes || w.activeStartTimeMS < write.horizonMS) {
@@ -76,7 +74,6 @@ func (h *History) runRecordWrite(w *segmentWriter, target *stream, write recordW
 			w.activeFile = nil
 		}
 	}
-	w.appendBlock = h.getBlockEncoder()
 	w.encodeRecords(write.records, h.getRecordBlockBytes(), write.isFlush)
 	if err := h.appendRecordBlocks(w, target); err != nil {
 		return err
@@ -91,6 +88,20 @@ func (h *History) runRecordWrite(w *segmentWriter, target *stream, write recordW
 		}
 	}
 	return nil
+}
+
+// selectSegmentKind starts a new segment once a stream may have a columnar format that suits its records.
+func (h *History) selectSegmentKind(w *segmentWriter, write recordWrite) {
+	if w.kind == 0 {
+		w.kind, w.appendBlock = segmentPlain, h.getBlockEncoder()
+	}
+	switch {
+	case w.kind != segmentPlain || !write.allowsColumnar || len(write.records) == 0:
+	case columnar.IsJournalBatch(write.records[0].Data):
+		w.kind, w.encoder, w.activeFile = segmentJournal, new(columnar.Encoder), nil
+	case columnar.IsOutcomeBatch(write.records[0].Data) && h.allowsPacked.Load():
+		w.kind, w.activeFile = segmentOutcomes, nil
+	}
 }
 
 func (h *History) deleteOldestSegment(target *stream) {
@@ -130,7 +141,11 @@ func (w *segmentWriter) encodeBlock(records []record) {
 	}
 	last := records[len(records)-1]
 	w.indexBlock(last.Cursor, last.TimeMS)
-	w.frames = w.appendBlock(w.frames, w.payload)
+	if w.kind == segmentOutcomes {
+		w.frames = w.appendOutcomeBlock(w.frames, w.payload)
+	} else {
+		w.frames = w.appendBlock(w.frames, w.payload)
+	}
 }
 
 // indexBlock precedes the append of a block to frames.
@@ -157,11 +172,7 @@ func (h *History) appendRecordBlocks(w *segmentWriter, target *stream) (err erro
 	}
 	file, isNewSegment := w.activeFile, w.activeFile == nil
 	if isNewSegment {
-		format := segmentFormat
-		if w.encoder != nil {
-			format = columnarSegmentFormat
-		}
-		file, err = h.files.Create(format)
+		file, err = h.files.Create(w.kind.getFormat())
 		if err != nil {
 			return err
 		}
@@ -180,7 +191,7 @@ func (h *History) appendRecordBlocks(w *segmentWriter, target *stream) (err erro
 	defer h.mutex.Unlock()
 	if isNewSegment {
 		w.activeFile, w.activeStartTimeMS = file, w.blocks[0].lastTimeMS
-		target.segments = append(target.segments, segment{file: file, isColumnar: w.encoder != nil})
+		target.segments = append(target.segments, segment{file: file, kind: w.kind})
 	}
 	active := &target.segments[len(target.segments)-1]
 	active.size = file.GetSize()
