@@ -4,6 +4,7 @@ import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // owedBitCount splits the sum of an account's debts, which can exceed an int64.
@@ -11,7 +12,7 @@ const owedBitCount = 62
 
 // accountRecord has 32 bytes. Its figures include the legs that are held.
 type accountRecord struct {
-	// free is the balance less reserved funds, and committed is the reserved and escrowed funds.
+	// free is the balance less reserved funds and the cash reserve, and committed is the reserved and escrowed funds.
 	free, committed int64
 	// owed and owedCarry hold the sum of the account's debts and of this finder's open set-off legs.
 	owed      int64
@@ -32,8 +33,10 @@ func (r *accountRecord) addOwed(change int64) {
 type accountLimits struct {
 	// escrowCap is 0 if there is none.
 	escrowCap int64
-	exposure  int64
-	dust      graph.DustRecord
+	// cashReserve is that of the account's settings, and is missing from accountRecord.free.
+	cashReserve int64
+	exposure    int64
+	dust        graph.DustRecord
 }
 
 type accountTable struct {
@@ -143,6 +146,21 @@ func (f *Finder) setEscrowCap(account graph.Account, escrowCap int64) {
 	limits := f.getLimits(account)
 	limits.escrowCap = escrowCap
 	f.setLimits(account, limits)
+}
+
+// setCashReserve takes journal.Account.Settings. A lower reserve is like a transfer into account.
+func (f *Finder) setCashReserve(account graph.Account, encodedSettings string) {
+	var settings pb.AccountSettings
+	// The ledger has encoded the settings.
+	_ = settings.UnmarshalVT([]byte(encodedSettings))
+	limits := f.getLimits(account)
+	released := limits.cashReserve - settings.GetCashReserve()
+	limits.cashReserve = settings.GetCashReserve()
+	f.setLimits(account, limits)
+	f.getAccount(account).free += released
+	if released > 0 {
+		f.resetDust(account)
+	}
 }
 
 // countDust records that the cash of account limited a dust cycle, whose smallest debt is debtLimit.

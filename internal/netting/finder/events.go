@@ -108,8 +108,10 @@ func (f *Finder) applyEvent(input *Input, e *event) {
 func (f *Finder) applyAccount(account graph.Account, figures *journal.Account, input *Input) {
 	if record := f.getAccount(account); input.isOpenState {
 		record.free, record.committed = figures.Balance-figures.Reserved, figures.Reserved+figures.Escrowed
+		record.free -= f.getLimits(account).cashReserve
 	}
 	f.setEscrowCap(account, figures.EscrowCap)
+	f.setCashReserve(account, figures.Settings)
 	f.setSuspended(account, figures.Suspended)
 	f.setSelfLocking(account, figures.SelfLocking)
 	f.publishAccount(account)

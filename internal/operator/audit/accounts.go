@@ -91,15 +91,16 @@ func getTransferWrite(event *pb.TransferEvent) write {
 	}
 }
 
-// observeTransfer takes isByClose=true for a payment of a close, whose request IDs are apart from the payer's.
-func (l *ledgerAudit) observeTransfer(event *pb.TransferEvent, isByClose bool) {
+// observeTransfer keeps the request IDs of the ledger's own payments apart from the payer's.
+func (l *ledgerAudit) observeTransfer(event *pb.TransferEvent, actor string) {
 	applied, cash := getTransferWrite(event), event.Amount
-	if isByClose {
-		applied.actor = closeOperator
+	isByLedger := actor == closeOperator || actor == intradayOperator
+	if isByLedger {
+		applied.actor = actor
 	}
 	if event.SetOff {
 		cash = 0
-		l.addCloseSetOff(event, isByClose)
+		l.addCloseSetOff(event, isByLedger)
 	}
 	if event.Amount <= 0 {
 		l.addViolation(checkBalances, "the %s is not positive", applied)

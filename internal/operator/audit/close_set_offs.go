@@ -9,13 +9,13 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// closeOperator is the actor of the payments of a close.
-const closeOperator = "$close"
+// The actors of the payments that a ledger makes itself, at a close and during the day.
+const closeOperator, intradayOperator = "$close", "$intraday"
 
 // addCloseSetOff takes a transfer that moves no funds.
-func (l *ledgerAudit) addCloseSetOff(event *pb.TransferEvent, isByClose bool) {
-	if !isByClose || event.ObligationId == "" {
-		l.addViolation(checkDebt, "request_id=%q has set_off, but is no payment of an obligation by a close", event.RequestId)
+func (l *ledgerAudit) addCloseSetOff(event *pb.TransferEvent, isByLedger bool) {
+	if !isByLedger || event.ObligationId == "" {
+		l.addViolation(checkDebt, "request_id=%q has set_off, but is no payment of an obligation by a close or an intraday round", event.RequestId)
 	}
 	addAmount := func(participant string, amount int64) {
 		sum := l.closeSetOffSums[participant]

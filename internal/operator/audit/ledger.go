@@ -130,7 +130,7 @@ func (l *ledgerAudit) observeEvents(events []decodedEvent) {
 		case fieldObligation:
 			l.observeObligation(&event.obligationEvent)
 		case fieldTransfer:
-			l.observeTransfer(&event.transfer, event.actor.Subject == closeOperator)
+			l.observeTransfer(&event.transfer, event.actor.Subject)
 		case fieldLeg:
 			// A transition commits with its batch, whatever time its event states.
 			l.observeLeg(&event.leg, l.timeMS)

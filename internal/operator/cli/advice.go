@@ -47,6 +47,14 @@ func writeAdvice(s *session, writer io.Writer, advice *pb.FundingAdvice) {
 	if len(advice.Options) > 1 {
 		fmt.Fprintln(writer, "\nThe rows are alternatives. Ask again after a deposit.")
 	}
+	if len(advice.DueDeposits) > 0 {
+		fmt.Fprintln(writer, "\nThese deposits together pay everything that is due, without any receipt:")
+		writeCells(writer, "LEDGER", "CURRENCY", "DUE", "DEPOSIT")
+	}
+	for _, needed := range advice.DueDeposits {
+		writeCells(writer, needed.Ledger, s.getCurrency(needed.Ledger), s.formatAmount(needed.Ledger, needed.Due),
+			s.formatAmount(needed.Ledger, needed.Deposit))
+	}
 	if ageSeconds := advice.AgeMs / 1000; ageSeconds > 0 {
 		fmt.Fprintf(writer, "\nThis reflects the debts of %d s ago.\n", ageSeconds)
 	}

@@ -32,7 +32,7 @@ var dayTable = messageTable[*pb.BusinessDay]{
 
 func newDayCommand() *cobra.Command {
 	return newGroupCommand("day", "Close business days, and read their final statements",
-		newDayCloseCommand(), newDayListCommand(), newDayScheduleCommand(), newDayConfirmTimeCommand(),
+		newDayCloseCommand(), newDayPreviewCommand(), newDayListCommand(), newDayScheduleCommand(), newDayConfirmTimeCommand(),
 		newDayStatementCommand(), newDayUnpaidCommand(), newDayExportCommand(), newDayVerifyCommand())
 }
 

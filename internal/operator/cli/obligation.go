@@ -28,6 +28,7 @@ var obligationTable = messageTable[*pb.Obligation]{
 		if o.State == pb.ObligationState_OBLIGATION_STATE_OPEN {
 			state += describeIneligibility(o)
 		}
+		state += describeUrgency(o) + describeConfirmation(s, o)
 		if o.Cancelled > 0 {
 			state += " (" + s.formatAmount(o.Ledger, o.Cancelled) + " written off)"
 		}
@@ -55,12 +56,24 @@ func describeIneligibility(o *pb.Obligation) (description string) {
 	return description
 }
 
+func describeUrgency(o *pb.Obligation) (description string) {
+	if o.Urgent {
+		description = " (urgent)"
+	}
+	if o.DeadlineMissed {
+		return description + " (missed deadline " + formatTime(o.DeadlineMs) + ")"
+	} else if o.DeadlineMs != 0 {
+		return description + " (deadline " + formatTime(o.DeadlineMs) + ")"
+	}
+	return description
+}
+
 func newObligationCommand() *cobra.Command {
 	group := newGroupCommand("obligation", "Post, change and look up debts")
 	connection := addConnectionFlags(group)
 	group.AddCommand(
 		newObligationPostCommand(connection), newObligationAmendCommand(connection),
-		newObligationCancelCommand(connection),
+		newObligationCancelCommand(connection), newObligationConfirmCommand(connection),
 		newObligationGetCommand(connection), newObligationListCommand(connection),
 		newObligationWatchCommand(connection),
 		newObligationPayCommand(connection), newObligationPaymentsCommand(connection),
@@ -138,6 +151,7 @@ func newObligationPostCommand(connection *connectionFlags) *cobra.Command {
 	}
 	request := &pb.PostObligationRequest{}
 	var amount string
+	var deadline time.Time
 	addLedgerFlag(command, &request.Ledger)
 	addAmountFlag(command, &amount, "the debt")
 	command.Flags().StringVar(&request.Debtor, "debtor", "", "the debtor's `ID` (default: the token's participant)")
@@ -145,9 +159,15 @@ func newObligationPostCommand(connection *connectionFlags) *cobra.Command {
 	command.Flags().StringVar(&request.ValueDate, "value-date", "", "the first day of netting, as `YYYY-MM-DD` in the calendar's time zone")
 	command.Flags().StringVar(&request.Reference, "reference", "", "free `text` for the creditor")
 	command.Flags().StringVar(&request.CounterpartyId, "counterparty-id", "", "the creditor's own `ID` of the debt")
+	command.Flags().BoolVar(&request.Urgent, "urgent", false, "pay it as soon as it is due, from any free funds and before other debts")
+	command.Flags().TimeVar(&deadline, "deadline", time.Time{}, []string{time.RFC3339, "2006-01-02T15:04Z07:00"},
+		"report the debt if it is open at this `time`, such as 2027-01-29T14:00Z")
 	markFlagsRequired(command, "ledger", "creditor")
 	command.RunE = connection.withSession(func(s *session) (err error) {
 		request.Id = s.arguments[0]
+		if !deadline.IsZero() {
+			request.DeadlineMs = deadline.UnixMilli()
+		}
 		request.Amount, err = s.parseAmount(request.Ledger, amount)
 		if err != nil {
 			return err

@@ -72,7 +72,8 @@ func newObligationImportCommand(connection *connectionFlags) *cobra.Command {
 		Short: "Post the debts in a CSV file",
 		Long: `Post every row of a CSV file with the columns id, debtor, creditor, ledger and amount.
 With a participant's token, the debtor column is optional.
-A currency column must match the ledger. The columns value_date, reference and counterparty_id are stored with the debt.
+A currency column must match the ledger. The columns value_date, reference, counterparty_id, urgent and deadline are
+stored with the debt.
 Every other column with a value needs --column or --ignore; the error prints the command with those flags.
 
 The whole file is checked first: if a row is invalid, each such row is listed and nothing is posted.
@@ -266,6 +267,7 @@ func buildPost(row *dayfile.Obligation) *pb.PostObligationRequest {
 	return &pb.PostObligationRequest{
 		Ledger: row.Ledger, Debtor: row.Debtor, Id: row.ID, Creditor: row.Creditor, Amount: row.Amount,
 		ValueDate: attributes.ValueDate, Reference: attributes.Reference, CounterpartyId: attributes.CounterpartyID,
+		Urgent: attributes.IsUrgent, DeadlineMs: attributes.DeadlineMS,
 	}
 }
 

@@ -87,7 +87,7 @@ func (r *Reader) indexObligations(path string, obligations []Obligation, policy 
 		var problem string
 		switch {
 		case first.Creditor != obligation.Creditor || first.GetAttributes() != obligation.GetAttributes():
-			problem = "with another creditor, value date, reference or counterparty_id"
+			problem = "with another creditor, value date, reference, counterparty_id, urgency or deadline"
 		case policy == RepeatedIDSum && obligation.Amount > swap.MaxAmount-first.Amount:
 			problem = fmt.Sprintf("too, and the sum exceeds %d minor units", swap.MaxAmount)
 		case policy == RepeatedIDSum:

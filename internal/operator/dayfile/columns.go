@@ -90,7 +90,7 @@ func (t *table) findColumnIndex(column string) int {
 		return t.findNamedIndex(name, false)
 	}
 	for _, name := range listStandardNames(column) {
-		if cellIndex := t.findNamedIndex(name, true); cellIndex >= 0 {
+		if cellIndex := t.findNamedIndex(name, true); cellIndex >= 0 && !t.isMappedUrgency(column, cellIndex) {
 			return cellIndex
 		}
 	}

@@ -63,6 +63,8 @@ type Obligation struct {
 // Attributes holds the optional columns that a ledger stores with an obligation.
 type Attributes struct {
 	ValueDate, Reference, CounterpartyID string
+	DeadlineMS                           int64
+	IsUrgent                             bool
 }
 
 // GetAttributes returns the zero value if the row has none.

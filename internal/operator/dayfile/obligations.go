@@ -26,6 +26,7 @@ func (r *Reader) getObligationSchema() schema {
 	layout := schema{
 		columns: []string{
 			"id", "debtor", "creditor", "ledger", "amount", "at_ms", "currency", "value_date", "reference", "counterparty_id",
+			"urgent", "deadline",
 		},
 		requiredColumns: []string{"id", "debtor", "creditor", "ledger", "amount"},
 		headerNames:     r.options.HeaderNames,
@@ -74,7 +75,7 @@ func parseObligation(r *row) Obligation {
 func parseAttributes(r *row, valueDate string) *Attributes {
 	// A ledger stores a reference as one line.
 	reference := strings.Join(strings.FieldsFunc(r.getCell("reference"), isLineBreakOrTab), " ")
-	attributes := Attributes{valueDate, strings.Clone(reference), strings.Clone(r.getCell("counterparty_id"))}
+	attributes := Attributes{valueDate, strings.Clone(reference), strings.Clone(r.getCell("counterparty_id")), r.getDeadlineMS(), r.isUrgent()}
 	if attributes == (Attributes{}) {
 		return nil
 	}
@@ -84,6 +85,7 @@ func parseAttributes(r *row, valueDate string) *Attributes {
 		}
 	}
 	stored := wire.Attributes{Reference: attributes.Reference, CounterpartyID: attributes.CounterpartyID}
+	stored.Extension = wire.NewPostedExtension(attributes.IsUrgent, attributes.DeadlineMS)
 	if err := stored.Validate(); err != nil {
 		r.rejectColumn("", errors.New(err.Message))
 	}

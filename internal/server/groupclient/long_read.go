@@ -17,7 +17,7 @@ const MaxLongReadDuration = time.Minute
 // an archive.
 func isLongRead(query *pb.LedgerQuery) bool {
 	return query.GetStatement() != nil || query.GetObligationKeys() != nil || query.GetParticipantEvents() != nil ||
-		query.GetDay().GetArchive() != nil
+		query.GetDay().GetArchive() != nil || query.GetClosePreview() != nil
 }
 
 // selectConsistency keeps members' replays, statements and lists off a ledger's leader.
@@ -25,7 +25,7 @@ func selectConsistency(query pb.Marshaler) replica.Consistency {
 	if query, isLedgerQuery := query.(*pb.LedgerQuery); isLedgerQuery && !isLookup(query) {
 		switch query.Kind.(type) {
 		case *pb.LedgerQuery_ParticipantEvents, *pb.LedgerQuery_Statement, *pb.LedgerQuery_ObligationKeys,
-			*pb.LedgerQuery_Obligations, *pb.LedgerQuery_Payments, *pb.LedgerQuery_OperatorActions:
+			*pb.LedgerQuery_Obligations, *pb.LedgerQuery_Payments, *pb.LedgerQuery_OperatorActions, *pb.LedgerQuery_ClosePreview:
 			return replica.LinearizableOnFollower
 		}
 	}

@@ -51,6 +51,8 @@ func (c ledgerCollector) Collect(metrics chan<- prometheus.Metric) {
 		status.DischargedObligationCount)
 	sendCounter("claimed_legs_total", "Escrows claimed since genesis.", status.ClaimedLegCount)
 	sendCounter("refunded_legs_total", "Escrows refunded since genesis.", status.RefundedLegCount)
+	sendCounter("intraday_payments_total", "Intraday payments and set-offs since genesis.", status.IntradayPaymentCount)
+	sendCounter("missed_deadlines_total", "Obligations that were open at their deadline, since genesis.", status.MissedDeadlineCount)
 	sendCounter("watcher_failures_total", "Polls and relays that failed, other than by an outage or an overload.",
 		c.role.watcherFailureCount.Load())
 	for state, count := range map[string]uint64{

@@ -44,12 +44,13 @@ func (s *AccountSet) CloneTrimmed() AccountSet {
 	return slices.Clone((*s)[:length])
 }
 
-func (s *AccountSet) hasAccount(account int32) bool {
+// HasAccount takes a number that is not negative.
+func (s *AccountSet) HasAccount(account int32) bool {
 	return int(account/wordBitCount) < len(*s) && (*s)[account/wordBitCount]&(1<<(account%wordBitCount)) != 0
 }
 
 func (s *AccountSet) removeAccount(account int32) {
-	if s.hasAccount(account) {
+	if s.HasAccount(account) {
 		(*s)[account/wordBitCount] &^= 1 << (account % wordBitCount)
 	}
 }

@@ -10,10 +10,13 @@ package clearing
 // Debt is the payable part of an obligation.
 type Debt struct {
 	Debtor, Creditor int32
-	// Sequence is positive, and orders the debts of one debtor from the oldest to the newest.
+	// Sequence is positive, and orders the debts of one debtor from the first to be paid, here called oldest, to the last.
 	Sequence uint64
 	// Amount is positive.
 	Amount int64
+	// KeptFunds is what the debtor must have left after a cash payment of the debt. It is not negative, and no lower than
+	// for an older debt of that debtor.
+	KeptFunds int64
 	// Index identifies the obligation to the Book. This package only copies it.
 	Index int32
 }

@@ -58,7 +58,7 @@ func (r *round) hasBudget() bool { return r.debtBudget > 0 && r.stepBudget > 0 }
 
 // takeSources returns the pending accounts from which the next pass starts.
 func (r *round) takeSources() []int32 {
-	sources := slices.DeleteFunc(r.changed, func(account int32) bool { return !r.pending.hasAccount(account) })
+	sources := slices.DeleteFunc(r.changed, func(account int32) bool { return !r.pending.HasAccount(account) })
 	r.changed = nil
 	for isFound := true; isFound && len(sources) < maxSourceCount; {
 		if r.nextAccount, isFound = r.pending.findNextAccount(r.nextAccount); isFound {
@@ -112,7 +112,7 @@ func (r *round) getCreditor(source *flow) *party {
 }
 
 func (r *round) markPending(account int32) {
-	if !r.pending.hasAccount(account) {
+	if !r.pending.HasAccount(account) {
 		r.pending.AddAccount(account)
 		r.changed = append(r.changed, account)
 	}
@@ -185,7 +185,7 @@ func (r *round) setOffCycle(firstIndex int) {
 // spendFunds requires that debtor is on no cycle of current debts.
 func (r *round) spendFunds(debtor *party) {
 	r.pending.removeAccount(debtor.account)
-	for debtor.funds > 0 && debtor.current != nil {
+	for debtor.current != nil && debtor.funds > debtor.current.debt.KeptFunds {
 		if r.debtBudget <= 0 {
 			r.markPending(debtor.account)
 			return
@@ -197,7 +197,7 @@ func (r *round) spendFunds(debtor *party) {
 			}
 			debtor.cashFlows = append(debtor.cashFlows, paid)
 		}
-		amount, creditor := min(debtor.funds, paid.remaining), r.getCreditor(paid)
+		amount, creditor := min(debtor.funds-paid.debt.KeptFunds, paid.remaining), r.getCreditor(paid)
 		paid.cash += amount
 		debtor.funds -= amount
 		creditor.funds += amount

@@ -37,8 +37,8 @@ func (l *Ledger) changeFunds(number int32, change accounts.Funds) *accounts.Acco
 	if target.HasQueue {
 		l.scheduleRecheck(number)
 	}
-	if l.payments != nil {
-		l.payments.pending.AddAccount(number)
+	if l.payments != nil || l.intraday.debtors != nil {
+		l.markPending(number)
 	}
 	return target
 }

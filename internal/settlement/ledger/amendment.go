@@ -40,7 +40,8 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 			"amount=%d is below pending=%d plus settled=%d of id=%q",
 			amount, target.GetPending(), target.GetSettled(), command.Id)
 	}
-	if rejection := l.checkConfirmedBounds(found, amount, command.ValueDate); rejection != nil {
+	if rejection := cmp.Or(l.checkConfirmedBounds(found, amount, command.ValueDate),
+		checkDeadline(found.GetAttributes().Extension, command.ValueDate, l.getDueTimeMS(command.ValueDate))); rejection != nil {
 		return rejection
 	}
 	// As with a hold, a leg that has already reserved a part continues after a postponement.

@@ -223,7 +223,7 @@ func (l *Ledger) addLostLegs(state *swaps.Swap, legs []*pb.Leg) pb.RefusalReason
 		if err != nil || added.Payer == compact.None || !added.IsPairLeg && !l.resolveAllocations(added, allocations) {
 			return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
 		}
-		if reason := l.checkFundsAndDebts(state, added, 0); reason != noRefusal {
+		if reason := l.checkFundsAndDebts(state, added, 0, 0); reason != noRefusal {
 			return reason
 		}
 	}

@@ -1,10 +1,6 @@
 package ledger
 
 import (
-	"fmt"
-	"strconv"
-
-	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/settlement/clearing"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -80,7 +76,7 @@ func (l *Ledger) finishPaymentRequests() {
 func (l *Ledger) dropEndedPayments() {
 	if l.payments != nil && l.days.FindDay(l.payments.date).GetPhase() != pb.DayBegun {
 		l.payments = nil
-		l.debts.SetDueIndex(false)
+		l.debts.SetCloseIndex(false)
 	}
 }
 
@@ -88,7 +84,7 @@ func (l *Ledger) dropEndedPayments() {
 func (l *Ledger) runPaymentRound(date uint32) (isFinished bool) {
 	if l.payments == nil {
 		l.payments = &closePayments{date: date, lastSequence: l.debts.GetLastSequence()}
-		l.debts.SetDueIndex(true)
+		l.debts.SetCloseIndex(true)
 	}
 	state, book := l.payments, newCloseBook(l, date)
 	maxDebtCount := initialRoundDebtCount*(1+int(state.roundCount/roundsPerIncrease)) +
@@ -98,25 +94,18 @@ func (l *Ledger) runPaymentRound(date uint32) (isFinished bool) {
 	if l.getAllDebts().HasUnmarkedDue(l.timeMS) || !l.indexDueDebts(book, maxDebtCount*readsPerRoundDebt) {
 		return false
 	}
-	l.debts.TakeChangedDebtors(&state.pending)
-	payments := clearing.ComputeRound(book, &state.pending, maxDebtCount)
-	// The round has accounted for the changes that its payments make.
-	pending := state.pending.CloneTrimmed()
-	l.applyClosePayments(payments)
-	l.debts.TakeChangedDebtors(&state.pending)
-	state.pending, isFinished = pending, pending.IsEmpty()
+	book.payRound(&state.pending, maxDebtCount)
+	isFinished = state.pending.IsEmpty()
 	state.hasPaidAllDue = state.hasPaidAllDue || isFinished
-	l.finishStep()
-	l.removeClosedObligations()
 	return isFinished
 }
 
 // indexDueDebts indexes debtors until it has read maxReadCount records, and reports whether all have been indexed.
-func (l *Ledger) indexDueDebts(book *closeBook, maxReadCount int) bool {
+func (l *Ledger) indexDueDebts(book *paymentBook, maxReadCount int) bool {
 	state := l.payments
 	for readCount := 0; !state.hasIndex && readCount < maxReadCount; readCount++ {
 		debtor := state.indexedAccountCount
-		if debtCount := l.getDebts(debtor).BuildDueQueue(debtor, book.filter); debtCount > 0 {
+		if debtCount := l.getDebts(debtor).BuildDueQueue(book.kind, debtor, book.filter); debtCount > 0 {
 			state.pending.AddAccount(debtor)
 			readCount += debtCount
 		}
@@ -126,66 +115,16 @@ func (l *Ledger) indexDueDebts(book *closeBook, maxReadCount int) bool {
 	return state.hasIndex
 }
 
-// noteChangedControls follows a change of an account's controls, which decide whether a close pays its debts and claims.
-func (l *Ledger) noteChangedControls(number int32, isSuspensionChanged bool) {
-	if l.payments == nil {
-		return
+// newCloseBook returns the book of the close of date.
+func newCloseBook(l *Ledger, date uint32) *paymentBook {
+	return &paymentBook{
+		ledger: l, kind: debts.IndexClose, requestIDPrefix: "close",
+		actor: wire.NewActor(pb.ActorRole_ACTOR_ROLE_OPERATOR, swap.CloseOperator, ""),
+		filter: func(candidate debts.Ref) bool {
+			return isPayableTo(l.accounts.GetAccount(candidate.GetRecord().GetCreditor())) &&
+				candidate.GetAttributes().ValueDate <= date
+		},
 	}
-	l.payments.pending.AddAccount(number)
-	for partition := int32(0); isSuspensionChanged && partition < debts.PartitionCount; partition++ {
-		l.getDebts(partition).InvalidateCreditor(number)
-	}
-}
-
-// applyClosePayments records each payment as a direct one of swap.CloseOperator. Their IDs are not stored, because no
-// client repeats them.
-func (l *Ledger) applyClosePayments(payments []clearing.Payment) {
-	if len(payments) == 0 {
-		return
-	}
-	l.setActor(wire.NewActor(pb.ActorRole_ACTOR_ROLE_OPERATOR, swap.CloseOperator, ""))
-	defer l.setActor(wire.Actor{})
-	requestIDPrefix := fmt.Sprintf("close-%d-%d-", l.config.ID, l.cursor)
-	for index, payment := range payments {
-		l.applyPayment(l.getDebts(payment.Debt.Debtor).GetObligation(payment.Debt.Index), directPayment{
-			requestID: requestIDPrefix + strconv.Itoa(index), operator: swap.CloseOperator,
-			amount: payment.Amount, isSetOff: payment.IsSetOff,
-		})
-	}
-}
-
-// closeBook is the clearing.Book of the close of date. It has what a cycle could have taken: nothing that is held,
-// reserved or not yet due, and nothing for a suspended party or a debtor without a mandate.
-type closeBook struct {
-	ledger *Ledger
-	filter debts.DueFilter
-}
-
-func newCloseBook(l *Ledger, date uint32) *closeBook {
-	return &closeBook{ledger: l, filter: func(candidate debts.Ref) bool {
-		return !l.accounts.GetAccount(candidate.GetRecord().GetCreditor()).IsSuspended() &&
-			candidate.GetAttributes().ValueDate <= date
-	}}
-}
-
-func (b *closeBook) GetFreeFunds(number int32) int64 {
-	return b.ledger.accounts.GetAccount(number).GetFreeFunds()
-}
-
-func (b *closeBook) FindNextDebt(debtor int32, afterSequence uint64) (clearing.Debt, bool) {
-	if payer := b.ledger.accounts.GetAccount(debtor); payer.IsSuspended() || payer.IsSelfLocking() {
-		return clearing.Debt{}, false
-	}
-	partition := b.ledger.getDebts(debtor)
-	index := partition.FindNextDue(debtor, afterSequence, b.filter)
-	if index == compact.None {
-		return clearing.Debt{}, false
-	}
-	source := partition.GetObligation(index).GetRecord()
-	return clearing.Debt{
-		Debtor: debtor, Creditor: source.GetCreditor(), Sequence: source.GetSequence(),
-		Amount: source.GetFreeAmount(), Index: index,
-	}, true
 }
 
 // encodeClosePayments returns nil unless a close is paying.
@@ -195,7 +134,7 @@ func (l *Ledger) encodeClosePayments() *pb.ClosePayments {
 		return nil
 	}
 	pending := state.pending.CloneTrimmed()
-	l.debts.AddChangedDebtors(&pending)
+	l.debts.AddChangedDebtors(debts.IndexClose, &pending)
 	return &pb.ClosePayments{
 		Date: state.date, RoundCount: state.roundCount, IndexedAccountCount: state.indexedAccountCount,
 		LastSequence: state.lastSequence, HasIndex: state.hasIndex, HasPaidAllDue: state.hasPaidAllDue,
@@ -213,9 +152,9 @@ func (l *Ledger) loadClosePayments(message *pb.ClosePayments) {
 		lastSequence: message.LastSequence, hasIndex: message.HasIndex, hasPaidAllDue: message.HasPaidAllDue,
 		pending: message.PendingAccounts,
 	}
-	l.debts.SetDueIndex(true)
+	l.debts.SetCloseIndex(true)
 	book := newCloseBook(l, message.Date)
 	for debtor := range message.IndexedAccountCount {
-		l.getDebts(debtor).BuildDueQueue(debtor, book.filter)
+		l.getDebts(debtor).BuildDueQueue(book.kind, debtor, book.filter)
 	}
 }

@@ -77,6 +77,7 @@ type Ledger struct {
 	laterChanges map[dayAccount]int64
 	// payments is nil unless the day that is BEGUN has had a round of payments.
 	payments    *closePayments
+	intraday    intradayPayments
 	inheritance inheritance
 	// lossAcceptedBeforeMS is that of the latest entry, or swap.UnknownLossTimeMS before the first. It affects only answers.
 	lossAcceptedBeforeMS int64
@@ -110,6 +111,8 @@ type totals struct {
 	// legCounts is indexed by state. Open states count current legs, the others all since genesis.
 	legCounts       [pb.LegState_LEG_STATE_REFUSED + 1]uint64
 	overdueLegCount uint64
+	// These are the fields of pb.LedgerStatus.
+	intradayPaymentCount, missedDeadlineCount uint64
 }
 
 // New returns a ledger at genesis, when the issuer holds the whole supply.
@@ -158,6 +161,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 	l.recordTimeGap(entry.TimeMS)
 	l.advanceTime(entry.TimeMS)
 	l.markObligationsDue()
+	l.markMissedDeadlines()
 	l.expirePauseLease()
 	l.finishStep()
 
@@ -177,6 +181,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses
 		l.stopWorkers()
 	}
 	l.removeClosedObligations()
+	l.runIntradayRound()
 	l.finishPaymentRequests()
 	if len(l.notices) > 0 {
 		history.Append(machine.StreamNotices, l.notices)

@@ -22,9 +22,10 @@ import (
 // Loader builds a ledger's state from its parts: the header, the accounts in opening
 // order, the open obligations in sequence order, and then the submissions and the journal.
 type Loader struct {
-	target, loaded *Ledger
-	closePayments  *pb.ClosePayments
-	debts          *debts.Loader
+	target, loaded   *Ledger
+	closePayments    *pb.ClosePayments
+	intradayPayments *pb.IntradayPayments
+	debts            *debts.Loader
 }
 
 // NewLoader returns a loader whose FinishLoading replaces the state of target.
@@ -54,6 +55,7 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 
 	l.totals.legCounts[pb.LegClaimed] = status.ClaimedLegCount
 	l.totals.legCounts[pb.LegRefunded] = status.RefundedLegCount
+	l.totals.intradayPaymentCount, l.totals.missedDeadlineCount = status.IntradayPaymentCount, status.MissedDeadlineCount
 	for _, source := range header.Peers {
 		if err := swap.ValidateLedger(source.Ledger, wire.MaxLedgers); err != nil {
 			return nil, err
@@ -65,7 +67,7 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 		l.peers[source.Ledger] = peer{watermarkMS: source.WatermarkMs, lossMS: source.LossMs, reveals: reveals}
 	}
 	return &Loader{
-		target: target, loaded: l, closePayments: header.ClosePayments,
+		target: target, loaded: l, closePayments: header.ClosePayments, intradayPayments: header.IntradayPayments,
 		debts: l.debts.NewLoader(&l.accounts, status.PostedObligationCount, status.DischargedObligationCount),
 	}, nil
 }
@@ -150,6 +152,7 @@ func (d *Loader) FinishLoading() error {
 		)
 	}
 	l.loadClosePayments(d.closePayments)
+	l.loadIntradayPayments(d.intradayPayments)
 	l.debts.ResetEntryCounts()
 	*d.target = *l
 	return nil

@@ -113,6 +113,9 @@ func (l *Ledger) addObligation(write *preparedWrite, debtor int32) (rejection *p
 	if l.isRetired() {
 		return l.checkNotRetired()
 	}
+	if rejection := l.checkExtension(&post.Attributes); rejection != nil {
+		return rejection
+	}
 	maxCount := maxOpenObligations
 	if l.version < machine.VersionLargeObligationLimit {
 		maxCount = maxOpenObligationsVersion2
@@ -136,6 +139,9 @@ func (l *Ledger) addObligation(write *preparedWrite, debtor int32) (rejection *p
 		}
 	}
 	write.Parties[debts.SideDebtor], write.Parties[debts.SideCreditor] = debtor, creditor
+	if !l.intraday.debtors.HasAccount(debtor) && post.Attributes.Extension.DecodeFields().GetUrgent() {
+		l.addIntradayDebtor(debtor)
+	}
 	l.acceptPost(write, debtor)
 	return nil
 }

@@ -180,7 +180,7 @@ func (p *Predictor) predictBatch(batch []byte, history machine.HistoryReader) (d
 			}
 			continue
 		}
-		if !p.isNewAndNettable(post) {
+		if !p.isNewAndNettable(post) || p.ledger.isPaidIntraday(post) {
 			continue
 		}
 		_, isUsed, err := history.GetID(debts.ComputeKey(post.Debtor, post.ID))
@@ -198,7 +198,7 @@ func (p *Predictor) predictBatch(batch []byte, history machine.HistoryReader) (d
 func (p *Predictor) isAdmissible(post *wire.Post) bool {
 	l, pendingCount := p.ledger, p.pending.GetLength()
 	freeCount := maxOpenObligations - l.debts.GetMaxOpenCount() - pendingCount
-	if validatePost(post) != nil || freeCount < debtShareDivisor*maxPendingKeyCount || l.isAwaitingControls() || l.isRetired() ||
+	if validatePost(post) != nil || l.checkExtension(&post.Attributes) != nil || freeCount < debtShareDivisor*maxPendingKeyCount || l.isAwaitingControls() || l.isRetired() ||
 		l.accounts.GetCount()+pendingCount >= maxAccounts ||
 		p.pendingCounts[writeKey{kind: keyOfAccount, debtor: post.Debtor}] > 0 {
 		return false

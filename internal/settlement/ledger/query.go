@@ -107,6 +107,8 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 		return l.readStatement(kind.Statement, result)
 	case *pb.LedgerQuery_Day:
 		step = l.readDays(kind.Day, result)
+	case *pb.LedgerQuery_ClosePreview:
+		step = l.previewClose(kind.ClosePreview, result)
 	case *pb.LedgerQuery_Payments:
 		return l.listPayments(kind.Payments, result)
 	case *pb.LedgerQuery_AccountNames:
@@ -149,6 +151,8 @@ func (l *Ledger) GetStatus() *pb.LedgerStatus {
 		OverdueLegCount:           l.totals.overdueLegCount,
 		PostedObligationCount:     l.debts.GetLastSequence(),
 		DischargedObligationCount: dischargedCount,
+		IntradayPaymentCount:      l.totals.intradayPaymentCount,
+		MissedDeadlineCount:       l.totals.missedDeadlineCount,
 		ClaimedLegCount:           l.totals.legCounts[pb.LegClaimed],
 		RefundedLegCount:          l.totals.legCounts[pb.LegRefunded],
 		WatermarksMs:              make(map[uint32]int64, l.config.LedgerCount),

@@ -22,7 +22,10 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 		}
 		unopenedIndexes = append(unopenedIndexes, index)
 		result.PostResults[index] = &pb.LedgerResult{Error: message.Rejection}
-		if message.Rejection == nil && debtor != compact.None {
+		if message.Rejection == nil {
+			result.PostResults[index].Error = l.checkExtension(&post.Attributes).GetError()
+		}
+		if result.PostResults[index].Error == nil && debtor != compact.None {
 			result.PostResults[index].Error = l.rejectNewDebt(post.Debtor, debtor).GetError()
 		}
 	}

@@ -122,11 +122,11 @@ func (l *Ledger) checkLeg(state *swaps.Swap, target *swaps.Leg, earmarkedCash in
 	case l.paused || l.awaitsCompletion || l.isRetired():
 		return pb.RefusalReason_REFUSAL_REASON_LEDGER_PAUSED
 	}
-	return l.checkFundsAndDebts(state, target, earmarkedCash)
+	return l.checkFundsAndDebts(state, target, earmarkedCash, l.accounts.GetCashReserve(target.Payer))
 }
 
-// checkFundsAndDebts is the part of checkLeg that concerns the parties of the leg.
-func (l *Ledger) checkFundsAndDebts(state *swaps.Swap, target *swaps.Leg, earmarkedCash int64) pb.RefusalReason {
+// checkFundsAndDebts is the part of checkLeg that concerns the parties of the leg, which leaves keptCash to its payer.
+func (l *Ledger) checkFundsAndDebts(state *swaps.Swap, target *swaps.Leg, earmarkedCash, keptCash int64) pb.RefusalReason {
 	payer, cash := l.accounts.GetAccount(target.Payer), target.GetCash(state)
 	if payer.IsSuspended() || l.accounts.GetAccount(target.Payee).IsSuspended() {
 		return pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_SUSPENDED
@@ -134,14 +134,14 @@ func (l *Ledger) checkFundsAndDebts(state *swaps.Swap, target *swaps.Leg, earmar
 	debtReason := l.checkDebts(target, state.Amount)
 	// Escrowed funds count as held by other cycles, because an aborted cycle returns them.
 	ceiling, laterFunds := payer.GetBalance()+payer.GetEscrowed(), l.getLaterFunds(target.Payer, state.BusinessDate)
-	available := payer.GetBalance() - payer.GetReserved() - laterFunds
+	available := payer.GetBalance() - payer.GetReserved() - max(laterFunds, keptCash)
 	if payer.GetEscrowCap() > 0 {
 		available = min(available, payer.GetEscrowCap()-payer.GetReserved()-payer.GetEscrowed())
 	}
 	switch {
 	case debtReason == pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION:
 		return debtReason
-	case cash > ceiling:
+	case cash > max(ceiling-keptCash, 0):
 		return pb.RefusalReason_REFUSAL_REASON_STALE_BALANCE
 	case cash > 0 && cash > ceiling-laterFunds:
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED

@@ -20,7 +20,9 @@ func (l *Ledger) updateSettings(command *pb.UpdateSettingsCommand) *pb.LedgerRes
 	if rejection != nil {
 		return rejection
 	}
+	previous := l.accounts.GetSettings(number)
 	l.accounts.MergeSettings(number, command.Settings)
+	l.noteChangedSettings(number, previous)
 	l.scheduleRecheck(number)
 	l.emitAccount(number, false)
 	return &pb.LedgerResult{Account: l.describeAccount(number)}

@@ -90,6 +90,7 @@ func (l *Ledger) buildSnapshotHeader() *pb.LedgerSnapshotHeader {
 		MaxLeadMs:               l.retention.maxLeadMS,
 		Days:                    l.days,
 		ClosePayments:           l.encodeClosePayments(),
+		IntradayPayments:        l.encodeIntradayPayments(),
 
 		AnnouncedLedgerCount:   l.inheritance.announcedLedgerCount,
 		HasBegunInheritance:    l.inheritance.hasBegun,

@@ -36,6 +36,7 @@ var unstoredFields = []string{
 	"Account.HasQueue", "Account.hasCashReserve", "Table.areSettingsShared", "Table.index", "Table.counterpartyLists", "dueIndex.queues",
 	// It is stored as part of closePayments.pending.
 	"dueIndex.changedDebtors",
+	"dueIndex.coveredDebtors", "Obligation.isUrgent", "obligationTable.deadlineTimers",
 	"obligationTable.dueTimers", "obligationTable.openCount", "orderEntry.hints", "Submission.OpenLegCount",
 	"Swap.LegsByState", "Swap.knownLegs",
 	"Swap.DeadlineMS", "Swap.IsHeld", "NameTable.checksums",

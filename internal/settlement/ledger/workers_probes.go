@@ -51,7 +51,7 @@ func (p *preparer) buildProbes(chunk *preparedChunk, history machine.History) {
 	p.postKeys, p.postProbes = p.postKeys[:0], p.postProbes[:0]
 	for index := range chunk.writes {
 		write := &chunk.writes[index]
-		if write.Command != nil {
+		if write.Command != nil || write.Post.Attributes.Extension != "" {
 			exactCheckCount++
 		} else if debtor := write.Parties[debts.SideDebtor]; write.err == nil && debtor != compact.None {
 			value := debts.CombineIDHash(debtor, write.IDHash)

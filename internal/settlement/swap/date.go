@@ -17,6 +17,9 @@ const (
 // CloseOperator is the operator of the payments that the close of a day makes.
 const CloseOperator = "$close"
 
+// IntradayOperator is the operator of the payments that a ledger makes during the day.
+const IntradayOperator = "$intraday"
+
 // ParseDate returns the date of text, which is YYYY-MM-DD or empty.
 func ParseDate(field, text string) (uint32, *pb.Error) {
 	if text == "" {

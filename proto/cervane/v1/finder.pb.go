@@ -848,10 +848,13 @@ type FundingAdvice struct {
 	Truncated bool `protobuf:"varint,2,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	// The age of the copy of the debts. The advice does not reflect cycles that have started since.
 	AgeMs int64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	// The ledgers that the finder did not reach. The advice leaves out every cycle through them.
+	// The ledgers that the finder or the gateway did not reach. The advice leaves out every cycle through them.
 	UnreachableLedgers []uint32 `protobuf:"varint,4,rep,packed,name=unreachable_ledgers,json=unreachableLedgers,proto3" json:"unreachable_ledgers,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// One for each ledger on which the participant's funds do not cover its due debts. A gateway reads them from the
+	// ledgers, so age_ms does not apply.
+	DueDeposits   []*DueDeposit `protobuf:"bytes,5,rep,name=due_deposits,json=dueDeposits,proto3" json:"due_deposits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FundingAdvice) Reset() {
@@ -912,6 +915,76 @@ func (x *FundingAdvice) GetUnreachableLedgers() []uint32 {
 	return nil
 }
 
+func (x *FundingAdvice) GetDueDeposits() []*DueDeposit {
+	if x != nil {
+		return x.DueDeposits
+	}
+	return nil
+}
+
+// DueDeposit lets a participant pay all that it owes on a ledger, even if it receives nothing.
+type DueDeposit struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// The debts that are due, and neither held nor reserved by a cycle.
+	Due int64 `protobuf:"varint,2,opt,name=due,proto3" json:"due,omitempty"`
+	// due less the free funds. For an account with intraday_payments, it also fills the cash reserve.
+	Deposit       int64 `protobuf:"varint,3,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DueDeposit) Reset() {
+	*x = DueDeposit{}
+	mi := &file_cervane_v1_finder_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DueDeposit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DueDeposit) ProtoMessage() {}
+
+func (x *DueDeposit) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_finder_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DueDeposit.ProtoReflect.Descriptor instead.
+func (*DueDeposit) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_finder_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DueDeposit) GetLedger() uint32 {
+	if x != nil {
+		return x.Ledger
+	}
+	return 0
+}
+
+func (x *DueDeposit) GetDue() int64 {
+	if x != nil {
+		return x.Due
+	}
+	return 0
+}
+
+func (x *DueDeposit) GetDeposit() int64 {
+	if x != nil {
+		return x.Deposit
+	}
+	return 0
+}
+
 type FundingOption struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -928,7 +1001,7 @@ type FundingOption struct {
 
 func (x *FundingOption) Reset() {
 	*x = FundingOption{}
-	mi := &file_cervane_v1_finder_proto_msgTypes[9]
+	mi := &file_cervane_v1_finder_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1013,7 @@ func (x *FundingOption) String() string {
 func (*FundingOption) ProtoMessage() {}
 
 func (x *FundingOption) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_finder_proto_msgTypes[9]
+	mi := &file_cervane_v1_finder_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1026,7 @@ func (x *FundingOption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FundingOption.ProtoReflect.Descriptor instead.
 func (*FundingOption) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_finder_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_finder_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FundingOption) GetLedger() uint32 {
@@ -1050,12 +1123,18 @@ const file_cervane_v1_finder_proto_rawDesc = "" +
 	"\tshortfall\x18\x06 \x01(\x03R\tshortfall\x12$\n" +
 	"\x0emay_lack_funds\x18d \x01(\bR\fmayLackFunds\";\n" +
 	"\x17GetFundingAdviceRequest\x12 \n" +
-	"\vparticipant\x18\x01 \x01(\tR\vparticipant\"\xaa\x01\n" +
+	"\vparticipant\x18\x01 \x01(\tR\vparticipant\"\xe5\x01\n" +
 	"\rFundingAdvice\x123\n" +
 	"\aoptions\x18\x01 \x03(\v2\x19.cervane.v1.FundingOptionR\aoptions\x12\x1c\n" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12/\n" +
-	"\x13unreachable_ledgers\x18\x04 \x03(\rR\x12unreachableLedgers\"\x88\x01\n" +
+	"\x13unreachable_ledgers\x18\x04 \x03(\rR\x12unreachableLedgers\x129\n" +
+	"\fdue_deposits\x18\x05 \x03(\v2\x16.cervane.v1.DueDepositR\vdueDeposits\"P\n" +
+	"\n" +
+	"DueDeposit\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x10\n" +
+	"\x03due\x18\x02 \x01(\x03R\x03due\x12\x18\n" +
+	"\adeposit\x18\x03 \x01(\x03R\adeposit\"\x88\x01\n" +
 	"\rFundingOption\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x18\n" +
 	"\adeposit\x18\x02 \x01(\x03R\adeposit\x12\x18\n" +
@@ -1100,7 +1179,7 @@ func file_cervane_v1_finder_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_finder_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cervane_v1_finder_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_cervane_v1_finder_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_cervane_v1_finder_proto_goTypes = []any{
 	(OpenCause)(0),                  // 0: cervane.v1.OpenCause
 	(*GetFinderStatusRequest)(nil),  // 1: cervane.v1.GetFinderStatusRequest
@@ -1112,8 +1191,9 @@ var file_cervane_v1_finder_proto_goTypes = []any{
 	(*ExplainedHop)(nil),            // 7: cervane.v1.ExplainedHop
 	(*GetFundingAdviceRequest)(nil), // 8: cervane.v1.GetFundingAdviceRequest
 	(*FundingAdvice)(nil),           // 9: cervane.v1.FundingAdvice
-	(*FundingOption)(nil),           // 10: cervane.v1.FundingOption
-	(*Candidacy)(nil),               // 11: cervane.v1.Candidacy
+	(*DueDeposit)(nil),              // 10: cervane.v1.DueDeposit
+	(*FundingOption)(nil),           // 11: cervane.v1.FundingOption
+	(*Candidacy)(nil),               // 12: cervane.v1.Candidacy
 }
 var file_cervane_v1_finder_proto_depIdxs = []int32{
 	3,  // 0: cervane.v1.FinderStatus.ledgers:type_name -> cervane.v1.FinderLedgerStatus
@@ -1121,20 +1201,21 @@ var file_cervane_v1_finder_proto_depIdxs = []int32{
 	7,  // 2: cervane.v1.ObligationExplanation.cycle:type_name -> cervane.v1.ExplainedHop
 	6,  // 3: cervane.v1.ObligationExplanation.blockers:type_name -> cervane.v1.CycleBlocker
 	0,  // 4: cervane.v1.CycleBlocker.cause:type_name -> cervane.v1.OpenCause
-	10, // 5: cervane.v1.FundingAdvice.options:type_name -> cervane.v1.FundingOption
-	1,  // 6: cervane.v1.FinderService.GetStatus:input_type -> cervane.v1.GetFinderStatusRequest
-	1,  // 7: cervane.v1.FinderService.GetCandidacy:input_type -> cervane.v1.GetFinderStatusRequest
-	4,  // 8: cervane.v1.FinderService.ExplainObligation:input_type -> cervane.v1.FinderExplainRequest
-	8,  // 9: cervane.v1.FinderService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
-	2,  // 10: cervane.v1.FinderService.GetStatus:output_type -> cervane.v1.FinderStatus
-	11, // 11: cervane.v1.FinderService.GetCandidacy:output_type -> cervane.v1.Candidacy
-	5,  // 12: cervane.v1.FinderService.ExplainObligation:output_type -> cervane.v1.ObligationExplanation
-	9,  // 13: cervane.v1.FinderService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	11, // 5: cervane.v1.FundingAdvice.options:type_name -> cervane.v1.FundingOption
+	10, // 6: cervane.v1.FundingAdvice.due_deposits:type_name -> cervane.v1.DueDeposit
+	1,  // 7: cervane.v1.FinderService.GetStatus:input_type -> cervane.v1.GetFinderStatusRequest
+	1,  // 8: cervane.v1.FinderService.GetCandidacy:input_type -> cervane.v1.GetFinderStatusRequest
+	4,  // 9: cervane.v1.FinderService.ExplainObligation:input_type -> cervane.v1.FinderExplainRequest
+	8,  // 10: cervane.v1.FinderService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
+	2,  // 11: cervane.v1.FinderService.GetStatus:output_type -> cervane.v1.FinderStatus
+	12, // 12: cervane.v1.FinderService.GetCandidacy:output_type -> cervane.v1.Candidacy
+	5,  // 13: cervane.v1.FinderService.ExplainObligation:output_type -> cervane.v1.ObligationExplanation
+	9,  // 14: cervane.v1.FinderService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
+	11, // [11:15] is the sub-list for method output_type
+	7,  // [7:11] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_finder_proto_init() }
@@ -1149,7 +1230,7 @@ func file_cervane_v1_finder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_finder_proto_rawDesc), len(file_cervane_v1_finder_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3105,6 +3105,7 @@ type LedgerQuery struct {
 	//	*LedgerQuery_Forwarded
 	//	*LedgerQuery_ClaimedSwaps
 	//	*LedgerQuery_NotDuePairs
+	//	*LedgerQuery_ClosePreview
 	Kind          isLedgerQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3399,6 +3400,15 @@ func (x *LedgerQuery) GetNotDuePairs() *NotDuePairsQuery {
 	return nil
 }
 
+func (x *LedgerQuery) GetClosePreview() *ClosePreviewQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_ClosePreview); ok {
+			return x.ClosePreview
+		}
+	}
+	return nil
+}
+
 type isLedgerQuery_Kind interface {
 	isLedgerQuery_Kind()
 }
@@ -3542,6 +3552,11 @@ type LedgerQuery_NotDuePairs struct {
 	NotDuePairs *NotDuePairsQuery `protobuf:"bytes,320,opt,name=not_due_pairs,json=notDuePairs,proto3,oneof"`
 }
 
+type LedgerQuery_ClosePreview struct {
+	// Answered with close_preview, and with the account of without_participant if that has one.
+	ClosePreview *ClosePreviewQuery `protobuf:"bytes,300,opt,name=close_preview,json=closePreview,proto3,oneof"`
+}
+
 func (*LedgerQuery_Status) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Accounts) isLedgerQuery_Kind() {}
@@ -3597,6 +3612,8 @@ func (*LedgerQuery_Forwarded) isLedgerQuery_Kind() {}
 func (*LedgerQuery_ClaimedSwaps) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_NotDuePairs) isLedgerQuery_Kind() {}
+
+func (*LedgerQuery_ClosePreview) isLedgerQuery_Kind() {}
 
 // HeldSwapsQuery asks a ledger what it can prove about swaps that the refund guard holds on some ledger.
 type HeldSwapsQuery struct {
@@ -5232,8 +5249,9 @@ type LedgerQueryResult struct {
 	LossAcceptedBeforeMs int64           `protobuf:"varint,131,opt,name=loss_accepted_before_ms,json=lossAcceptedBeforeMs,proto3" json:"loss_accepted_before_ms,omitempty"`
 	Refunds              []*RefundRecord `protobuf:"bytes,180,rep,name=refunds,proto3" json:"refunds,omitempty"`
 	// For a status query: the version of the latest entry. A replica of release 0.4.0 leaves it 0.
-	Version       uint32       `protobuf:"varint,181,opt,name=version,proto3" json:"version,omitempty"`
-	ClaimedSwaps  []*SwapTerms `protobuf:"bytes,190,rep,name=claimed_swaps,json=claimedSwaps,proto3" json:"claimed_swaps,omitempty"`
+	Version       uint32        `protobuf:"varint,181,opt,name=version,proto3" json:"version,omitempty"`
+	ClaimedSwaps  []*SwapTerms  `protobuf:"bytes,190,rep,name=claimed_swaps,json=claimedSwaps,proto3" json:"claimed_swaps,omitempty"`
+	ClosePreview  *ClosePreview `protobuf:"bytes,300,opt,name=close_preview,json=closePreview,proto3" json:"close_preview,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5523,6 +5541,13 @@ func (x *LedgerQueryResult) GetVersion() uint32 {
 func (x *LedgerQueryResult) GetClaimedSwaps() []*SwapTerms {
 	if x != nil {
 		return x.ClaimedSwaps
+	}
+	return nil
+}
+
+func (x *LedgerQueryResult) GetClosePreview() *ClosePreview {
+	if x != nil {
+		return x.ClosePreview
 	}
 	return nil
 }
@@ -6148,7 +6173,7 @@ var File_cervane_v1_ledger_proto protoreflect.FileDescriptor
 const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x17cervane/v1/ledger.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1dcervane/v1/confirmation.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x18cervane/v1/funding.proto\x1a\x19cervane/v1/settings.proto\x1a\x16cervane/v1/types.proto\"F\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1dcervane/v1/confirmation.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x18cervane/v1/funding.proto\x1a\x18cervane/v1/preview.proto\x1a\x19cervane/v1/settings.proto\x1a\x16cervane/v1/types.proto\"F\n" +
 	"\rLedgerRequest\x125\n" +
 	"\bcommands\x18\x01 \x03(\v2\x19.cervane.v1.LedgerCommandR\bcommands\"\xbd\x01\n" +
 	"\x0eLedgerResponse\x122\n" +
@@ -6398,7 +6423,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\vlocked_legs\x18\x01 \x01(\rR\n" +
 	"lockedLegs\x12,\n" +
 	"\x12has_missing_report\x18\x02 \x01(\bR\x10hasMissingReport\x123\n" +
-	"\arefusal\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\"\xdd\r\n" +
+	"\arefusal\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\"\xa4\x0e\n" +
 	"\vLedgerQuery\x127\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.cervane.v1.LedgerStatusQueryH\x00R\x06status\x127\n" +
 	"\baccounts\x18\x02 \x01(\v2\x19.cervane.v1.AccountsQueryH\x00R\baccounts\x12@\n" +
@@ -6430,7 +6455,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"held_swaps\x18\x82\x01 \x01(\v2\x1a.cervane.v1.HeldSwapsQueryH\x00R\theldSwaps\x12;\n" +
 	"\tforwarded\x18\x83\x01 \x01(\v2\x1a.cervane.v1.ForwardedQueryH\x00R\tforwarded\x12E\n" +
 	"\rclaimed_swaps\x18\xbe\x01 \x01(\v2\x1d.cervane.v1.ClaimedSwapsQueryH\x00R\fclaimedSwaps\x12C\n" +
-	"\rnot_due_pairs\x18\xc0\x02 \x01(\v2\x1c.cervane.v1.NotDuePairsQueryH\x00R\vnotDuePairsB\x06\n" +
+	"\rnot_due_pairs\x18\xc0\x02 \x01(\v2\x1c.cervane.v1.NotDuePairsQueryH\x00R\vnotDuePairs\x12E\n" +
+	"\rclose_preview\x18\xac\x02 \x01(\v2\x1d.cervane.v1.ClosePreviewQueryH\x00R\fclosePreviewB\x06\n" +
 	"\x04kind\"\\\n" +
 	"\x0eHeldSwapsQuery\x12*\n" +
 	"\x05swaps\x18\x01 \x03(\v2\x14.cervane.v1.HeldSwapR\x05swaps\x12\x1e\n" +
@@ -6549,7 +6575,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xfe\x0e\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xbe\x0f\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -6590,7 +6616,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x17loss_accepted_before_ms\x18\x83\x01 \x01(\x03R\x14lossAcceptedBeforeMs\x123\n" +
 	"\arefunds\x18\xb4\x01 \x03(\v2\x18.cervane.v1.RefundRecordR\arefunds\x12\x19\n" +
 	"\aversion\x18\xb5\x01 \x01(\rR\aversion\x12;\n" +
-	"\rclaimed_swaps\x18\xbe\x01 \x03(\v2\x15.cervane.v1.SwapTermsR\fclaimedSwaps\"\xa4\f\n" +
+	"\rclaimed_swaps\x18\xbe\x01 \x03(\v2\x15.cervane.v1.SwapTermsR\fclaimedSwaps\x12>\n" +
+	"\rclose_preview\x18\xac\x02 \x01(\v2\x18.cervane.v1.ClosePreviewR\fclosePreview\"\xa4\f\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -6765,13 +6792,15 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*PendingQuery)(nil),                // 86: cervane.v1.PendingQuery
 	(*OperatorActionsQuery)(nil),        // 87: cervane.v1.OperatorActionsQuery
 	(*DayQuery)(nil),                    // 88: cervane.v1.DayQuery
-	(ObligationEligibility)(0),          // 89: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),            // 90: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),                   // 91: cervane.v1.Statement
-	(*ObligationPayment)(nil),           // 92: cervane.v1.ObligationPayment
-	(*Position)(nil),                    // 93: cervane.v1.Position
-	(*DerivedRefusal)(nil),              // 94: cervane.v1.DerivedRefusal
-	(CycleStatus)(0),                    // 95: cervane.v1.CycleStatus
+	(*ClosePreviewQuery)(nil),           // 89: cervane.v1.ClosePreviewQuery
+	(ObligationEligibility)(0),          // 90: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),            // 91: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),                   // 92: cervane.v1.Statement
+	(*ObligationPayment)(nil),           // 93: cervane.v1.ObligationPayment
+	(*Position)(nil),                    // 94: cervane.v1.Position
+	(*DerivedRefusal)(nil),              // 95: cervane.v1.DerivedRefusal
+	(*ClosePreview)(nil),                // 96: cervane.v1.ClosePreview
+	(CycleStatus)(0),                    // 97: cervane.v1.CycleStatus
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -6858,52 +6887,54 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	39,  // 81: cervane.v1.LedgerQuery.forwarded:type_name -> cervane.v1.ForwardedQuery
 	53,  // 82: cervane.v1.LedgerQuery.claimed_swaps:type_name -> cervane.v1.ClaimedSwapsQuery
 	45,  // 83: cervane.v1.LedgerQuery.not_due_pairs:type_name -> cervane.v1.NotDuePairsQuery
-	36,  // 84: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
-	38,  // 85: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
-	33,  // 86: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
-	5,   // 87: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10,  // 88: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	78,  // 89: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	89,  // 90: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	49,  // 91: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	72,  // 92: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	61,  // 93: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	75,  // 94: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	74,  // 95: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	62,  // 96: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	31,  // 97: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	90,  // 98: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	91,  // 99: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	46,  // 100: cervane.v1.LedgerQueryResult.not_due_pairs:type_name -> cervane.v1.NotDuePair
-	92,  // 101: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	93,  // 102: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	93,  // 103: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,   // 104: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	80,  // 105: cervane.v1.LedgerQueryResult.withdrawals:type_name -> cervane.v1.Withdrawal
-	81,  // 106: cervane.v1.LedgerQueryResult.approvals:type_name -> cervane.v1.Approval
-	82,  // 107: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	13,  // 108: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
-	79,  // 109: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	94,  // 110: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	26,  // 111: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	25,  // 112: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
-	37,  // 113: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
-	22,  // 114: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
-	84,  // 115: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
-	65,  // 116: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	16,  // 117: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	63,  // 118: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	77,  // 119: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	95,  // 120: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
-	84,  // 121: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	64,  // 122: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	85,  // 123: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	76,  // 124: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	125, // [125:125] is the sub-list for method output_type
-	125, // [125:125] is the sub-list for method input_type
-	125, // [125:125] is the sub-list for extension type_name
-	125, // [125:125] is the sub-list for extension extendee
-	0,   // [0:125] is the sub-list for field type_name
+	89,  // 84: cervane.v1.LedgerQuery.close_preview:type_name -> cervane.v1.ClosePreviewQuery
+	36,  // 85: cervane.v1.HeldSwapsQuery.swaps:type_name -> cervane.v1.HeldSwap
+	38,  // 86: cervane.v1.HeldSwapsAnswer.evidence:type_name -> cervane.v1.SwapEvidence
+	33,  // 87: cervane.v1.SwapEvidence.locks:type_name -> cervane.v1.LockEvidence
+	5,   // 88: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10,  // 89: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	78,  // 90: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	90,  // 91: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	49,  // 92: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	72,  // 93: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	61,  // 94: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	75,  // 95: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	74,  // 96: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	62,  // 97: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	31,  // 98: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	91,  // 99: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	92,  // 100: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	46,  // 101: cervane.v1.LedgerQueryResult.not_due_pairs:type_name -> cervane.v1.NotDuePair
+	93,  // 102: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	94,  // 103: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	94,  // 104: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,   // 105: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	80,  // 106: cervane.v1.LedgerQueryResult.withdrawals:type_name -> cervane.v1.Withdrawal
+	81,  // 107: cervane.v1.LedgerQueryResult.approvals:type_name -> cervane.v1.Approval
+	82,  // 108: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13,  // 109: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	79,  // 110: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	95,  // 111: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	26,  // 112: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	25,  // 113: cervane.v1.LedgerQueryResult.legacy_markers:type_name -> cervane.v1.LegacyMarkers
+	37,  // 114: cervane.v1.LedgerQueryResult.held_swaps:type_name -> cervane.v1.HeldSwapsAnswer
+	22,  // 115: cervane.v1.LedgerQueryResult.refunds:type_name -> cervane.v1.RefundRecord
+	84,  // 116: cervane.v1.LedgerQueryResult.claimed_swaps:type_name -> cervane.v1.SwapTerms
+	96,  // 117: cervane.v1.LedgerQueryResult.close_preview:type_name -> cervane.v1.ClosePreview
+	65,  // 118: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	16,  // 119: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	63,  // 120: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	77,  // 121: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	97,  // 122: cervane.v1.SubmissionRecord.expired_status:type_name -> cervane.v1.CycleStatus
+	84,  // 123: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	64,  // 124: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	85,  // 125: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	76,  // 126: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	127, // [127:127] is the sub-list for method output_type
+	127, // [127:127] is the sub-list for method input_type
+	127, // [127:127] is the sub-list for extension type_name
+	127, // [127:127] is the sub-list for extension extendee
+	0,   // [0:127] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -6917,6 +6948,7 @@ func file_cervane_v1_ledger_proto_init() {
 	file_cervane_v1_days_proto_init()
 	file_cervane_v1_events_proto_init()
 	file_cervane_v1_funding_proto_init()
+	file_cervane_v1_preview_proto_init()
 	file_cervane_v1_settings_proto_init()
 	file_cervane_v1_types_proto_init()
 	file_cervane_v1_ledger_proto_msgTypes[2].OneofWrappers = []any{
@@ -6987,6 +7019,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_Forwarded)(nil),
 		(*LedgerQuery_ClaimedSwaps)(nil),
 		(*LedgerQuery_NotDuePairs)(nil),
+		(*LedgerQuery_ClosePreview)(nil),
 	}
 	file_cervane_v1_ledger_proto_msgTypes[41].OneofWrappers = []any{}
 	file_cervane_v1_ledger_proto_msgTypes[61].OneofWrappers = []any{}

@@ -131,8 +131,9 @@ type LedgerSnapshotHeader struct {
 	HasBegunInheritance    bool `protobuf:"varint,51,opt,name=has_begun_inheritance,json=hasBegunInheritance,proto3" json:"has_begun_inheritance,omitempty"`
 	HasFinishedInheritance bool `protobuf:"varint,52,opt,name=has_finished_inheritance,json=hasFinishedInheritance,proto3" json:"has_finished_inheritance,omitempty"`
 	// The end of a backup's lease, or 0. Like resume_at_ms, it applies only in the cluster with cluster_id.
-	BackupResumeAtMs int64          `protobuf:"varint,80,opt,name=backup_resume_at_ms,json=backupResumeAtMs,proto3" json:"backup_resume_at_ms,omitempty"`
-	ClosePayments    *ClosePayments `protobuf:"bytes,61,opt,name=close_payments,json=closePayments,proto3" json:"close_payments,omitempty"`
+	BackupResumeAtMs int64             `protobuf:"varint,80,opt,name=backup_resume_at_ms,json=backupResumeAtMs,proto3" json:"backup_resume_at_ms,omitempty"`
+	ClosePayments    *ClosePayments    `protobuf:"bytes,61,opt,name=close_payments,json=closePayments,proto3" json:"close_payments,omitempty"`
+	IntradayPayments *IntradayPayments `protobuf:"bytes,300,opt,name=intraday_payments,json=intradayPayments,proto3" json:"intraday_payments,omitempty"`
 	// Both are oldest first.
 	PendingWithdrawals []*Withdrawal      `protobuf:"bytes,250,rep,name=pending_withdrawals,json=pendingWithdrawals,proto3" json:"pending_withdrawals,omitempty"`
 	PendingApprovals   []*PendingApproval `protobuf:"bytes,251,rep,name=pending_approvals,json=pendingApprovals,proto3" json:"pending_approvals,omitempty"`
@@ -275,6 +276,13 @@ func (x *LedgerSnapshotHeader) GetClosePayments() *ClosePayments {
 	return nil
 }
 
+func (x *LedgerSnapshotHeader) GetIntradayPayments() *IntradayPayments {
+	if x != nil {
+		return x.IntradayPayments
+	}
+	return nil
+}
+
 func (x *LedgerSnapshotHeader) GetPendingWithdrawals() []*Withdrawal {
 	if x != nil {
 		return x.PendingWithdrawals
@@ -295,8 +303,7 @@ type PendingApproval struct {
 	Approval *Approval              `protobuf:"bytes,1,opt,name=approval,proto3" json:"approval,omitempty"`
 	Command  *LedgerCommand         `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	// That of the write's batch.
-	RevocationSequence uint64            `protobuf:"varint,3,opt,name=revocation_sequence,json=revocationSequence,proto3" json:"revocation_sequence,omitempty"`
-	IntradayPayments   *IntradayPayments `protobuf:"bytes,300,opt,name=intraday_payments,json=intradayPayments,proto3" json:"intraday_payments,omitempty"`
+	RevocationSequence uint64 `protobuf:"varint,3,opt,name=revocation_sequence,json=revocationSequence,proto3" json:"revocation_sequence,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -350,13 +357,6 @@ func (x *PendingApproval) GetRevocationSequence() uint64 {
 		return x.RevocationSequence
 	}
 	return 0
-}
-
-func (x *PendingApproval) GetIntradayPayments() *IntradayPayments {
-	if x != nil {
-		return x.IntradayPayments
-	}
-	return nil
 }
 
 // IntradayPayments has two bit sets of account numbers.
@@ -656,7 +656,7 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\x11obligation_blocks\x18\x03 \x03(\fR\x10obligationBlocks\x12>\n" +
 	"\vsubmissions\x18\x04 \x03(\v2\x1c.cervane.v1.SubmissionRecordR\vsubmissions\x12H\n" +
 	"\x11tombstone_buckets\x18\x05 \x03(\v2\x1b.cervane.v1.TombstoneBucketR\x10tombstoneBuckets\x12\x18\n" +
-	"\ajournal\x18\x06 \x01(\fR\ajournal\"\xf6\x06\n" +
+	"\ajournal\x18\x06 \x01(\fR\ajournal\"\xc2\a\n" +
 	"\x14LedgerSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.cervane.v1.LedgerStatusR\x06status\x12%\n" +
@@ -674,14 +674,14 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\x15has_begun_inheritance\x183 \x01(\bR\x13hasBegunInheritance\x128\n" +
 	"\x18has_finished_inheritance\x184 \x01(\bR\x16hasFinishedInheritance\x12-\n" +
 	"\x13backup_resume_at_ms\x18P \x01(\x03R\x10backupResumeAtMs\x12@\n" +
-	"\x0eclose_payments\x18= \x01(\v2\x19.cervane.v1.ClosePaymentsR\rclosePayments\x12H\n" +
+	"\x0eclose_payments\x18= \x01(\v2\x19.cervane.v1.ClosePaymentsR\rclosePayments\x12J\n" +
+	"\x11intraday_payments\x18\xac\x02 \x01(\v2\x1c.cervane.v1.IntradayPaymentsR\x10intradayPayments\x12H\n" +
 	"\x13pending_withdrawals\x18\xfa\x01 \x03(\v2\x16.cervane.v1.WithdrawalR\x12pendingWithdrawals\x12I\n" +
-	"\x11pending_approvals\x18\xfb\x01 \x03(\v2\x1b.cervane.v1.PendingApprovalR\x10pendingApprovals\"\xf5\x01\n" +
+	"\x11pending_approvals\x18\xfb\x01 \x03(\v2\x1b.cervane.v1.PendingApprovalR\x10pendingApprovals\"\xa9\x01\n" +
 	"\x0fPendingApproval\x120\n" +
 	"\bapproval\x18\x01 \x01(\v2\x14.cervane.v1.ApprovalR\bapproval\x123\n" +
 	"\acommand\x18\x02 \x01(\v2\x19.cervane.v1.LedgerCommandR\acommand\x12/\n" +
-	"\x13revocation_sequence\x18\x03 \x01(\x04R\x12revocationSequence\x12J\n" +
-	"\x11intraday_payments\x18\xac\x02 \x01(\v2\x1c.cervane.v1.IntradayPaymentsR\x10intradayPayments\"W\n" +
+	"\x13revocation_sequence\x18\x03 \x01(\x04R\x12revocationSequence\"W\n" +
 	"\x10IntradayPayments\x12\x18\n" +
 	"\adebtors\x18\x01 \x03(\x06R\adebtors\x12)\n" +
 	"\x10pending_accounts\x18\x02 \x03(\x06R\x0fpendingAccounts\"|\n" +
@@ -749,11 +749,11 @@ var file_cervane_v1_ledger_state_proto_depIdxs = []int32{
 	11, // 6: cervane.v1.LedgerSnapshotHeader.days:type_name -> cervane.v1.DayState
 	12, // 7: cervane.v1.LedgerSnapshotHeader.later_changes:type_name -> cervane.v1.LaterChange
 	13, // 8: cervane.v1.LedgerSnapshotHeader.close_payments:type_name -> cervane.v1.ClosePayments
-	14, // 9: cervane.v1.LedgerSnapshotHeader.pending_withdrawals:type_name -> cervane.v1.Withdrawal
-	2,  // 10: cervane.v1.LedgerSnapshotHeader.pending_approvals:type_name -> cervane.v1.PendingApproval
-	15, // 11: cervane.v1.PendingApproval.approval:type_name -> cervane.v1.Approval
-	16, // 12: cervane.v1.PendingApproval.command:type_name -> cervane.v1.LedgerCommand
-	3,  // 13: cervane.v1.PendingApproval.intraday_payments:type_name -> cervane.v1.IntradayPayments
+	3,  // 9: cervane.v1.LedgerSnapshotHeader.intraday_payments:type_name -> cervane.v1.IntradayPayments
+	14, // 10: cervane.v1.LedgerSnapshotHeader.pending_withdrawals:type_name -> cervane.v1.Withdrawal
+	2,  // 11: cervane.v1.LedgerSnapshotHeader.pending_approvals:type_name -> cervane.v1.PendingApproval
+	15, // 12: cervane.v1.PendingApproval.approval:type_name -> cervane.v1.Approval
+	16, // 13: cervane.v1.PendingApproval.command:type_name -> cervane.v1.LedgerCommand
 	17, // 14: cervane.v1.RequestRecord.result:type_name -> cervane.v1.LedgerResult
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type

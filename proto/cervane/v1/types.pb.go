@@ -494,6 +494,8 @@ const (
 	ActorRole_ACTOR_ROLE_UNSPECIFIED ActorRole = 0
 	ActorRole_ACTOR_ROLE_PARTICIPANT ActorRole = 1
 	ActorRole_ACTOR_ROLE_OPERATOR    ActorRole = 2
+	// The ledger has made an intraday payment itself, and has no token.
+	ActorRole_ACTOR_ROLE_LEDGER ActorRole = 3
 )
 
 // Enum value maps for ActorRole.
@@ -502,11 +504,13 @@ var (
 		0: "ACTOR_ROLE_UNSPECIFIED",
 		1: "ACTOR_ROLE_PARTICIPANT",
 		2: "ACTOR_ROLE_OPERATOR",
+		3: "ACTOR_ROLE_LEDGER",
 	}
 	ActorRole_value = map[string]int32{
 		"ACTOR_ROLE_UNSPECIFIED": 0,
 		"ACTOR_ROLE_PARTICIPANT": 1,
 		"ACTOR_ROLE_OPERATOR":    2,
+		"ACTOR_ROLE_LEDGER":      3,
 	}
 )
 
@@ -2582,11 +2586,12 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\x14CYCLE_STATUS_SETTLED\x10\x03\x12\x18\n" +
 	"\x14CYCLE_STATUS_REFUSED\x10\x04\x12\x19\n" +
 	"\x15CYCLE_STATUS_REFUNDED\x10\x05\x12\x18\n" +
-	"\x14CYCLE_STATUS_PARTIAL\x10\x06*\\\n" +
+	"\x14CYCLE_STATUS_PARTIAL\x10\x06*s\n" +
 	"\tActorRole\x12\x1a\n" +
 	"\x16ACTOR_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16ACTOR_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +
-	"\x13ACTOR_ROLE_OPERATOR\x10\x02B\x9c\x01\n" +
+	"\x13ACTOR_ROLE_OPERATOR\x10\x02\x12\x15\n" +
+	"\x11ACTOR_ROLE_LEDGER\x10\x03B\x9c\x01\n" +
 	"\x0ecom.cervane.v1B\n" +
 	"TypesProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +

@@ -32,6 +32,13 @@ func (s *Service) GetFundingAdvice(
 	if err != nil {
 		return nil, err
 	}
+	deposits, err := s.listDueDeposits(ctx, request.Participant)
+	if err != nil {
+		return nil, err
+	}
+	unreachable := slices.Concat(advice.UnreachableLedgers, deposits.UnreachableGroups)
+	slices.Sort(unreachable)
+	advice.DueDeposits, advice.UnreachableLedgers = deposits.Items, slices.Compact(unreachable)
 	return advice, nil
 }
 

@@ -12,65 +12,112 @@ import (
 // minRebuiltQueueLength keeps a debtor with few debts from having its queue rebuilt after a few changes.
 const minRebuiltQueueLength = 16
 
-// dueIndex orders the nettable obligations of each debtor of one partition by sequence. A partition has one only while
-// due debts are being paid, so that posts and legs otherwise do not maintain it.
+// IndexKind selects one of the indexes of due debts that a partition may have.
+type IndexKind int
+
+const (
+	// IndexClose covers every debtor, and exists only while a close pays.
+	IndexClose IndexKind = iota
+	// IndexIntraday covers the debtors of AddIntradayDebtor.
+	IndexIntraday
+	indexKindCount
+)
+
+// dueIndex orders the nettable obligations of debtors of one partition by rank. Posts and legs maintain it only for the
+// debtors that it covers.
 type dueIndex struct {
 	// queues is a cache, on which no result depends: a missing queue is built from its debtor's pairs. A queue may
 	// also have duplicates, and obligations that are no longer nettable.
 	queues map[int32]*timers.Heap
 	// changedDebtors has each debtor of which an obligation has changed since TakeChangedDebtors.
 	changedDebtors clearing.AccountSet
+	// coveredDebtors is nil if the index covers all.
+	coveredDebtors clearing.AccountSet
+}
+
+func newDueIndex() *dueIndex { return &dueIndex{queues: map[int32]*timers.Heap{}} }
+
+func (x *dueIndex) coversDebtor(debtor int32) bool {
+	return x != nil && (x.coveredDebtors == nil || x.coveredDebtors.HasAccount(debtor))
+}
+
+func (x *dueIndex) invalidateDebtor(debtor int32) {
+	if x.coversDebtor(debtor) {
+		x.changedDebtors.AddAccount(debtor)
+		delete(x.queues, debtor)
+	}
 }
 
 // DueFilter selects among nettable obligations. While an index exists, it may start to accept one only when that
-// changes, or when InvalidateCreditor is called for its creditor.
+// changes, or when InvalidateCreditor or AddIntradayDebtor is called for its party.
 type DueFilter func(candidate Ref) bool
 
-// SetDueIndex creates or removes the index. No partition may have a task.
-func (t *Table) SetDueIndex(hasIndex bool) {
+// SetCloseIndex creates or removes IndexClose. No partition may have a task.
+func (t *Table) SetCloseIndex(hasIndex bool) {
 	for number := range t.partitions {
-		t.partitions[number].due = nil
+		t.partitions[number].due[IndexClose] = nil
 		if hasIndex {
-			t.partitions[number].due = &dueIndex{queues: map[int32]*timers.Heap{}}
+			t.partitions[number].due[IndexClose] = newDueIndex()
 		}
 	}
 }
 
+// AddIntradayDebtor makes IndexIntraday cover debtor from now on, and discards its queue.
+func (d *Partition) AddIntradayDebtor(debtor int32) {
+	if d.due[IndexIntraday] == nil {
+		d.due[IndexIntraday] = newDueIndex()
+	}
+	d.due[IndexIntraday].coveredDebtors.AddAccount(debtor)
+	delete(d.due[IndexIntraday].queues, debtor)
+}
+
 // AddChangedDebtors adds the changedDebtors of every partition to target. No partition may have a task.
-func (t *Table) AddChangedDebtors(target *clearing.AccountSet) {
+func (t *Table) AddChangedDebtors(kind IndexKind, target *clearing.AccountSet) {
 	for number := range t.partitions {
-		target.AddSet(t.partitions[number].due.changedDebtors)
+		if index := t.partitions[number].due[kind]; index != nil {
+			target.AddSet(index.changedDebtors)
+		}
 	}
 }
 
 // TakeChangedDebtors is AddChangedDebtors that also empties them.
-func (t *Table) TakeChangedDebtors(target *clearing.AccountSet) {
-	t.AddChangedDebtors(target)
+func (t *Table) TakeChangedDebtors(kind IndexKind, target *clearing.AccountSet) {
+	t.AddChangedDebtors(kind, target)
 	for number := range t.partitions {
-		clear(t.partitions[number].due.changedDebtors)
+		if index := t.partitions[number].due[kind]; index != nil {
+			clear(index.changedDebtors)
+		}
 	}
 }
 
-// updateDueIndex follows every change of the obligation at index, if the partition has an index.
-func (d *Partition) updateDueIndex(index int32) {
+func (d *Partition) hasDueIndex() bool { return d.due != [indexKindCount]*dueIndex{} }
+
+// updateDueIndexes follows every change of the obligation at index, if hasDueIndex.
+func (d *Partition) updateDueIndexes(index int32) {
 	changed := d.obligations.records.Get(index)
-	d.due.changedDebtors.AddAccount(changed.debtor)
-	switch queue := d.due.queues[changed.debtor]; {
-	case queue == nil || changed.GetNettableAmount() == 0:
-	case queue.Len() > 2*int(d.getDebtor(changed.debtor).debtCount)+minRebuiltQueueLength:
-		delete(d.due.queues, changed.debtor)
-	default:
-		queue.PushTimer(timers.Timer{Sequence: changed.sequence, Index: index})
+	for _, due := range d.due {
+		if !due.coversDebtor(changed.debtor) {
+			continue
+		}
+		due.changedDebtors.AddAccount(changed.debtor)
+		switch queue := due.queues[changed.debtor]; {
+		case queue == nil || changed.GetNettableAmount() == 0:
+		case queue.Len() > 2*int(d.getDebtor(changed.debtor).debtCount)+minRebuiltQueueLength:
+			delete(due.queues, changed.debtor)
+		default:
+			queue.PushTimer(timers.Timer{Sequence: changed.GetRank(), Index: index})
+		}
 	}
 }
 
-// InvalidateCreditor marks the partition's debtors of creditor as changed.
+// InvalidateCreditor marks the partition's debtors of creditor as changed, in each index.
 func (d *Partition) InvalidateCreditor(creditor int32) {
 	for index := d.getPairList(creditor, SideCreditor).getFirst(); index != compact.None; {
 		owner := d.pairs.records.Get(index)
-		if debtor := owner.accounts[SideDebtor]; owner.nettableCount > 0 {
-			d.due.changedDebtors.AddAccount(debtor)
-			delete(d.due.queues, debtor)
+		for _, due := range d.due {
+			if owner.nettableCount > 0 {
+				due.invalidateDebtor(owner.accounts[SideDebtor])
+			}
 		}
 		index = owner.links[SideCreditor].next
 	}
@@ -78,7 +125,7 @@ func (d *Partition) InvalidateCreditor(creditor int32) {
 
 // BuildDueQueue indexes the obligations of debtor that filter accepts. It returns the number of pairs and obligations
 // that it has read, which is equal on all replicas after removeClosedObligations.
-func (d *Partition) BuildDueQueue(debtor int32, filter DueFilter) (readCount int) {
+func (d *Partition) BuildDueQueue(kind IndexKind, debtor int32, filter DueFilter) (readCount int) {
 	var queue timers.Heap
 	var addTree func(root int32)
 	addTree = func(root int32) {
@@ -86,7 +133,7 @@ func (d *Partition) BuildDueQueue(debtor int32, filter DueFilter) (readCount int
 			node := d.obligations.records.Get(root)
 			addTree(node.children[childOlder])
 			if readCount++; filter(Ref{d, root}) {
-				queue = append(queue, timers.Timer{Sequence: node.sequence, Index: root})
+				queue = append(queue, timers.Timer{Sequence: node.GetRank(), Index: root})
 			}
 		}
 	}
@@ -98,22 +145,23 @@ func (d *Partition) BuildDueQueue(debtor int32, filter DueFilter) (readCount int
 	if readCount > 0 {
 		// A sorted slice is a heap.
 		slices.SortFunc(queue, func(left, right timers.Timer) int { return cmp.Compare(left.Sequence, right.Sequence) })
-		d.due.queues[debtor] = &queue
+		d.due[kind].queues[debtor] = &queue
 	}
 	return readCount
 }
 
-// FindNextDue returns the oldest nettable obligation of debtor above afterSequence that filter accepts, or
-// compact.None. It removes the older ones from the index, until they change.
-func (d *Partition) FindNextDue(debtor int32, afterSequence uint64, filter DueFilter) int32 {
-	if d.due.queues[debtor] == nil && d.BuildDueQueue(debtor, filter) == 0 {
+// FindNextDue returns the first nettable obligation of debtor above afterRank that filter accepts, or compact.None. It
+// removes the earlier ones from the index, until they change.
+func (d *Partition) FindNextDue(kind IndexKind, debtor int32, afterRank uint64, filter DueFilter) int32 {
+	due := d.due[kind]
+	if !due.coversDebtor(debtor) || due.queues[debtor] == nil && d.BuildDueQueue(kind, debtor, filter) == 0 {
 		return compact.None
 	}
-	for queue := d.due.queues[debtor]; queue.Len() > 0; queue.PopTimer() {
-		oldest := (*queue)[0]
-		if source := d.obligations.records.Get(oldest.Index); oldest.Sequence > afterSequence &&
-			source.sequence == oldest.Sequence && source.GetNettableAmount() > 0 && filter(Ref{d, oldest.Index}) {
-			return oldest.Index
+	for queue := due.queues[debtor]; queue.Len() > 0; queue.PopTimer() {
+		first := (*queue)[0]
+		if source := d.obligations.records.Get(first.Index); first.Sequence > afterRank &&
+			source.GetRank() == first.Sequence && source.GetNettableAmount() > 0 && filter(Ref{d, first.Index}) {
+			return first.Index
 		}
 	}
 	return compact.None

@@ -1,6 +1,79 @@
 package debts
 
-import "github.com/cervane/cervane/internal/settlement/wire"
+import (
+	"slices"
+	"sort"
+
+	"github.com/cervane/cervane/internal/settlement/ledger/timers"
+	"github.com/cervane/cervane/internal/settlement/wire"
+)
+
+// routineRank is above every sequence.
+const routineRank = 1 << 63
+
+// IsUrgent returns pb.Obligation.urgent.
+func (o *Obligation) IsUrgent() bool { return o.isUrgent }
+
+// GetRank orders the debts that the ledger pays for one debtor: the urgent ones first, and then by sequence.
+func (o *Obligation) GetRank() uint64 {
+	if o.isUrgent {
+		return o.sequence
+	}
+	return o.sequence | routineRank
+}
+
+// indexExtension is the part of storeObligation that reads the encoded attributes of the obligation at index.
+func (t *obligationTable) indexExtension(index int32, attributes []byte) {
+	fields := wire.DecodeAttributes(attributes).Extension.DecodeFields()
+	added := t.records.Modify(index)
+	added.isUrgent = fields.GetUrgent()
+	if fields.GetDeadlineMs() == 0 || fields.DeadlineMissed {
+		return
+	}
+	// The timer of an obligation that closes in time stays until such timers could be the majority.
+	if len(t.deadlineTimers) > 2*t.openCount {
+		t.deadlineTimers = slices.DeleteFunc(t.deadlineTimers, func(timer timers.Timer) bool { return !t.awaitsDeadline(timer) })
+		// A sorted slice is a heap.
+		sort.Sort(&t.deadlineTimers)
+	}
+	t.deadlineTimers.PushTimer(timers.Timer{AtMS: fields.DeadlineMs, Sequence: added.sequence, Index: index})
+}
+
+func (t *obligationTable) awaitsDeadline(timer timers.Timer) bool {
+	source := t.records.Get(timer.Index)
+	return source.sequence == timer.Sequence && !source.HasFlag(FlagClosed|FlagCancelRequested) &&
+		!source.GetAttributes(t.texts.Get(source.text)).Extension.DecodeFields().GetDeadlineMissed()
+}
+
+// HasDeadlineBefore reports whether TakeLateObligation may find an obligation.
+func (t *Table) HasDeadlineBefore(timeMS int64) bool {
+	for number := range t.partitions {
+		if heap := t.partitions[number].obligations.deadlineTimers; len(heap) > 0 && heap[0].AtMS < timeMS {
+			return true
+		}
+	}
+	return false
+}
+
+// TakeLateObligation returns the obligation with the earliest deadline before timeMS that is not marked as missed,
+// which the caller does. No partition may have a task.
+func (t *Table) TakeLateObligation(timeMS int64) (late Ref, isFound bool) {
+	var earliest *timers.Timer
+	for number := range t.partitions {
+		table := &t.partitions[number].obligations
+		heap := &table.deadlineTimers
+		for heap.Len() > 0 && (*heap)[0].AtMS < timeMS && !table.awaitsDeadline((*heap)[0]) {
+			heap.PopTimer()
+		}
+		if heap.Len() > 0 && (*heap)[0].AtMS < timeMS && (earliest == nil || (*heap)[0].IsBefore(earliest)) {
+			earliest, late.partition = &(*heap)[0], &t.partitions[number]
+		}
+	}
+	if earliest != nil {
+		late.index = late.partition.obligations.deadlineTimers.PopTimer().Index
+	}
+	return late, earliest != nil
+}
 
 // changeExtension is the part of ApplyChange that replaces the extension of target.
 func (d *Partition) changeExtension(target *Obligation, extension wire.Extension) {

@@ -28,6 +28,8 @@ type Obligation struct {
 	text     compact.Text
 	idLength uint8
 	flags    Flags
+	// isUrgent repeats a field of the text.
+	isUrgent bool
 }
 
 // Flags is a bit set of the conditions that keep new legs from an obligation.

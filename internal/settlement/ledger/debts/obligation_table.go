@@ -22,6 +22,8 @@ type obligationTable struct {
 	gap   orderGap
 	// dueTimers has a timer for each obligation with FlagNotDue, and others that are outdated.
 	dueTimers timers.Heap
+	// deadlineTimers has a timer for each obligation that has yet to miss its deadline, and others that are outdated.
+	deadlineTimers timers.Heap
 	// closed lists the records that the current entry has closed. A queued leg may still refer to them.
 	closed    []closedObligation
 	openCount int

@@ -19,8 +19,8 @@ type Partition struct {
 	debtors         compact.Table[debtorRecord]
 	creditors       compact.Table[pairListHead]
 	dischargedCount uint64
-	// due is nil unless due debts are being paid.
-	due *dueIndex
+	// due is indexed by IndexKind. An element is nil unless such due debts are being paid.
+	due [indexKindCount]*dueIndex
 
 	// output and prefetcher belong to the goroutine that uses the partition.
 	output     *Output
@@ -107,6 +107,9 @@ func (d *Partition) storeObligation(
 	_, entry := t.order.Extend()
 	entry.sequence, entry.index, entry.hints = added.sequence, index, buildHints(added.debtor, added.creditor, idHash)
 	t.openCount++
+	if len(attributes) > 0 {
+		t.indexExtension(index, attributes)
+	}
 	if added.HasFlag(FlagNotDue) {
 		t.scheduleDueTime(index)
 	}
@@ -115,8 +118,8 @@ func (d *Partition) storeObligation(
 	nettableBefore := owner.GetNettableAmount()
 	owner.pending += uint64(added.pending)
 	t.attachToPair(owner, index)
-	if d.due != nil {
-		d.updateDueIndex(index)
+	if d.hasDueIndex() {
+		d.updateDueIndexes(index)
 	}
 	return owner.GetNettableAmount() - nettableBefore
 }
@@ -132,8 +135,8 @@ func (d *Partition) updateObligation(index, pairIndex int32, nettableBefore int6
 		target.amount -= remainder
 		target.cancelled += remainder
 	}
-	if d.due != nil {
-		d.updateDueIndex(index)
+	if d.hasDueIndex() {
+		d.updateDueIndexes(index)
 	}
 	if target.settled < target.amount {
 		t.updatePair(owner, index, nettableBefore)

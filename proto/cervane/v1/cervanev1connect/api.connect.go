@@ -134,6 +134,9 @@ const (
 	// ClearingServiceCloseDayProcedure is the fully-qualified name of the ClearingService's CloseDay
 	// RPC.
 	ClearingServiceCloseDayProcedure = "/cervane.v1.ClearingService/CloseDay"
+	// ClearingServiceGetClosePreviewProcedure is the fully-qualified name of the ClearingService's
+	// GetClosePreview RPC.
+	ClearingServiceGetClosePreviewProcedure = "/cervane.v1.ClearingService/GetClosePreview"
 	// ClearingServiceSetCloseScheduleProcedure is the fully-qualified name of the ClearingService's
 	// SetCloseSchedule RPC.
 	ClearingServiceSetCloseScheduleProcedure = "/cervane.v1.ClearingService/SetCloseSchedule"
@@ -286,6 +289,9 @@ type ClearingServiceClient interface {
 	ListOperatorActions(context.Context, *v1.ListOperatorActionsRequest) (*v1.ListOperatorActionsResponse, error)
 	// Begins the close of a business date, unless that has been done, and returns its progress. Operators only.
 	CloseDay(context.Context, *v1.CloseDayRequest) (*v1.BusinessDay, error)
+	// Computes what a close with pay_due would pay now, and changes nothing.
+	// Operators and auditors only.
+	GetClosePreview(context.Context, *v1.GetClosePreviewRequest) (*v1.GetClosePreviewResponse, error)
 	// Sets or removes the time at which each date is closed. Operators only.
 	SetCloseSchedule(context.Context, *v1.SetCloseScheduleRequest) (*v1.SetCloseScheduleResponse, error)
 	// Confirms that the ledgers' time is right after a gap, so that dates close by themselves again. Operators only.
@@ -586,6 +592,13 @@ func NewClearingServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
+		getClosePreview: connect.NewClient[v1.GetClosePreviewRequest, v1.GetClosePreviewResponse](
+			httpClient,
+			baseURL+ClearingServiceGetClosePreviewProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("GetClosePreview")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		setCloseSchedule: connect.NewClient[v1.SetCloseScheduleRequest, v1.SetCloseScheduleResponse](
 			httpClient,
 			baseURL+ClearingServiceSetCloseScheduleProcedure,
@@ -808,6 +821,7 @@ type clearingServiceClient struct {
 	getStatement            *connect.Client[v1.GetStatementRequest, v1.GetStatementResponse]
 	listOperatorActions     *connect.Client[v1.ListOperatorActionsRequest, v1.ListOperatorActionsResponse]
 	closeDay                *connect.Client[v1.CloseDayRequest, v1.BusinessDay]
+	getClosePreview         *connect.Client[v1.GetClosePreviewRequest, v1.GetClosePreviewResponse]
 	setCloseSchedule        *connect.Client[v1.SetCloseScheduleRequest, v1.SetCloseScheduleResponse]
 	confirmTime             *connect.Client[v1.ConfirmTimeRequest, v1.ConfirmTimeResponse]
 	listDays                *connect.Client[v1.ListDaysRequest, v1.ListDaysResponse]
@@ -1108,6 +1122,15 @@ func (c *clearingServiceClient) ListOperatorActions(ctx context.Context, req *v1
 // CloseDay calls cervane.v1.ClearingService.CloseDay.
 func (c *clearingServiceClient) CloseDay(ctx context.Context, req *v1.CloseDayRequest) (*v1.BusinessDay, error) {
 	response, err := c.closeDay.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetClosePreview calls cervane.v1.ClearingService.GetClosePreview.
+func (c *clearingServiceClient) GetClosePreview(ctx context.Context, req *v1.GetClosePreviewRequest) (*v1.GetClosePreviewResponse, error) {
+	response, err := c.getClosePreview.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1415,6 +1438,9 @@ type ClearingServiceHandler interface {
 	ListOperatorActions(context.Context, *v1.ListOperatorActionsRequest) (*v1.ListOperatorActionsResponse, error)
 	// Begins the close of a business date, unless that has been done, and returns its progress. Operators only.
 	CloseDay(context.Context, *v1.CloseDayRequest) (*v1.BusinessDay, error)
+	// Computes what a close with pay_due would pay now, and changes nothing.
+	// Operators and auditors only.
+	GetClosePreview(context.Context, *v1.GetClosePreviewRequest) (*v1.GetClosePreviewResponse, error)
 	// Sets or removes the time at which each date is closed. Operators only.
 	SetCloseSchedule(context.Context, *v1.SetCloseScheduleRequest) (*v1.SetCloseScheduleResponse, error)
 	// Confirms that the ledgers' time is right after a gap, so that dates close by themselves again. Operators only.
@@ -1711,6 +1737,13 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
+	clearingServiceGetClosePreviewHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceGetClosePreviewProcedure,
+		svc.GetClosePreview,
+		connect.WithSchema(clearingServiceMethods.ByName("GetClosePreview")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	clearingServiceSetCloseScheduleHandler := connect.NewUnaryHandlerSimple(
 		ClearingServiceSetCloseScheduleProcedure,
 		svc.SetCloseSchedule,
@@ -1963,6 +1996,8 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 			clearingServiceListOperatorActionsHandler.ServeHTTP(w, r)
 		case ClearingServiceCloseDayProcedure:
 			clearingServiceCloseDayHandler.ServeHTTP(w, r)
+		case ClearingServiceGetClosePreviewProcedure:
+			clearingServiceGetClosePreviewHandler.ServeHTTP(w, r)
 		case ClearingServiceSetCloseScheduleProcedure:
 			clearingServiceSetCloseScheduleHandler.ServeHTTP(w, r)
 		case ClearingServiceConfirmTimeProcedure:
@@ -2156,6 +2191,10 @@ func (UnimplementedClearingServiceHandler) ListOperatorActions(context.Context, 
 
 func (UnimplementedClearingServiceHandler) CloseDay(context.Context, *v1.CloseDayRequest) (*v1.BusinessDay, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.CloseDay is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) GetClosePreview(context.Context, *v1.GetClosePreviewRequest) (*v1.GetClosePreviewResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.GetClosePreview is not implemented"))
 }
 
 func (UnimplementedClearingServiceHandler) SetCloseSchedule(context.Context, *v1.SetCloseScheduleRequest) (*v1.SetCloseScheduleResponse, error) {

@@ -1,0 +1,54 @@
+package ledger
+
+import (
+	"cmp"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// checkExtension returns a rejection unless the ledger can accept a valid post with attributes.
+func (l *Ledger) checkExtension(attributes *wire.Attributes) *pb.LedgerResult {
+	switch {
+	case attributes.Extension == "":
+		return nil
+	case l.version < machine.VersionObligationExtensions:
+		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"ledger=%d logs version %d, which has no urgent and no deadline_ms", l.config.ID, l.version)
+	}
+	return checkDeadline(attributes.Extension, attributes.ValueDate, cmp.Or(attributes.DueAtMS, l.getDueTimeMS(attributes.ValueDate)))
+}
+
+// checkDeadline refuses a valueDate, which starts at dueAtMS, with which a debt would certainly miss its deadline.
+func checkDeadline(extension wire.Extension, valueDate uint32, dueAtMS int64) *pb.LedgerResult {
+	fields := extension.DecodeFields()
+	if fields.GetDeadlineMs() == 0 || fields.DeadlineMissed || dueAtMS < fields.DeadlineMs {
+		return nil
+	}
+	return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+		"value_date=%q starts at due_at_ms=%d, expected a time before deadline_ms=%d",
+		swap.FormatDate(valueDate), dueAtMS, fields.DeadlineMs)
+}
+
+// markMissedDeadlines precedes the requests of an entry, so that a late payment does not hide a missed deadline.
+func (l *Ledger) markMissedDeadlines() {
+	// A deadline follows its debt's due time, and so does its event.
+	if table := l.getAllDebts(); !table.HasDeadlineBefore(l.timeMS) || table.HasUnmarkedDue(l.timeMS) {
+		return
+	}
+	for range maxDuePerEntry {
+		late, isFound := l.getAllDebts().TakeLateObligation(l.timeMS)
+		if !isFound {
+			return
+		}
+		l.changeObligation(late, debts.Change{
+			Action:    pb.ObligationAction_OBLIGATION_ACTION_DEADLINE_MISSED,
+			Extension: late.GetAttributes().Extension.ModifyFields(func(fields *pb.Obligation) { fields.DeadlineMissed = true }),
+		})
+		l.totals.missedDeadlineCount++
+		l.submitFullBlock()
+	}
+}

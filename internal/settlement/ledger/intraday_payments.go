@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/settlement/clearing"
+	"github.com/cervane/cervane/internal/settlement/ledger/debts"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// Every entry ends with a round of the close's algorithm, over the urgent debts and the debts of the accounts that have
+// opted in. So funds reach an urgent debt before a finder hears of them. See journal/decisions/intraday-payments.md.
+
+// intradayDebtCount debts take a round about 50 ms. It may also pay as many as its entry has posted. Only tests change it.
+var intradayDebtCount = 10_000
+
+// intradayPayments is the state of those rounds. pb.IntradayPayments documents the fields.
+type intradayPayments struct {
+	// debtors is nil until it has an account. pending lacks the changedDebtors of the partitions' indexes.
+	debtors, pending clearing.AccountSet
+}
+
+// addIntradayDebtor follows each change of an account's settings that rounds read, and precedes its first urgent debt.
+func (l *Ledger) addIntradayDebtor(number int32) {
+	l.getDebts(number).AddIntradayDebtor(number)
+	l.intraday.debtors.AddAccount(number)
+	l.intraday.pending.AddAccount(number)
+}
+
+// noteChangedSettings takes the account's earlier settings, which may be nil.
+func (l *Ledger) noteChangedSettings(number int32, previous *pb.AccountSettings) {
+	if l.accounts.GetSettings(number).GetIntradayPayments() && !previous.GetIntradayPayments() {
+		l.addIntradayDebtor(number)
+	}
+	l.markPending(number)
+}
+
+// isPaidIntraday reports whether a round may pay the debt of post as soon as it is due.
+func (l *Ledger) isPaidIntraday(post *wire.Post) bool {
+	if isUrgent := post.Attributes.Extension.DecodeFields().GetUrgent(); isUrgent || l.intraday.debtors == nil {
+		return isUrgent
+	}
+	debtor := l.accounts.FindNumber(post.Debtor)
+	return debtor != compact.None && l.accounts.GetSettings(debtor).GetIntradayPayments()
+}
+
+// runIntradayRound runs at the end of each entry, without workers and after removeClosedObligations.
+func (l *Ledger) runIntradayRound() {
+	// A debt that lacks its mark may be its debtor's first.
+	if l.intraday.debtors == nil || l.paused || l.awaitsCompletion || l.getAllDebts().HasUnmarkedDue(l.timeMS) {
+		return
+	}
+	book := &paymentBook{
+		ledger: l, kind: debts.IndexIntraday, requestIDPrefix: "intraday",
+		actor: wire.NewActor(pb.ActorRole_ACTOR_ROLE_LEDGER, swap.IntradayOperator, ""),
+		filter: func(candidate debts.Ref) bool {
+			source := candidate.GetRecord()
+			return (source.IsUrgent() || l.accounts.GetSettings(source.GetDebtor()).GetIntradayPayments()) &&
+				isPayableTo(l.accounts.GetAccount(source.GetCreditor()))
+		},
+	}
+	l.totals.intradayPaymentCount += uint64(book.payRound(&l.intraday.pending, intradayDebtCount+l.debts.GetEntryPostCount()))
+}
+
+// encodeIntradayPayments returns nil if no account has had such payments.
+func (l *Ledger) encodeIntradayPayments() *pb.IntradayPayments {
+	if l.intraday.debtors == nil {
+		return nil
+	}
+	pending := l.intraday.pending.CloneTrimmed()
+	l.debts.AddChangedDebtors(debts.IndexIntraday, &pending)
+	return &pb.IntradayPayments{Debtors: l.intraday.debtors.CloneTrimmed(), PendingAccounts: pending.CloneTrimmed()}
+}
+
+// loadIntradayPayments follows the loading of every account and obligation. message may be nil.
+func (l *Ledger) loadIntradayPayments(message *pb.IntradayPayments) {
+	l.intraday = intradayPayments{debtors: message.GetDebtors(), pending: message.GetPendingAccounts()}
+	for number := range int32(l.accounts.GetCount()) {
+		if l.intraday.debtors.HasAccount(number) {
+			l.getDebts(number).AddIntradayDebtor(number)
+		}
+	}
+}
