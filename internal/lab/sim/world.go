@@ -226,6 +226,10 @@ func (w *world) addLedger(id uint32) {
 					"leg_index", leg.GetStatus().GetLegIndex(), "state", leg.GetStatus().GetState(),
 					"cause", leg.GetCause(), "time_ms", event.GetTimeMs())
 				w.onLegEvent(id, leg)
+			} else if event.GetActor().GetRole() == pb.ActorRole_ACTOR_ROLE_LEDGER && event.GetTransfer() != nil {
+				w.statistics[map[bool]string{false: "intraday payments", true: "intraday set-offs"}[event.GetTransfer().SetOff]]++
+			} else if event.GetObligation().GetAction() == pb.ObligationAction_OBLIGATION_ACTION_DEADLINE_MISSED {
+				w.statistics["missed deadlines"]++
 			}
 		}
 	}

@@ -27,6 +27,8 @@ type ledgerAudit struct {
 	statusCursor uint64
 
 	accounts table[account]
+	// settings has the accounts whose events have reported any.
+	settings map[fingerprint]accountSettings
 	// names holds the owner of each account, after its length.
 	names       []byte
 	escrowTotal int64
@@ -39,8 +41,8 @@ type ledgerAudit struct {
 	setOffBalances map[legKey]int
 
 	// paymentKey describes the transfer whose PAID event is next, if hasOpenPayment.
-	paymentKey     fingerprint
-	hasOpenPayment bool
+	paymentKey                      fingerprint
+	hasOpenPayment, isPaymentSetOff bool
 	// closeSetOffSums has what each participant has received less what it has paid in the set-offs of a close in the
 	// current batch. A sum of 0 is left out.
 	closeSetOffSums map[string]*big.Int
@@ -59,7 +61,7 @@ type ledgerAudit struct {
 func newLedgerAudit(ledger uint32, config *Config, findings *findings, cycles *cycleAudit) *ledgerAudit {
 	l := &ledgerAudit{
 		ledger: ledger, config: config, findings: findings, cycles: cycles, setOffBalances: map[legKey]int{},
-		closeSetOffSums: map[string]*big.Int{},
+		closeSetOffSums: map[string]*big.Int{}, settings: map[fingerprint]accountSettings{},
 	}
 	l.writes.expectsAcknowledgements = !config.Detached
 	if config.HasWindows {
@@ -136,6 +138,7 @@ func (l *ledgerAudit) observeEvents(events []decodedEvent) {
 			l.observeLeg(&event.leg, l.timeMS)
 		case fieldAccount:
 			l.compareAccount(&event.account, checkBalances)
+			l.observeSettings(&event.account)
 		}
 	}
 }

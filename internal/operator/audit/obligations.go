@@ -10,8 +10,8 @@ type obligation struct {
 	creditor                 fingerprint
 	amount, pending, settled int64
 	// dueAtMS is 0 without a value date.
-	dueAtMS           int64
-	cancelled, isHeld bool
+	dueAtMS                        int64
+	cancelled, isHeld, isConfirmed bool
 }
 
 func (o obligation) isClosed() bool {
@@ -44,6 +44,7 @@ func (l *ledgerAudit) observeObligation(event *pb.ObligationEvent) {
 	if !isOpen && l.isTruncated() && event.Action != pb.ObligationAction_OBLIGATION_ACTION_POSTED {
 		state, isOpen = adoptObligation(reported.GetCreditor(), progress), true
 	}
+	l.checkAgreedTerms(state, event)
 	if event.Action >= pb.ObligationAction_OBLIGATION_ACTION_PAID {
 		l.observePaymentOrHold(event, progress)
 		return
@@ -92,6 +93,7 @@ func (l *ledgerAudit) applyAllocations(event *legEvent, previous pb.LegState) {
 				allocation.ObligationId, leg.Payer)
 			continue
 		case previous == pb.LegState_LEG_STATE_UNSPECIFIED:
+			l.checkLegReserve(event)
 			if state.cancelled {
 				l.addViolation(checkDebt, "%s pays id=%q after its cancellation", describeLeg(event),
 					allocation.ObligationId)

@@ -19,6 +19,7 @@ func (l *ledgerAudit) requireNoOpenPayment() {
 
 func (l *ledgerAudit) openPayment(event *pb.TransferEvent) {
 	l.requireNoOpenPayment()
+	l.isPaymentSetOff = event.SetOff
 	l.paymentKey, l.hasOpenPayment = getPaymentKey(event.Payer, event.ObligationId, event.Payee, event.Amount), true
 }
 
@@ -31,11 +32,14 @@ func (l *ledgerAudit) applyPayment(state obligation, event *pb.ObligationEvent) 
 			reported.Id, reported.Debtor, event.Paid)
 	}
 	l.hasOpenPayment = false
+	if event.Operator == intradayOperator {
+		l.checkIntradayPayment(state, reported)
+	}
 	state.settled += event.Paid
 	return state
 }
 
-// observePaymentOrHold handles the actions PAID, HELD and RELEASED.
+// observePaymentOrHold handles the actions from PAID on, none of which changes the total.
 func (l *ledgerAudit) observePaymentOrHold(event *pb.ObligationEvent, progress *pb.ObligationProgress) {
 	reported := event.Obligation
 	key := getObligationKey(reported.Debtor, reported.Id)
@@ -53,5 +57,6 @@ func (l *ledgerAudit) observePaymentOrHold(event *pb.ObligationEvent, progress *
 		return
 	}
 	state.isHeld = reported.HeldByDebtor || reported.HeldByCreditor
+	state.isConfirmed = reported.Confirmation != nil
 	l.storeObligation(key, state, reported.Debtor, reported.Id, progress)
 }

@@ -190,3 +190,21 @@ func BenchmarkRounds(b *testing.B) {
 		}
 	}
 }
+
+func TestKeptFundsStayButLetACycleBeSetOff(t *testing.T) {
+	t.Parallel()
+	b := clearing.NewMemoryBook(4)
+	b.Funds[0] = 50
+	for _, debt := range []clearing.Debt{
+		{Debtor: 0, Creditor: 1, Sequence: 2, Amount: 100, KeptFunds: 25},
+		{Debtor: 0, Creditor: 3, Sequence: 1, Amount: 10},
+		{Debtor: 1, Creditor: 0, Sequence: 1, Amount: 30, KeptFunds: 1000},
+		{Debtor: 1, Creditor: 2, Sequence: 2, Amount: 30, KeptFunds: 1000},
+	} {
+		b.AddDebt(debt)
+	}
+	err := b.RunRounds(1, func([]clearing.Payment) error { return nil })
+	if expected := []int64{25, 15, 0, 10}; err != nil || !slices.Equal(b.Funds, expected) || b.Debts[0][1].Amount != 55 {
+		t.Errorf("book=%+v and err=%v, expected funds=%v and a remainder of 55", b, err, expected)
+	}
+}

@@ -40,6 +40,10 @@ func wrapCommand(message any) (*pb.LedgerCommand, machine.Role) {
 		command.Kind = &pb.LedgerCommand_PayObligation{PayObligation: typed}
 	case *pb.HoldObligationCommand:
 		command.Kind = &pb.LedgerCommand_HoldObligation{HoldObligation: typed}
+	case *pb.ConfirmObligationCommand:
+		command.Kind = &pb.LedgerCommand_ConfirmObligation{ConfirmObligation: typed}
+	case *pb.UpdateSettingsCommand:
+		command.Kind = &pb.LedgerCommand_UpdateSettings{UpdateSettings: typed}
 	case *pb.TransferCommand:
 		command.Kind = &pb.LedgerCommand_Transfer{Transfer: typed}
 	case *pb.ConfigureAccountCommand:

@@ -27,3 +27,6 @@ func (l *Ledger) CountDueReads(date uint32) int {
 
 // InitialRoundDebtCount is the limit of the first rounds of a close.
 var InitialRoundDebtCount = &initialRoundDebtCount
+
+// IntradayDebtCount is the limit of an intraday round.
+var IntradayDebtCount = &intradayDebtCount

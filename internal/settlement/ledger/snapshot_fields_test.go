@@ -72,6 +72,7 @@ func TestSnapshotHoldsEveryField(t *testing.T) {
 		f.requireAccepted(command)
 	}
 	f.requireAccepted(&pb.ConfigureAccountCommand{RequestId: "unpaid", Participant: "alice", SelfLocking: new(true)})
+	f.updateSettings("bob", true, 1)
 	f.applyEntry(buildRequest([]any{buildAdvance(1, pb.DayBegun), buildPayDue(1)}))
 	f.depositFunds("carol", 1)
 	if status := f.ledger.GetStatus(); status.LockedLegCount != 1 || status.QueuedLegCount != 1 {

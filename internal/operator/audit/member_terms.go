@@ -1,0 +1,69 @@
+package audit
+
+import pb "github.com/cervane/cervane/proto/cervane/v1"
+
+// This file checks what members have chosen themselves: their accounts' settings, and confirmations and deadlines.
+
+type accountSettings struct {
+	cashReserve         int64
+	hasIntradayPayments bool
+}
+
+func (l *ledgerAudit) observeSettings(reported *pb.Account) {
+	if settings := reported.Settings; settings != nil {
+		l.settings[hashText(reported.Participant)] = accountSettings{settings.GetCashReserve(), settings.GetIntradayPayments()}
+	}
+}
+
+// checkLegReserve takes the first event of a leg that pays debts.
+func (l *ledgerAudit) checkLegReserve(event *legEvent) {
+	if len(l.settings) == 0 || event.Leg.SetOff || event.Cause == pb.ReleaseCause_RELEASE_CAUSE_COMPLETION {
+		return
+	}
+	if reserve := l.settings[event.payer].cashReserve; event.PayerBalance-event.PayerReserved < reserve {
+		l.addViolation(checkDebt, "%s spends the cash_reserve=%d of its payer", describeLeg(event), reserve)
+	}
+}
+
+// checkIntradayPayment takes the state of the obligation before its PAID event.
+func (l *ledgerAudit) checkIntradayPayment(state obligation, reported *pb.Obligation) {
+	debtor := hashText(reported.Debtor)
+	settings, hasSettings := l.settings[debtor]
+	funds, _ := l.accounts.getValue(debtor)
+	var problem string
+	switch {
+	case state.isHeld || l.timeMS < state.dueAtMS:
+		problem = "it is held or not due"
+	case reported.Urgent || !hasSettings && l.isTruncated():
+		return
+	case !settings.hasIntradayPayments:
+		problem = "it is not urgent, and its debtor has not opted in"
+	case !l.isPaymentSetOff && funds.balance-funds.reserved < settings.cashReserve:
+		problem = "that spends the cash_reserve"
+	default:
+		return
+	}
+	l.addViolation(checkDebt, "id=%q of debtor=%q has an intraday payment, but %s", reported.Id, reported.Debtor, problem)
+}
+
+// checkAgreedTerms takes the state of the obligation before event.
+func (l *ledgerAudit) checkAgreedTerms(state obligation, event *pb.ObligationEvent) {
+	reported := event.GetObligation()
+	bounds := reported.GetConfirmation()
+	var problem string
+	switch {
+	case event.Action == pb.ObligationAction_OBLIGATION_ACTION_DEADLINE_MISSED && l.timeMS <= reported.GetDeadlineMs():
+		problem = "misses a deadline that has not passed"
+	case bounds == nil && state.isConfirmed:
+		problem = "has lost its confirmation"
+	case bounds == nil:
+		return
+	case reported.Amount < bounds.MinAmount || reported.CancelRequested && reported.Settled < bounds.MinAmount:
+		problem = "is lowered below the confirmed min_amount"
+	case reported.DueAtMs > max(state.dueAtMS, l.timeMS) && reported.ValueDate > bounds.LatestValueDate:
+		problem = "is postponed beyond the confirmed latest_value_date"
+	default:
+		return
+	}
+	l.addViolation(checkDebt, "id=%q of debtor=%q %s", reported.GetId(), reported.GetDebtor(), problem)
+}
