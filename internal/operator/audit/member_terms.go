@@ -60,7 +60,7 @@ func (l *ledgerAudit) checkAgreedTerms(state obligation, event *pb.ObligationEve
 		return
 	case reported.Amount < bounds.MinAmount || reported.CancelRequested && reported.Settled < bounds.MinAmount:
 		problem = "is lowered below the confirmed min_amount"
-	case reported.DueAtMs > max(state.dueAtMS, l.timeMS) && reported.ValueDate > bounds.LatestValueDate:
+	case reported.ValueDate > bounds.LatestValueDate:
 		problem = "is postponed beyond the confirmed latest_value_date"
 	default:
 		return

@@ -66,6 +66,16 @@ func buildSettingsTable() messageTable[*pb.Account] {
 	return table
 }
 
+// describeSettings returns "" for an account that has never had settings.
+func describeSettings(s *session, account *pb.Account) (description string) {
+	for _, setting := range accountSettings {
+		if account.Settings != nil {
+			description += " " + setting.flag + "=" + setting.format(s, account)
+		}
+	}
+	return description
+}
+
 func newAccountSettingsCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use: "settings [PARTICIPANT]", Short: "Show or change a member's own settings of its accounts",

@@ -36,7 +36,8 @@ func getChangedAmount(action *pb.OperatorAction) int64 {
 	switch action.Kind {
 	case pb.ActionKind_ACTION_KIND_CANCEL:
 		return action.Obligation.GetCancelled()
-	case pb.ActionKind_ACTION_KIND_AMEND, pb.ActionKind_ACTION_KIND_HOLD, pb.ActionKind_ACTION_KIND_RELEASE:
+	case pb.ActionKind_ACTION_KIND_AMEND, pb.ActionKind_ACTION_KIND_HOLD, pb.ActionKind_ACTION_KIND_RELEASE,
+		pb.ActionKind_ACTION_KIND_CONFIRM:
 		return 0
 	}
 	return action.Amount
@@ -52,11 +53,11 @@ func describeAction(s *session, action *pb.OperatorAction) string {
 		case pb.ActionKind_ACTION_KIND_CANCEL:
 			description += " (its whole write-off so far)"
 		}
-		return description + describeIneligibility(obligation)
+		return description + describeIneligibility(obligation) + describeConfirmation(s, obligation)
 	}
 	if account := action.Account; account != nil {
 		return fmt.Sprintf("suspended=%t cap=%s mandate=%t",
-			account.Suspended, s.formatAmount(action.Ledger, account.EscrowCap), !account.SelfLocking)
+			account.Suspended, s.formatAmount(action.Ledger, account.EscrowCap), !account.SelfLocking) + describeSettings(s, account)
 	}
 	return cmp.Or(action.RequestId, action.CycleId, action.Details, "-")
 }

@@ -60,7 +60,8 @@ func (l *Ledger) checkConfirmedBounds(target debts.Ref, leastAmount int64, value
 	case leastAmount < bounds.MinAmount:
 		return l.rejectConfirmed(target, "a total of %d needs its confirmation with that min_amount, which is now %d",
 			leastAmount, bounds.MinAmount)
-	case l.isPostponement(target, valueDate) && swap.FormatDate(valueDate) > bounds.LatestValueDate:
+	case swap.FormatDate(valueDate) > bounds.LatestValueDate:
+		// Even a date that has begun would take the debt out of the close of an earlier date.
 		return l.rejectConfirmed(target, "value_date=%q needs its confirmation with that latest_value_date, which is now %q",
 			swap.FormatDate(valueDate), bounds.LatestValueDate)
 	}

@@ -39,6 +39,8 @@ func TestConfirmedDebtChangesOnlyWithinItsBounds(t *testing.T) {
 		f.expectCode(change, codeConfirmed)
 	}
 	f.expectNettable(200)
+	f.advanceTo(5 * swap.DayMS)
+	f.expectCode(f.buildPostponement(5), codeConfirmed)
 	f.requireAccepted(f.buildAmountAmendment(1000))
 	f.requireAccepted(f.buildAmountAmendment(100))
 	f.expectDuplicate(&pb.PostCommand{Debtor: "alice", Id: "x", Creditor: "bob", Amount: 100}, pb.ErrorCode_ERROR_CODE_UNSPECIFIED)
@@ -57,8 +59,8 @@ func TestConfirmedDebtChangesOnlyWithinItsBounds(t *testing.T) {
 	consent.ValueDate, consent.LatestValueDate = 5, 5
 	f.requireAccepted(consent)
 	f.requireAccepted(f.buildCancellation(""))
-	if closed := f.getObligation("alice", "x"); closed.Cancelled != 100 || closed.Confirmation.GetLatestValueDate() != swap.FormatDate(5) {
-		t.Errorf("obligation={%v}, expected cancelled=100 and its confirmation", closed)
+	if closed := f.getObligation("alice", "x"); closed.Amount != 0 || closed.Confirmation.GetLatestValueDate() != swap.FormatDate(5) {
+		t.Errorf("obligation={%v}, expected amount=0 and its confirmation", closed)
 	}
 }
 

@@ -47,16 +47,17 @@ function convertValue(value, fieldName = '') {
  * @template {keyof Responses} Method
  * @param {Method} method
  * @param {object} [request]
+ * @param {number} [timeoutMs]
  * @returns {Promise<Responses[Method]>}
  */
-export async function callApi(method, request = {}) {
+export async function callApi(method, request = {}, timeoutMs = CALL_TIMEOUT_MS) {
   let response, body;
   try {
     response = await fetch(`cervane.v1.ClearingService/${method}`, {
       method: 'POST',
       headers: {'Content-Type': 'application/json', 'Authorization': `Bearer ${getToken()}`},
       body: JSON.stringify(request),
-      signal: AbortSignal.timeout(CALL_TIMEOUT_MS),
+      signal: AbortSignal.timeout(timeoutMs),
     });
     body = await response.json();
   } catch {

@@ -10,6 +10,8 @@ const MESSAGES = {
   ERROR_CODE_INVALID_AMOUNT: 'That amount is above the limit of this network.',
   ERROR_CODE_OBLIGATION_CLOSED: 'The debt is already settled or cancelled.',
   ERROR_CODE_DISPUTED: 'The creditor holds this debt, so only the operator can postpone it.',
+  ERROR_CODE_CONFIRMED: 'The creditor has confirmed this debt, so that needs its consent.',
+  ERROR_CODE_TERMS_MISMATCH: 'The debtor has changed the total or the value date. Check the new terms.',
   ERROR_CODE_SUSPENDED: 'An account is suspended. Ask the operator.',
   ERROR_CODE_PAYMENTS_SUSPENDED: 'This ledger was restored or has lost data, and makes no payment until the operator resumes it.',
   ERROR_CODE_CURSOR_EXPIRED: 'That period has expired from the history.',

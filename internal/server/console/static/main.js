@@ -12,6 +12,7 @@ import {createObligationPage} from './pages/obligation.js';
 import {createOverviewPage} from './pages/overview.js';
 import {createParticipantPage} from './pages/participant.js';
 import {createSearchPage} from './pages/search.js';
+import {createShortfallsPage} from './pages/shortfalls.js';
 import {restorePosition, switchPosition} from './position.js';
 import {runSections} from './refresh.js';
 import {isParticipant, loadSession, session} from './session.js';
@@ -29,6 +30,7 @@ const PAGES = new Map([
   ['obligation', createObligationPage],
   ['participant', createParticipantPage],
   ['attention', createAttentionPage],
+  ['shortfalls', createShortfallsPage],
   ['actions', createActionsPage],
   ['search', createSearchPage],
 ]);
@@ -82,6 +84,7 @@ function createHeader() {
       createLink('cycles', {}, 'Cycles'),
       createLink('obligations', {}, 'Obligations'),
       createLink('attention', {}, 'Overdue and in doubt'),
+      !isParticipant() && createLink('shortfalls', {}, 'Shortfalls'),
       createLink('actions', {}, 'Operator actions')),
     search,
     createElement('span', {}, `${session.identity.subject} · ${session.identity.role.replace('TOKEN_ROLE_', '').toLowerCase()}`),

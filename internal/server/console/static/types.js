@@ -18,6 +18,7 @@
  * @property {string} escrowCap
  * @property {boolean} selfLocking
  * @property {boolean} suspended
+ * @property {{intradayPayments?: boolean, cashReserve?: string}} [settings]
  */
 
 /**
@@ -37,6 +38,10 @@
  * @property {number} dueAtMs
  * @property {boolean} heldByDebtor
  * @property {boolean} heldByCreditor
+ * @property {boolean} urgent
+ * @property {number} deadlineMs
+ * @property {boolean} deadlineMissed
+ * @property {{minAmount: string, latestValueDate: string}} [confirmation]
  * @property {string} state
  * @property {number} postedAtMs
  * @property {number} closedAtMs
@@ -75,7 +80,11 @@
 /** @typedef {{ledger: number, payer: string, payee: string, remainder: string, availableFunds: string}} ExplainedHop */
 /** @typedef {{message: string, ledger: number, debtor: string, obligationId: string}} Blocker */
 /** @typedef {{cause: string, message: string, blockers: Blocker[], cycle: ExplainedHop[]}} Explanation */
-/** @typedef {{options: {ledger: number, deposit: string, cleared: string, estimatedCleared: string}[], truncated: boolean, ageMs: number}} FundingAdvice */
+/** @typedef {{options: {ledger: number, deposit: string, cleared: string, estimatedCleared: string}[], truncated: boolean, ageMs: number, dueDeposits: DueDeposit[]}} FundingAdvice */
+/** @typedef {{ledger: number, due: string, deposit: string}} DueDeposit */
+/** @typedef {{unpaidCount: number} & Record<'participant' | 'unpaidAmount' | 'blockedAmount' | 'unpaidReceivable', string>} Shortfall */
+/** @typedef {Record<'ledger' | 'timeMs' | 'unpaidCount' | 'unpaidDebtorCount', number>} PreviewCounts */
+/** @typedef {PreviewCounts & Record<'cashAmount' | 'setOffAmount' | 'unpaidAmount', string> & {paused: boolean, shortfalls: Shortfall[]}} ClosePreview */
 
 /** @typedef {{ledger: number, payer: string, payee: string, setOff: boolean, allocations: {obligationId: string, amount: string}[]}} Leg */
 
@@ -195,6 +204,8 @@
  * @property {{days: BusinessDay[], nextFromDate: string, unreachableLedgers: number[]}} ListDays
  * @property {{text: string, nextPageToken: string}} GetDayStatement
  * @property {WriteResult} HoldObligation
+ * @property {WriteResult} ConfirmObligation
+ * @property {ListResponse & {ledgers: ClosePreview[]}} GetClosePreview
  * @property {WriteResult} PayObligation
  * @property {object} InjectFault
  */

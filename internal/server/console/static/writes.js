@@ -8,7 +8,7 @@ import {session} from './session.js';
 
 /**
  * @typedef {object} Write
- * @property {'AmendObligation' | 'HoldObligation' | 'PayObligation'} method
+ * @property {'AmendObligation' | 'ConfirmObligation' | 'HoldObligation' | 'PayObligation'} method
  * @property {{requestId: string, amount?: string, release?: boolean, valueDate?: string}} fields
  * @property {number} startedAtMs
  */

@@ -4,7 +4,7 @@ import {readListPage} from '../api.js';
 import {createElement, createHeading, createIdText, createTable} from '../dom.js';
 import {formatEnum, formatMoney, formatTime} from '../format.js';
 import {createPagedCard} from '../widgets/paging.js';
-import {createCycleLink, createObligationLink, createParticipantLink, getEmptyText} from '../widgets/tables.js';
+import {createCycleLink, createObligationLink, createParticipantLink, describeSettings, getEmptyText} from '../widgets/tables.js';
 import {
   createFilter, createLedgerFilter, createParticipantFilter, createTextFilter, getEnumValue, getListRequest,
   getListTitle,
@@ -12,7 +12,7 @@ import {
 
 /** @import {Obligation, OperatorAction, Page} from '../types.js' */
 
-const KINDS = ['post', 'amend', 'cancel', 'pay', 'hold', 'release', 'deposit', 'withdraw', 'transfer', 'configure',
+const KINDS = ['post', 'amend', 'cancel', 'pay', 'hold', 'release', 'confirm', 'deposit', 'withdraw', 'transfer', 'configure',
   'lock', 'claim', 'pause', 'resume', 'issue_token', 'revoke_token', 'add_member', 'remove_member',
   'close_day', 'schedule_close', 'confirm_time', 'change_cluster', 'repair', 'retire'];
 
@@ -21,17 +21,19 @@ function getChangedAmount({kind, amount, obligation}) {
   if (formatEnum(kind) === 'cancel') {
     return obligation?.cancelled ?? '0';
   }
-  return ['amend', 'hold', 'release'].includes(formatEnum(kind)) ? '0' : amount;
+  return ['amend', 'hold', 'release', 'confirm'].includes(formatEnum(kind)) ? '0' : amount;
 }
 
 /** @param {string} kind @param {Obligation} obligation */
-function describeObligationChange(kind, {ledger, debtor, creditor, amount, valueDate, heldByDebtor, heldByCreditor}) {
+function describeObligationChange(kind, {ledger, debtor, creditor, amount, valueDate, heldByDebtor, heldByCreditor, confirmation}) {
   const holders = [heldByDebtor && debtor, heldByCreditor && creditor].filter(Boolean);
   switch (formatEnum(kind)) {
     case 'amend':
       return ` (total ${formatMoney(ledger, amount)}${valueDate && `, value date ${valueDate}`})`;
     case 'cancel':
       return ' (its whole write-off so far)';
+    case 'confirm':
+      return ` (total ${formatMoney(ledger, amount)}, at least ${formatMoney(ledger, confirmation?.minAmount ?? '0')})`;
     case 'hold':
     case 'release':
       return ` (held by ${holders.join(' and ') || 'nobody'})`;
@@ -50,7 +52,8 @@ function describeAction({ledger, kind, obligation, account, requestId, cycleId, 
       account.suspended ? 'suspended' : 'active',
       account.escrowCap === '0' ? 'no cap' : `cap ${formatMoney(ledger, account.escrowCap)}`,
       account.selfLocking ? 'no mandate' : 'mandate',
-    ].join(', ');
+      describeSettings(account),
+    ].filter(Boolean).join(', ');
   }
   return cycleId ? createCycleLink(cycleId) : createIdText(requestId || details);
 }

@@ -7,8 +7,8 @@ import {
 import {formatAmount, formatEnum, formatMoney, formatTime} from '../format.js';
 import {ActionPanel} from '../widgets/actions.js';
 import {
-  createCycleLink, createNotDueBadge, createObligationLink, createParticipantLink, createStateBadge, getIncrease,
-  getRemainder, listHolders,
+  createCycleLink, createNotDueBadge, createObligationLink, createParticipantLink, createStateBadge, createTermBadges,
+  getIncrease, getRemainder, listHolders,
 } from '../widgets/tables.js';
 
 /** @import {Obligation, ObligationKey, Page} from '../types.js' */
@@ -17,7 +17,7 @@ const MAX_PAYMENT_COUNT = 1000;
 
 /** @param {Obligation} obligation */
 function createDetails(obligation) {
-  const {ledger} = obligation;
+  const {ledger, confirmation} = obligation;
   const increase = getIncrease(obligation);
   return createCard('Details', null, createFieldList([
     ['Ledger', ledger],
@@ -26,6 +26,9 @@ function createDetails(obligation) {
     ['Reference', obligation.reference],
     ['Counterparty ID', obligation.counterpartyId],
     ['Value date', obligation.valueDate],
+    ['Deadline', obligation.deadlineMs && formatTime(obligation.deadlineMs)],
+    ['Confirmed total, at least', confirmation && formatMoney(ledger, confirmation.minAmount)],
+    ['Confirmed value date, at latest', confirmation?.latestValueDate],
     ['Posted amount', formatMoney(ledger, obligation.postedAmount)],
     ['Raised by', increase !== 0n && formatMoney(ledger, increase)],
     ['Settled', formatMoney(ledger, obligation.settled)],
@@ -85,7 +88,7 @@ export function createObligationPage(parameters) {
     return [
       createHeading(`Obligation ${obligation.id}`, createStateBadge(obligation.state),
         ...listHolders(obligation).map((party) => createBadge('warning', `held by the ${party}`)),
-        createNotDueBadge(obligation)),
+        createNotDueBadge(obligation), ...createTermBadges(obligation)),
       createDetails(obligation),
     ];
   }

@@ -1,4 +1,4 @@
-// The controls that hold, release, pay and postpone an obligation. They accept one write at a time.
+// The controls that hold, release, pay, postpone and confirm an obligation. They accept one write at a time.
 
 import {readListPage} from '../api.js';
 import {
@@ -67,7 +67,11 @@ export class ActionPanel {
   }
 
   /** @param {Write} write @returns {[progress: string, success: string]} */
-  #describeWrite({fields: {amount, release, valueDate}}) {
+  #describeWrite({method, fields: {amount, release, valueDate}}) {
+    if (method === 'ConfirmObligation') {
+      const terms = `the total of ${formatMoney(this.#key.ledger, amount ?? '0')}${valueDate && ` on ${valueDate}`}`;
+      return [`Confirming ${terms}`, `You have confirmed ${terms}`];
+    }
     if (valueDate) {
       return [`Setting the value date to ${valueDate}`, `The value date is set to ${valueDate}`];
     }
@@ -206,6 +210,13 @@ export class ActionPanel {
       createElement('button', {name: 'amend', 'aria-disabled': String(this.#isBusy)}, 'Set value date'));
   }
 
+  /** The button's name has the terms, so a refresh that changes them replaces it. @param {Obligation} obligation */
+  #createConfirmButton({amount, valueDate, confirmation}) {
+    const isConfirmed = confirmation?.minAmount === amount && confirmation.latestValueDate === valueDate;
+    return createButton(`confirm-${amount}-${valueDate}`, `Confirm ${formatMoney(this.#key.ledger, amount)}`,
+      () => this.#startWrite('ConfirmObligation', {amount, valueDate}), this.#isBusy || isConfirmed);
+  }
+
   #renderControls() {
     const [obligation, isBusy] = [this.#obligation, this.#isBusy];
     const isOpen = obligation?.state === 'OBLIGATION_STATE_OPEN';
@@ -221,7 +232,7 @@ export class ActionPanel {
         createButton('hold', 'Hold', () => this.#startWrite('HoldObligation', {release: false}), isBusy || isHeld),
         createButton('release', 'Release my hold', () => this.#startWrite('HoldObligation', {release: true}),
           isBusy || !isHeld),
-        isDebtor && this.#createValueDateForm()),
+        isDebtor ? this.#createValueDateForm() : this.#createConfirmButton(obligation)),
       // The notice changes its height, so no control follows it.
       this.#createUnfinishedWriteControls(),
       createElement('div', {role: 'status'}, notice && createNotice(notice.tone, notice.text)));

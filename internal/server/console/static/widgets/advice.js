@@ -11,7 +11,7 @@ import {createPartialNotice, getEmptyText} from './tables.js';
 const ADVICE_INTERVAL_MS = 10_000;
 
 /** @param {FundingAdvice} advice @param {ListResponse} coverage @param {number} timeMs */
-function createAdviceCard({options, truncated, ageMs}, coverage, timeMs) {
+function createAdviceCard({options, truncated, ageMs, dueDeposits}, coverage, timeMs) {
   return createCard('Funding advice', null, createPartialNotice(coverage),
     truncated && createNotice('warning', 'The search reached its work limit, so deposits may clear more than this shows.'),
     createTable([
@@ -21,7 +21,13 @@ function createAdviceCard({options, truncated, ageMs}, coverage, timeMs) {
       {title: 'Estimate', isNumeric: true, getCell: ({ledger, estimatedCleared}) => formatMoney(ledger, estimatedCleared)},
     ], options, getEmptyText(coverage, 'No deposit was found that lets a cycle clear more debts.')),
     options.length > 0 && createElement('p', {}, options.length > 1 && 'The rows are alternatives. ',
-      `Estimated from the debts at ${formatClock(timeMs - ageMs)} UTC.`));
+      `Estimated from the debts at ${formatClock(timeMs - ageMs)} UTC.`),
+    dueDeposits.length > 0 && createElement('p', {}, 'These deposits together pay everything that is due, without any receipt:'),
+    dueDeposits.length > 0 && createTable([
+      {title: 'Ledger', getCell: ({ledger}) => ledger},
+      {title: 'Due', isNumeric: true, getCell: ({ledger, due}) => formatMoney(ledger, due)},
+      {title: 'Deposit', isNumeric: true, getCell: ({ledger, deposit}) => formatMoney(ledger, deposit)},
+    ], dueDeposits));
 }
 
 /** @param {string} participant */

@@ -6,7 +6,7 @@ import {describeRefusalReason} from '../reasons.js';
 import {isParticipant, session} from '../session.js';
 import {describeHeldCash, listAwaitedLedgers} from './held-cash.js';
 
-/** @import {Cycle, ListResponse, Obligation, Responses, Tone} from '../types.js' */
+/** @import {Account, Child, Cycle, ListResponse, Obligation, Responses, Tone} from '../types.js' */
 
 /** @type {Record<string, Tone>} */
 const TONES = {
@@ -29,6 +29,12 @@ export function createStateBadge(state) {
 /** Returns false unless obligation is open and its value date is yet to start. @param {Obligation} obligation */
 export function createNotDueBadge({state, dueAtMs}) {
   return state === 'OBLIGATION_STATE_OPEN' && dueAtMs > Date.now() && createBadge('neutral', 'not yet due');
+}
+
+/** @param {Obligation} obligation @returns {Child[]} */
+export function createTermBadges({urgent, deadlineMissed, confirmation}) {
+  return [urgent && createBadge('info', 'urgent'), deadlineMissed && createBadge('bad', 'deadline missed'),
+    confirmation ? createBadge('good', 'confirmed') : false];
 }
 
 /** A closed obligation keeps its flags, but nobody holds it. @param {Obligation} obligation */
@@ -123,7 +129,7 @@ export function createObligationTable(response) {
     {title: 'Creditor', getCell: ({creditor}) => createParticipantLink(creditor)},
     {title: 'State', getCell: (obligation) => [createStateBadge(obligation.state),
       listHolders(obligation).length > 0 && createBadge('warning', 'held'),
-      createNotDueBadge(obligation)]},
+      createNotDueBadge(obligation), ...createTermBadges(obligation)]},
     {title: 'Posted amount', isNumeric: true, getCell: ({ledger, postedAmount}) => formatMoney(ledger, postedAmount)},
     {title: 'Raised by', isNumeric: true, getCell: (obligation) =>
       formatAmount(obligation.ledger, getIncrease(obligation))},
@@ -133,6 +139,15 @@ export function createObligationTable(response) {
       formatAmount(obligation.ledger, getRemainder(obligation))},
     {title: 'Posted (UTC)', isNumeric: true, getCell: ({postedAtMs}) => formatTime(postedAtMs).slice(0, 16)},
   ], response.obligations, getEmptyText(response));
+}
+
+/** Returns undefined for an account with the default settings. @param {Account} account */
+export function describeSettings({ledger, settings}) {
+  const {intradayPayments, cashReserve = '0'} = settings ?? {};
+  return [
+    intradayPayments && 'intraday payments',
+    cashReserve !== '0' && `cash reserve ${formatMoney(ledger, cashReserve)}`,
+  ].filter(Boolean).join(', ') || undefined;
 }
 
 /** @param {Responses['ListAccounts']} response */
@@ -148,6 +163,7 @@ export function createAccountTable(response) {
     {title: 'In escrow', isNumeric: true, getCell: ({ledger, escrowed}) => formatAmount(ledger, escrowed)},
     {title: 'Escrow cap', isNumeric: true, getCell: ({ledger, escrowCap}) =>
       (escrowCap === '0' ? undefined : formatAmount(ledger, escrowCap))},
+    ...response.accounts.some(({settings}) => settings) ? [{title: 'Settings', getCell: describeSettings}] : [],
   ], response.accounts, getEmptyText(response));
 }
 
