@@ -78,7 +78,7 @@ func (e Extension) validatePosted() *pb.Error {
 		return pb.NewError(code, "extension=%.32x, expected only urgent and deadline_ms", string(e))
 	case fields.DeadlineMs != 0 && (fields.DeadlineMs < minDeadlineMS || fields.DeadlineMs > maxDeadlineMS):
 		return pb.NewError(code, "deadline_ms=%d, expected Unix milliseconds from %d to %d",
-			fields.DeadlineMs, minDeadlineMS, int64(maxDeadlineMS))
+			fields.DeadlineMs, minDeadlineMS, maxDeadlineMS)
 	}
 	return nil
 }

@@ -6375,7 +6375,7 @@ var File_cervane_v1_api_proto protoreflect.FileDescriptor
 const file_cervane_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14cervane/v1/api.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1dcervane/v1/confirmation.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x17cervane/v1/ledger.proto\x1a\x1fcervane/v1/machine_report.proto\x1a\x19cervane/v1/settings.proto\x1a\x16cervane/v1/types.proto\"\xe0\x02\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1dcervane/v1/confirmation.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x17cervane/v1/ledger.proto\x1a\x1fcervane/v1/machine_report.proto\x1a\x18cervane/v1/preview.proto\x1a\x19cervane/v1/settings.proto\x1a\x16cervane/v1/types.proto\"\xe0\x02\n" +
 	"\x15PostObligationRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
@@ -6884,7 +6884,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TOKEN_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +
 	"\x13TOKEN_ROLE_OPERATOR\x10\x02\x12\x16\n" +
-	"\x12TOKEN_ROLE_AUDITOR\x10\x032\xd5'\n" +
+	"\x12TOKEN_ROLE_AUDITOR\x10\x032\xb6(\n" +
 	"\x0fClearingService\x12Q\n" +
 	"\x0ePostObligation\x12!.cervane.v1.PostObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Z\n" +
 	"\x0fPostObligations\x12\".cervane.v1.PostObligationsRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12[\n" +
@@ -6922,7 +6922,8 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\fWatchAccount\x12\x1d.cervane.v1.GetAccountRequest\x1a\x13.cervane.v1.Account0\x01\x12V\n" +
 	"\fGetStatement\x12\x1f.cervane.v1.GetStatementRequest\x1a .cervane.v1.GetStatementResponse\"\x03\x90\x02\x01\x12k\n" +
 	"\x13ListOperatorActions\x12&.cervane.v1.ListOperatorActionsRequest\x1a'.cervane.v1.ListOperatorActionsResponse\"\x03\x90\x02\x01\x12E\n" +
-	"\bCloseDay\x12\x1b.cervane.v1.CloseDayRequest\x1a\x17.cervane.v1.BusinessDay\"\x03\x90\x02\x02\x12b\n" +
+	"\bCloseDay\x12\x1b.cervane.v1.CloseDayRequest\x1a\x17.cervane.v1.BusinessDay\"\x03\x90\x02\x02\x12_\n" +
+	"\x0fGetClosePreview\x12\".cervane.v1.GetClosePreviewRequest\x1a#.cervane.v1.GetClosePreviewResponse\"\x03\x90\x02\x01\x12b\n" +
 	"\x10SetCloseSchedule\x12#.cervane.v1.SetCloseScheduleRequest\x1a$.cervane.v1.SetCloseScheduleResponse\"\x03\x90\x02\x02\x12S\n" +
 	"\vConfirmTime\x12\x1e.cervane.v1.ConfirmTimeRequest\x1a\x1f.cervane.v1.ConfirmTimeResponse\"\x03\x90\x02\x02\x12J\n" +
 	"\bListDays\x12\x1b.cervane.v1.ListDaysRequest\x1a\x1c.cervane.v1.ListDaysResponse\"\x03\x90\x02\x01\x12_\n" +
@@ -7096,11 +7097,13 @@ var file_cervane_v1_api_proto_goTypes = []any{
 	(*MachineReport)(nil),                  // 119: cervane.v1.MachineReport
 	(*GetFundingAdviceRequest)(nil),        // 120: cervane.v1.GetFundingAdviceRequest
 	(*ListOperatorActionsRequest)(nil),     // 121: cervane.v1.ListOperatorActionsRequest
-	(*SetCloseScheduleRequest)(nil),        // 122: cervane.v1.SetCloseScheduleRequest
-	(*ConfirmTimeRequest)(nil),             // 123: cervane.v1.ConfirmTimeRequest
-	(*FundingAdvice)(nil),                  // 124: cervane.v1.FundingAdvice
-	(*ListOperatorActionsResponse)(nil),    // 125: cervane.v1.ListOperatorActionsResponse
-	(*LedgerEventBatch)(nil),               // 126: cervane.v1.LedgerEventBatch
+	(*GetClosePreviewRequest)(nil),         // 122: cervane.v1.GetClosePreviewRequest
+	(*SetCloseScheduleRequest)(nil),        // 123: cervane.v1.SetCloseScheduleRequest
+	(*ConfirmTimeRequest)(nil),             // 124: cervane.v1.ConfirmTimeRequest
+	(*FundingAdvice)(nil),                  // 125: cervane.v1.FundingAdvice
+	(*ListOperatorActionsResponse)(nil),    // 126: cervane.v1.ListOperatorActionsResponse
+	(*GetClosePreviewResponse)(nil),        // 127: cervane.v1.GetClosePreviewResponse
+	(*LedgerEventBatch)(nil),               // 128: cervane.v1.LedgerEventBatch
 }
 var file_cervane_v1_api_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.PostObligationsRequest.obligations:type_name -> cervane.v1.PostObligationRequest
@@ -7203,95 +7206,97 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	31,  // 97: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
 	121, // 98: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
 	33,  // 99: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
-	122, // 100: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
-	123, // 101: cervane.v1.ClearingService.ConfirmTime:input_type -> cervane.v1.ConfirmTimeRequest
-	36,  // 102: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
-	38,  // 103: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
-	40,  // 104: cervane.v1.ClearingService.GetArchiveSignature:input_type -> cervane.v1.GetArchiveSignatureRequest
-	42,  // 105: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
-	44,  // 106: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
-	47,  // 107: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
-	48,  // 108: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
-	50,  // 109: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
-	51,  // 110: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
-	52,  // 111: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
-	54,  // 112: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
-	56,  // 113: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
-	59,  // 114: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
-	66,  // 115: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
-	68,  // 116: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
-	71,  // 117: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
-	73,  // 118: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
-	76,  // 119: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
-	78,  // 120: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
-	80,  // 121: cervane.v1.ClearingService.RetireLedger:input_type -> cervane.v1.RetireLedgerRequest
-	82,  // 122: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
-	84,  // 123: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
-	85,  // 124: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
-	88,  // 125: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
-	90,  // 126: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
-	11,  // 127: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
-	13,  // 128: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 129: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
-	11,  // 130: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
-	11,  // 131: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
-	11,  // 132: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
-	11,  // 133: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
-	11,  // 134: cervane.v1.ClearingService.ConfirmObligation:output_type -> cervane.v1.WriteResult
-	11,  // 135: cervane.v1.ClearingService.UpdateAccountSettings:output_type -> cervane.v1.WriteResult
-	11,  // 136: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
-	11,  // 137: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
-	11,  // 138: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
-	13,  // 139: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 140: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
-	100, // 141: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
-	16,  // 142: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
-	16,  // 143: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
-	100, // 144: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
-	19,  // 145: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
-	100, // 146: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
-	96,  // 147: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
-	22,  // 148: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
-	96,  // 149: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
-	24,  // 150: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
-	26,  // 151: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
-	124, // 152: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
-	27,  // 153: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
-	97,  // 154: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
-	30,  // 155: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
-	97,  // 156: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
-	32,  // 157: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
-	125, // 158: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
-	107, // 159: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
-	34,  // 160: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
-	35,  // 161: cervane.v1.ClearingService.ConfirmTime:output_type -> cervane.v1.ConfirmTimeResponse
-	37,  // 162: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
-	39,  // 163: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
-	41,  // 164: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
-	43,  // 165: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
-	46,  // 166: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
-	49,  // 167: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
-	49,  // 168: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
-	126, // 169: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
-	126, // 170: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
-	53,  // 171: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
-	55,  // 172: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
-	58,  // 173: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
-	65,  // 174: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
-	67,  // 175: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
-	70,  // 176: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
-	72,  // 177: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
-	75,  // 178: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
-	77,  // 179: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
-	79,  // 180: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
-	81,  // 181: cervane.v1.ClearingService.RetireLedger:output_type -> cervane.v1.RetireLedgerResponse
-	83,  // 182: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
-	83,  // 183: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
-	87,  // 184: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
-	89,  // 185: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
-	91,  // 186: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
-	127, // [127:187] is the sub-list for method output_type
-	67,  // [67:127] is the sub-list for method input_type
+	122, // 100: cervane.v1.ClearingService.GetClosePreview:input_type -> cervane.v1.GetClosePreviewRequest
+	123, // 101: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
+	124, // 102: cervane.v1.ClearingService.ConfirmTime:input_type -> cervane.v1.ConfirmTimeRequest
+	36,  // 103: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
+	38,  // 104: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
+	40,  // 105: cervane.v1.ClearingService.GetArchiveSignature:input_type -> cervane.v1.GetArchiveSignatureRequest
+	42,  // 106: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
+	44,  // 107: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
+	47,  // 108: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
+	48,  // 109: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
+	50,  // 110: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
+	51,  // 111: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
+	52,  // 112: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
+	54,  // 113: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
+	56,  // 114: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
+	59,  // 115: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
+	66,  // 116: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
+	68,  // 117: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
+	71,  // 118: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
+	73,  // 119: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
+	76,  // 120: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
+	78,  // 121: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
+	80,  // 122: cervane.v1.ClearingService.RetireLedger:input_type -> cervane.v1.RetireLedgerRequest
+	82,  // 123: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
+	84,  // 124: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
+	85,  // 125: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
+	88,  // 126: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
+	90,  // 127: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
+	11,  // 128: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
+	13,  // 129: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 130: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
+	11,  // 131: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
+	11,  // 132: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
+	11,  // 133: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
+	11,  // 134: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
+	11,  // 135: cervane.v1.ClearingService.ConfirmObligation:output_type -> cervane.v1.WriteResult
+	11,  // 136: cervane.v1.ClearingService.UpdateAccountSettings:output_type -> cervane.v1.WriteResult
+	11,  // 137: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
+	11,  // 138: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
+	11,  // 139: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
+	13,  // 140: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 141: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
+	100, // 142: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
+	16,  // 143: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
+	16,  // 144: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
+	100, // 145: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
+	19,  // 146: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
+	100, // 147: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
+	96,  // 148: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
+	22,  // 149: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
+	96,  // 150: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
+	24,  // 151: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
+	26,  // 152: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
+	125, // 153: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
+	27,  // 154: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
+	97,  // 155: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
+	30,  // 156: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
+	97,  // 157: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
+	32,  // 158: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
+	126, // 159: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
+	107, // 160: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
+	127, // 161: cervane.v1.ClearingService.GetClosePreview:output_type -> cervane.v1.GetClosePreviewResponse
+	34,  // 162: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
+	35,  // 163: cervane.v1.ClearingService.ConfirmTime:output_type -> cervane.v1.ConfirmTimeResponse
+	37,  // 164: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
+	39,  // 165: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
+	41,  // 166: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
+	43,  // 167: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
+	46,  // 168: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
+	49,  // 169: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
+	49,  // 170: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
+	128, // 171: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
+	128, // 172: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
+	53,  // 173: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
+	55,  // 174: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
+	58,  // 175: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
+	65,  // 176: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
+	67,  // 177: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
+	70,  // 178: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
+	72,  // 179: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
+	75,  // 180: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
+	77,  // 181: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
+	79,  // 182: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
+	81,  // 183: cervane.v1.ClearingService.RetireLedger:output_type -> cervane.v1.RetireLedgerResponse
+	83,  // 184: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
+	83,  // 185: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
+	87,  // 186: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
+	89,  // 187: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
+	91,  // 188: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
+	128, // [128:189] is the sub-list for method output_type
+	67,  // [67:128] is the sub-list for method input_type
 	67,  // [67:67] is the sub-list for extension type_name
 	67,  // [67:67] is the sub-list for extension extendee
 	0,   // [0:67] is the sub-list for field type_name
@@ -7310,6 +7315,7 @@ func file_cervane_v1_api_proto_init() {
 	file_cervane_v1_finder_proto_init()
 	file_cervane_v1_ledger_proto_init()
 	file_cervane_v1_machine_report_proto_init()
+	file_cervane_v1_preview_proto_init()
 	file_cervane_v1_settings_proto_init()
 	file_cervane_v1_types_proto_init()
 	file_cervane_v1_api_proto_msgTypes[8].OneofWrappers = []any{

@@ -119,6 +119,7 @@ const (
 	LedgerQueryResultRefunds               = 180
 	LedgerQueryResultVersion               = 181
 	LedgerQueryResultClaimedSwaps          = 190
+	LedgerQueryResultClosePreview          = 300
 )
 
 // The fields of LedgerSnapshot.
