@@ -107,7 +107,10 @@ func (c *Client) WithToken(token string) *Client {
 }
 
 // Close closes the connections that have no call in progress.
-func (c *Client) Close() { c.transport.closeIdleConnections(c.transport.shared) }
+func (c *Client) Close() {
+	c.transport.closeIdleConnections(c.transport.shared)
+	c.transport.closeIdleConnections(c.transport.sharedBulk)
+}
 
 // GetError returns the API error that err is or carries, or nil if err is nil.
 // A failure to get an answer is UNAVAILABLE, and so is any later failure of the same call

@@ -14,14 +14,26 @@ import (
 	"github.com/cervane/cervane/internal/base/wait"
 )
 
-// connection is an HTTP/2 connection to a gateway, with the observations that its monitor needs. Each of its points in
+// callMultiplexer is an *http.ClientConn for HTTP/2, or a *framed.ClientConn.
+type callMultiplexer interface {
+	http.RoundTripper
+	io.Closer
+	Available() int
+	Reserve() error
+	Release()
+	Err() error
+}
+
+// connection is a connection to a gateway, with the observations that its monitor needs. Each of its points in
 // time is a time.Duration since createdAt.
 type connection struct {
-	address   string
-	endpoint  *endpoint
-	http      *http.ClientConn
-	socket    *monitoredSocket
-	createdAt time.Time
+	address  string
+	endpoint *endpoint
+	http     callMultiplexer
+	// prefersFramed is that of the set for which it was dialled.
+	prefersFramed bool
+	socket        *monitoredSocket
+	createdAt     time.Time
 	// ctx ends when the socket is closed.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -30,6 +42,8 @@ type connection struct {
 	readAt atomic.Int64
 	// probeInterval is the gateway's latest contract.ProbeIntervalHeader, as a time.Duration.
 	probeInterval atomic.Int64
+	// probedAt is the start of the monitor's last probe. Only the monitor uses it.
+	probedAt time.Duration
 	// waitStarted wakes the monitor.
 	waitStarted chan struct{}
 
@@ -46,7 +60,7 @@ type connection struct {
 func newConnection(address string) *connection {
 	c := &connection{address: address, createdAt: time.Now(), waitStarted: make(chan struct{}, 1)}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
-	c.probeInterval.Store(int64(callProbeDelay))
+	c.setProbeInterval(callProbeDelay)
 	return c
 }
 
@@ -62,7 +76,7 @@ func (c *connection) closeWithCause(cause error) {
 	_, _ = c.socket.Close(), c.http.Close()
 }
 
-// reserveCall reports whether the connection takes another call. It leaves one HTTP/2 stream for probes.
+// reserveCall reports whether the connection takes another call. It leaves room for a probe.
 func (c *connection) reserveCall() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -97,10 +111,12 @@ func (c *connection) closeIfIdle() {
 func (c *connection) observeHeader(header http.Header) {
 	if value := header.Get(contract.ProbeIntervalHeader); value != "" {
 		if intervalMS, err := strconv.ParseUint(value, 10, 32); err == nil && intervalMS > 0 {
-			c.probeInterval.Store(int64(time.Duration(intervalMS) * time.Millisecond))
+			c.setProbeInterval(time.Duration(intervalMS) * time.Millisecond)
 		}
 	}
 }
+
+func (c *connection) setProbeInterval(interval time.Duration) { c.probeInterval.Store(int64(interval)) }
 
 // monitoredSocket is the connection below TLS.
 type monitoredSocket struct {
@@ -128,7 +144,7 @@ type exchange struct {
 	ownsConnection bool
 	// expectsProgress is set for a call that counts in progressCount.
 	expectsProgress bool
-	// wasSent is set before any byte of the request's body is returned to net/http.
+	// wasSent is set before any byte of the request's body is returned to the callMultiplexer.
 	wasSent atomic.Bool
 	// The mutex of the connection guards these.
 	isWaiting, isFinished bool

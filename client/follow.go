@@ -59,7 +59,7 @@ func (c *Client) FollowParticipant(
 	parts := partJoiner[*pb.LedgerEvent]{}
 	// The jitter spreads the members' new streams when a ledger is down for all of them.
 	silenceTimeout := c.transport.silenceTimeout + rand.N(c.transport.silenceTimeout/2+1)
-	silences := &ledgerSilences{timeout: silenceTimeout, ledgers: map[uint32]*ledgerSilence{}}
+	silences := &ledgerSilences{timeout: silenceTimeout}
 	var ledgerCount uint32
 	open := func(
 		ctx context.Context, request *pb.StreamParticipantEventsRequest,

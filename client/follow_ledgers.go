@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -15,14 +16,26 @@ var errLedgerSilent = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the gate
 // ledger doubles each time, because it may be down for every gateway.
 type ledgerSilences struct {
 	timeout time.Duration
-	ledgers map[uint32]*ledgerSilence
+	ledgers []ledgerSilence
 	// waitingSince leaves out the time in the caller's handler.
 	waitingSince time.Time
 	// newestTimeMS is the latest time_ms since the stream's first message without events, or 0 before that message.
 	newestTimeMS int64
 }
 
-type ledgerSilence struct{ duration, timeout time.Duration }
+type ledgerSilence struct {
+	ledger            uint32
+	duration, timeout time.Duration
+}
+
+// addLedger returns the element of ledger, which it adds if there is none.
+func (s *ledgerSilences) addLedger(ledger uint32) *ledgerSilence {
+	index := slices.IndexFunc(s.ledgers, func(silence ledgerSilence) bool { return silence.ledger == ledger })
+	if index < 0 {
+		index, s.ledgers = len(s.ledgers), append(s.ledgers, ledgerSilence{ledger: ledger, timeout: s.timeout})
+	}
+	return &s.ledgers[index]
+}
 
 // beginStream starts to time each ledger that request names or implies.
 func (s *ledgerSilences) beginStream(request *pb.StreamParticipantEventsRequest, ledgerCount uint32) {
@@ -36,10 +49,7 @@ func (s *ledgerSilences) beginStream(request *pb.StreamParticipantEventsRequest,
 		}
 	}
 	for _, ledger := range ledgers {
-		if s.ledgers[ledger] == nil {
-			s.ledgers[ledger] = &ledgerSilence{timeout: s.timeout}
-		}
-		s.ledgers[ledger].duration = 0
+		s.addLedger(ledger).duration = 0
 	}
 	s.newestTimeMS = 0
 	s.resumeWaiting()
@@ -64,12 +74,12 @@ func (s *ledgerSilences) measureSilence(batch *pb.LedgerEventBatch) time.Duratio
 // observeMessage reports whether a ledger other than that of batch has been silent for its timeout.
 func (s *ledgerSilences) observeMessage(batch *pb.LedgerEventBatch) (hasExpired bool) {
 	elapsed := s.measureSilence(batch)
-	for _, silence := range s.ledgers {
-		silence.duration += elapsed
-	}
-	s.ledgers[batch.Ledger] = &ledgerSilence{timeout: s.timeout}
-	for _, silence := range s.ledgers {
-		if silence.duration > silence.timeout {
+	s.addLedger(batch.Ledger)
+	for index := range s.ledgers {
+		silence := &s.ledgers[index]
+		if silence.duration += elapsed; silence.ledger == batch.Ledger {
+			silence.duration, silence.timeout = 0, s.timeout
+		} else if silence.duration > silence.timeout {
 			silence.timeout, hasExpired = min(2*silence.timeout, maxSilenceFactor*s.timeout), true
 		}
 	}

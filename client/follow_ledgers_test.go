@@ -24,7 +24,7 @@ func TestLedgerSilenceExcludesTheTransferOfABacklog(t *testing.T) {
 		"ledger clock that jumps":     {true, 2 * startTimeMS, 1000, 13},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			silences := &ledgerSilences{timeout: 12 * time.Second, ledgers: map[uint32]*ledgerSilence{}}
+			silences := &ledgerSilences{timeout: 12 * time.Second}
 			silences.beginStream(&pb.StreamParticipantEventsRequest{}, 2)
 			if testCase.hasInitialProgress {
 				silences.observeMessage(&pb.LedgerEventBatch{Ledger: 2, TimeMs: startTimeMS})

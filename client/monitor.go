@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -18,6 +19,8 @@ const (
 	callProbeDelay = 750 * time.Millisecond
 	// maxProgressDelay is that for a stream of events or outcomes, whose gateway reports progress every 5 s.
 	maxProgressDelay = 6 * time.Second
+	// While calls get answers, the gateway is probed at its interval, but at most this often, to learn of errStarved.
+	minBusyProbeInterval = 3 * time.Second
 	// A search for a replacement starts if no byte arrives within probeTimeout of a probe. This timeout and the following
 	// ones are shortened at random, by up to half, so that the clients of a gateway do not act together.
 	probeTimeout = 1200 * time.Millisecond
@@ -30,6 +33,9 @@ const (
 	minSearchDelay = 2 * time.Second
 	maxSearchDelay = time.Minute
 
+	// The timeouts grow by searchDelayPerStream for each stream of the gateway, up to maxStreamAllowance, with jitter. A pause
+	// of a second would otherwise send its thousands of clients' handshakes to the other gateways, and overload those.
+	searchDelayPerStream, maxStreamAllowance = 500 * time.Microsecond, 3 * time.Second
 	// For latencyRetention, the timeouts grow by twice the last measured latency, up to maxLatencyAllowance.
 	latencyRetention    = time.Minute
 	maxLatencyAllowance = 5 * time.Second
@@ -37,15 +43,19 @@ const (
 	maxSilenceStep = 400 * time.Millisecond
 )
 
+// errStarved is the result of a probe whose gateway is ready, but slow.
+var errStarved = errors.New("the gateway is starved of CPU time")
+
 // applyJitter returns a random duration from limit / 2 to limit.
 func applyJitter(limit time.Duration) time.Duration { return limit - rand.N(limit/2+1) }
 
-// monitorConnection probes c whenever it is silent, and replaces it if its gateway fails. It returns once c is closed.
+// monitorConnection probes c, and replaces it if its gateway fails. It returns once c is closed.
 func (p *gatewayPool) monitorConnection(c *connection) {
 	var searchDelay time.Duration
 	var nextSearchAt time.Time
 	stopSearch := context.CancelFunc(func() {})
 	for c.waitUntilProbeIsDue() {
+		c.probedAt = c.getAge()
 		if c.http.Reserve() != nil {
 			// After GOAWAY the connection takes no probe, and ends with its calls.
 			wait.SleepUnlessDone(c.ctx, callProbeDelay)
@@ -66,7 +76,7 @@ func (p *gatewayPool) monitorConnection(c *connection) {
 
 // superviseProbe returns the result of a probe for which c has a reservation. It closes c if that stays silent.
 func (p *gatewayPool) superviseProbe(c *connection) error {
-	allowance := c.getLatencyAllowance()
+	allowance := c.getLatencyAllowance() + applyJitter(c.getStreamAllowance())
 	searchAfter, abandonAfter := applyJitter(probeTimeout)+allowance, applyJitter(abandonTimeout)+allowance
 	result := make(chan error, 1)
 	go func() { result <- c.sendProbe(c.ctx) }()
@@ -126,18 +136,21 @@ func (c *connection) getProbeDelay() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	readAt := time.Duration(c.readAt.Load())
+	var probeAt time.Duration
 	switch {
 	case c.waitingCount > 0 || c.waitStartedAt > readAt:
-		return max(readAt, c.waitStartedAt) + min(interval, callProbeDelay) + allowance - c.getAge()
+		probeAt = min(c.probedAt+max(interval, minBusyProbeInterval), max(readAt, c.waitStartedAt)+min(interval, callProbeDelay))
 	case c.progressCount > 0:
-		return readAt + min(interval, maxProgressDelay) + allowance - c.getAge()
+		probeAt = readAt + min(interval, maxProgressDelay)
 	case c.callCount > 0:
-		return readAt + interval + allowance - c.getAge()
+		probeAt = readAt + interval
+	default:
+		return idleConnectionTimeout
 	}
-	return idleConnectionTimeout
+	return probeAt + allowance - c.getAge()
 }
 
-// sendProbe returns nil unless the gateway, or a proxy before it, fails or reports that it is not ready.
+// sendProbe returns nil unless the gateway, or a proxy before it, fails or reports that it is not ready or is starved.
 func (c *connection) sendProbe(ctx context.Context) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodHead, "https://"+c.address+contract.ProbePath, nil)
 	if err != nil {
@@ -155,6 +168,9 @@ func (c *connection) sendProbe(ctx context.Context) error {
 	if response.StatusCode >= http.StatusBadGateway {
 		return fmt.Errorf("%s is not ready: path=%s has HTTP status %q", c.address, contract.ProbePath, response.Status)
 	}
+	if response.Header.Get(contract.StarvedHeader) != "" {
+		return fmt.Errorf("%s: %w", c.address, errStarved)
+	}
 	return nil
 }
 
@@ -162,6 +178,12 @@ func (c *connection) observeLatency(latency time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.latency, c.measuredAt = latency, c.getAge()
+}
+
+// getStreamAllowance is 0 for a gateway that has sent no probe interval, or has few streams.
+func (c *connection) getStreamAllowance() time.Duration {
+	streamCount := max(time.Duration(c.probeInterval.Load())-callProbeDelay, 0) / contract.ProbeIntervalPerStream
+	return min(streamCount*searchDelayPerStream, maxStreamAllowance)
 }
 
 func (c *connection) getLatencyAllowance() time.Duration {

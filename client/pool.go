@@ -44,7 +44,8 @@ type gatewayPool struct {
 	mutex sync.Mutex
 	// endpoints begins with one for each address, and grows when a name has several IP addresses.
 	endpoints []*endpoint
-	shared    *connectionSet
+	// The calls that the framed protocol suits share the connections of shared, and the others those of sharedBulk.
+	shared, sharedBulk *connectionSet
 	// dialEnded is closed and replaced at the end of each dial.
 	dialEnded chan struct{}
 }
@@ -68,7 +69,10 @@ type endpoint struct {
 type connectionSet struct {
 	slots map[*endpoint]*connectionSlot
 	// requiresProbe accepts only a connection whose gateway has answered that it is ready.
-	requiresProbe bool
+	// With rejectsStarved, it must not be starved either.
+	requiresProbe, rejectsStarved bool
+	// prefersFramed offers the framed protocol beside HTTP/2.
+	prefersFramed bool
 	isClosed      bool
 }
 
@@ -127,8 +131,9 @@ func (s *connectionSlot) reserveConnection() *connection {
 func newGatewayPool(addresses []string, dialer gatewayDialer) (*gatewayPool, error) {
 	p := &gatewayPool{
 		dialer: dialer, names: dnscache.New(net.DefaultResolver.LookupHost), ipSeed: maphash.MakeSeed(),
-		shared: newConnectionSet(), dialEnded: make(chan struct{}),
+		shared: newConnectionSet(), sharedBulk: newConnectionSet(), dialEnded: make(chan struct{}),
 	}
+	p.shared.prefersFramed = true
 	getProxy := httpproxy.FromEnvironment().ProxyFunc()
 	for index, address := range addresses {
 		host, _, err := net.SplitHostPort(address)
@@ -233,11 +238,13 @@ func (p *gatewayPool) joinDialErrorsLocked() error {
 // runDial adds a connection to set, or records the failure. It continues if no call waits for it any more.
 func (p *gatewayPool) runDial(set *connectionSet, target *endpoint) {
 	startedAt := time.Now()
-	opened, err := p.dialEndpoint(target)
+	opened, err := p.dialEndpoint(target, set.prefersFramed)
 	var probeError error
 	if err == nil && set.requiresProbe {
 		ctx, cancel := context.WithTimeout(opened.ctx, dialTimeout)
-		probeError = opened.sendProbe(ctx)
+		if probeError = opened.sendProbe(ctx); errors.Is(probeError, errStarved) && !set.rejectsStarved {
+			probeError = nil
+		}
 		cancel()
 	}
 	if err != nil {
@@ -262,7 +269,7 @@ func (p *gatewayPool) runDial(set *connectionSet, target *endpoint) {
 	}
 }
 
-func (p *gatewayPool) dialEndpoint(target *endpoint) (*connection, error) {
+func (p *gatewayPool) dialEndpoint(target *endpoint, prefersFramed bool) (*connection, error) {
 	p.prefetchOnce.Do(p.prefetchNames)
 	var ipAddress string
 	if target.proxy == nil {
@@ -275,7 +282,7 @@ func (p *gatewayPool) dialEndpoint(target *endpoint) (*connection, error) {
 			return cmp.Compare(maphash.String(p.ipSeed, left), maphash.String(p.ipSeed, right))
 		})[target.ipIndex%len(ipAddresses)]
 	}
-	opened, err := p.dialer.dialGateway(target.address, ipAddress, target.proxy)
+	opened, err := p.dialer.dialGateway(target.address, ipAddress, target.proxy, prefersFramed)
 	if err == nil {
 		opened.endpoint = target
 	}
@@ -331,15 +338,19 @@ func (p *gatewayPool) closeIdleConnections(set *connectionSet) {
 // replaceConnection closes failed with reason if it finds a ready gateway before ctx ends. Later calls use that one.
 // The endpoint of failed is tried only after redialDelay.
 func (p *gatewayPool) replaceConnection(ctx context.Context, failed *connection, redialDelay time.Duration, reason error) {
-	set := newConnectionSet()
+	set, shared := newConnectionSet(), p.sharedBulk
+	if set.prefersFramed = failed.prefersFramed; set.prefersFramed {
+		shared = p.shared
+	}
 	set.requiresProbe, set.getSlot(failed.endpoint).notBefore = true, time.Now().Add(redialDelay)
+	set.rejectsStarved = errors.Is(reason, errStarved)
 	replacement, err := p.acquireOwnConnection(ctx, set)
 	if err != nil {
 		return
 	}
 	replacement.releaseCall()
 	p.mutex.Lock()
-	slot := p.shared.getSlot(replacement.endpoint)
+	slot := shared.getSlot(replacement.endpoint)
 	slot.connections = slices.Insert(slot.connections, 0, replacement)
 	p.mutex.Unlock()
 	failed.closeWithCause(abandonedError{reason})

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cervane/cervane/internal/api/framed"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
 )
@@ -89,7 +90,13 @@ func (t *failoverTransport) startExchange(request *http.Request) (call *exchange
 		call.ownsConnection = true
 		call.connection, err = t.acquireOwnConnection(request.Context(), newConnectionSet())
 	default:
-		call.connection, err = t.acquireConnection(request.Context(), t.shared)
+		set := t.shared
+		// The framed protocol has no compression, and sends a request as one frame.
+		if request.URL.Path == cervanev1connect.ClearingServiceStreamCyclesProcedure ||
+			request.ContentLength <= 0 || request.ContentLength > framed.MaxRequestBytes {
+			set = t.sharedBulk
+		}
+		call.connection, err = t.acquireConnection(request.Context(), set)
 	}
 	return call, err
 }

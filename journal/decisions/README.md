@@ -34,6 +34,7 @@
 - [A finder with one amount for each pair, and concurrent search](finder-pairs.md)
 - [Applying and linking on several goroutines](finder-stages.md)
 - [A finder's takeover under load](finder-takeover.md)
+- [A framed protocol for members' calls](framed-protocol.md)
 - [Funding advice](funding-advice.md)
 - [The gateway's data path](gateway-data-path.md)
 - [Answering a submission when its shard is unreachable](gateway-outcomes-without-shard.md)
@@ -47,7 +48,7 @@
 - [A replica is ready only while it applies entries](hung-disk.md)
 - [Controls on an added ledger](inherited-controls.md)
 - [Why a few cycles settle minutes after their last posting](late-cycles.md)
-- [Where leaders run](leader-preference.md) (known issue)
+- [Where leaders run](leader-preference.md)
 - [A ledger's journal](ledger-journal.md)
 - [A ledger's debts in partitions](ledger-partitions.md)
 - [A ledger's apply loop as a pipeline](ledger-pipeline.md)

@@ -54,7 +54,7 @@ type Scaler struct {
 // maxCount is 0. The GOMAXPROCS variable takes precedence, and disables scaling.
 func NewScaler(maxCount int) *Scaler {
 	available, now := GetLimit(), time.Now()
-	scaler := &Scaler{minCount: 1, maxCount: available, requiredAt: now, sampledAt: now, cpuTime: getCPUTime()}
+	scaler := &Scaler{minCount: 1, maxCount: available, requiredAt: now, sampledAt: now, cpuTime: GetCPUTime()}
 	if os.Getenv("GOMAXPROCS") != "" {
 		scaler.minCount = available
 	} else if maxCount > 0 {
@@ -70,7 +70,7 @@ func NewScaler(maxCount int) *Scaler {
 func (s *Scaler) Adjust(dueAt time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	runtime.GOMAXPROCS(s.computeCount(time.Now(), getCPUTime(), time.Since(dueAt)))
+	runtime.GOMAXPROCS(s.computeCount(time.Now(), GetCPUTime(), time.Since(dueAt)))
 }
 
 // AddAllThreads prepares for a sudden load, which Adjust would follow only over several samples.
@@ -95,7 +95,8 @@ func (s *Scaler) computeCount(now time.Time, cpuTime, lateness time.Duration) in
 	return s.count
 }
 
-func getCPUTime() time.Duration {
+// GetCPUTime returns the CPU time that the process has used.
+func GetCPUTime() time.Duration {
 	var usage syscall.Rusage
 	// The call fails only for invalid arguments.
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/concurrent"
@@ -19,7 +20,7 @@ const (
 	// WorkerCommand is the argument with which the running program must call RunWorker.
 	WorkerCommand = "member-worker"
 	// maxWorkerMembers leaves room for a second connection of each member under a limit of 16,384 open files.
-	maxWorkerMembers = 8000
+	maxWorkerMembers = 5000
 	tokenLifetime    = 24 * time.Hour
 )
 
@@ -53,7 +54,7 @@ func StartPool(ctx context.Context, access *cluster.Access, day workload.Paramet
 		}
 	}
 	for index := range pool.starts {
-		started, err := startWorker(ctx, index)
+		started, err := startWorker(ctx, index, max(runtime.NumCPU()/2/len(pool.starts), 1))
 		if err != nil {
 			pool.Close()
 			return nil, fmt.Errorf("start worker %d: %w", index, err)
@@ -63,13 +64,15 @@ func StartPool(ctx context.Context, access *cluster.Access, day workload.Paramet
 	return pool, nil
 }
 
-func startWorker(ctx context.Context, index int) (*workerProcess, error) {
+// startWorker limits the process to threadCount threads. Each worker's collector would otherwise take all cores from the
+// cluster, which members on their own machines cannot do.
+func startWorker(ctx context.Context, index, threadCount int) (*workerProcess, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
 	process := exec.CommandContext(ctx, executable, WorkerCommand)
-	process.Stderr = os.Stderr
+	process.Stderr, process.Env = os.Stderr, append(os.Environ(), fmt.Sprint("GOMAXPROCS=", threadCount))
 	input, inputError := process.StdinPipe()
 	output, outputError := process.StdoutPipe()
 	if err := errors.Join(inputError, outputError); err != nil {

@@ -20,10 +20,12 @@ import (
 func (g *Gateway) requireToken(service http.Handler, errorWriter *connect.ErrorWriter) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Cache-Control", "no-store")
-		ctx, endCall, err := g.admitCall(request)
+		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+		if !strings.EqualFold(scheme, "Bearer") {
+			token = ""
+		}
+		ctx, endCall, err := g.admitCall(request.Context(), token, path.Base(request.URL.Path))
 		if err != nil {
-			// The path is not a label here, because an anonymous client chooses it.
-			g.metrics.countCall("admission", err)
 			// A write error means that the client is gone.
 			_ = errorWriter.Write(writer, request, contract.EncodeError(err))
 			return
@@ -35,13 +37,17 @@ func (g *Gateway) requireToken(service http.Handler, errorWriter *connect.ErrorW
 
 // admitCall returns a context that carries the caller, and that ends when its
 // token expires or is revoked.
-func (g *Gateway) admitCall(request *http.Request) (ctx context.Context, endCall func(), err *pb.Error) {
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") || token == "" {
+func (g *Gateway) admitCall(parent context.Context, token, method string) (ctx context.Context, endCall func(), err *pb.Error) {
+	defer func() {
+		if err != nil {
+			// The method is not a label here, because an anonymous client chooses it.
+			g.metrics.countCall("admission", err)
+		}
+	}()
+	if token == "" {
 		return nil, nil, pb.NewError(apierror.Unauthenticated, `the header "Authorization: Bearer TOKEN" is missing`)
 	}
-	method := path.Base(request.URL.Path)
-	ctx, endSession, err := g.StartSession(request.Context(), token, method)
+	ctx, endSession, err := g.StartSession(parent, token, method)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -19,17 +19,30 @@ type resultInterceptor struct{ metrics *metrics }
 
 func (i resultInterceptor) WrapUnary(call connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		start, method := time.Now(), path.Base(request.Spec().Procedure)
-		if err := admitRequest(ctx, method); err != nil {
-			return nil, i.finishCall(ctx, request.Spec().Procedure, err)
+		var response connect.AnyResponse
+		err := i.runUnaryCall(ctx, path.Base(request.Spec().Procedure), func() (err error) {
+			response, err = call(ctx, request)
+			return err
+		})
+		if err != nil {
+			return nil, encodeAPIError(err)
 		}
-		response, err := call(ctx, request)
-		if refusal := admitResponse(ctx, method, err); refusal != nil {
-			response, err = nil, refusal
-		}
-		i.metrics.observeDuration(request.Spec().Procedure, time.Since(start))
-		return response, i.finishCall(ctx, request.Spec().Procedure, err)
+		return response, nil
 	}
+}
+
+// runUnaryCall returns nil if the caller may get the response that handle has produced.
+func (i resultInterceptor) runUnaryCall(ctx context.Context, method string, handle func() error) error {
+	start := time.Now()
+	if err := admitRequest(ctx, method); err != nil {
+		return i.finishCall(ctx, method, err)
+	}
+	err := handle()
+	if refusal := admitResponse(ctx, method, err); refusal != nil {
+		err = refusal
+	}
+	i.metrics.observeDuration(method, time.Since(start))
+	return i.finishCall(ctx, method, err)
 }
 
 // admitRequest runs after the request has been read, during which its token may have ended.
@@ -69,38 +82,53 @@ func (s recheckedStream) Send(message any) error {
 
 func (i resultInterceptor) WrapStreamingHandler(call connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, connection connect.StreamingHandlerConn) error {
-		i.metrics.openStreams.Inc()
-		defer i.metrics.openStreams.Dec()
-		procedure := connection.Spec().Procedure
-		if !access.NeedsResponseCheck(path.Base(procedure)) {
-			return i.finishCall(ctx, procedure, call(ctx, connection))
-		}
-		err := call(ctx, recheckedStream{StreamingHandlerConn: connection, ctx: ctx})
-		if refusal := admitResponse(ctx, path.Base(procedure), err); err != nil && refusal != nil {
-			err = refusal
-		}
-		return i.finishCall(ctx, procedure, err)
+		return encodeAPIError(i.runStream(ctx, connection, call))
 	}
+}
+
+func (i resultInterceptor) runStream(
+	ctx context.Context, connection connect.StreamingHandlerConn, handle connect.StreamingHandlerFunc,
+) error {
+	i.metrics.openStreams.Inc()
+	defer i.metrics.openStreams.Dec()
+	method := path.Base(connection.Spec().Procedure)
+	if !access.NeedsResponseCheck(method) {
+		return i.finishCall(ctx, method, handle(ctx, connection))
+	}
+	err := handle(ctx, recheckedStream{StreamingHandlerConn: connection, ctx: ctx})
+	if refusal := admitResponse(ctx, method, err); err != nil && refusal != nil {
+		err = refusal
+	}
+	return i.finishCall(ctx, method, err)
 }
 
 func (resultInterceptor) WrapStreamingClient(call connect.StreamingClientFunc) connect.StreamingClientFunc {
 	return call
 }
 
-func (i resultInterceptor) finishCall(ctx context.Context, procedure string, err error) error {
+// finishCall counts a call whose handler has returned err, and returns the error for its client.
+func (i resultInterceptor) finishCall(ctx context.Context, method string, err error) error {
 	if err == nil {
-		i.metrics.countCall(procedure, nil)
+		i.metrics.countCall(method, nil)
 		return nil
 	}
 	if ctx.Err() != nil {
 		// The cause is the token's end, the gateway's shutdown or the client's own doing.
-		err = access.ExplainInterruption(ctx, path.Base(procedure), err)
+		err = access.ExplainInterruption(ctx, method, err)
 	}
 	apiError, found := errors.AsType[*pb.Error](err)
 	if !found {
-		i.metrics.countInterruption(procedure)
+		i.metrics.countInterruption(method)
 		return err
 	}
-	i.metrics.countCall(procedure, apiError)
-	return contract.EncodeError(apiError)
+	i.metrics.countCall(method, apiError)
+	return apiError
+}
+
+// encodeAPIError returns err unchanged unless it is a *pb.Error.
+func encodeAPIError(err error) error {
+	if apiError, found := errors.AsType[*pb.Error](err); found {
+		return contract.EncodeError(apiError)
+	}
+	return err
 }

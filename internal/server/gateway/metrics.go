@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"path"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,15 +32,15 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 }
 
-func (m *metrics) countCall(procedure string, err *pb.Error) {
-	m.calls.WithLabelValues(path.Base(procedure), apierror.FormatCode(err)).Inc()
+func (m *metrics) countCall(method string, err *pb.Error) {
+	m.calls.WithLabelValues(method, apierror.FormatCode(err)).Inc()
 }
 
 // countInterruption counts a call that its client or its connection ended.
-func (m *metrics) countInterruption(procedure string) {
-	m.calls.WithLabelValues(path.Base(procedure), "INTERRUPTED").Inc()
+func (m *metrics) countInterruption(method string) {
+	m.calls.WithLabelValues(method, "INTERRUPTED").Inc()
 }
 
-func (m *metrics) observeDuration(procedure string, duration time.Duration) {
-	m.callDurations.WithLabelValues(path.Base(procedure)).Observe(duration.Seconds())
+func (m *metrics) observeDuration(method string, duration time.Duration) {
+	m.callDurations.WithLabelValues(method).Observe(duration.Seconds())
 }

@@ -47,6 +47,7 @@ func TestProtocols(t *testing.T) {
 	t.Run("JSON errors", func(t *testing.T) { testJSONErrors(t, c) })
 	t.Run("gRPC", func(t *testing.T) { testGRPC(t, c) })
 	t.Run("OpenAPI", func(t *testing.T) { testOpenAPI(t, c) })
+	t.Run("framed", func(t *testing.T) { testFramedProtocol(t, f, c) })
 	t.Run("JSON outcome", func(t *testing.T) {
 		request := protojson.Format(&pb.SubmitCyclesRequest{
 			Submissions: []*pb.CycleSubmission{f.PrepareCycle(t, "ring", 5, 2, 3)},

@@ -9,6 +9,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/api/contract"
+	"github.com/cervane/cervane/internal/api/framed"
 	"github.com/cervane/cervane/internal/base/version"
 	"github.com/cervane/cervane/internal/server/gateway/admission"
 	"github.com/cervane/cervane/internal/server/gateway/httpio"
@@ -43,6 +45,8 @@ const (
 // Serve serves the API on listener until ctx ends. Calls in progress then fail
 // with UNAVAILABLE, which clients retry on another gateway.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
+	tlsConfig = tlsConfig.Clone()
+	tlsConfig.NextProtos = slices.Concat([]string{framed.Protocol}, tlsConfig.NextProtos)
 	callCtx, cancelCalls := context.WithCancelCause(context.WithoutCancel(ctx))
 	server := &http.Server{
 		Handler:           g.NewHandler(),
@@ -70,7 +74,11 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener, tlsConfig *t
 	tasks.Go(func() { g.runBackgroundTasks(callCtx) })
 	failure := make(chan error, 1)
 	secured := admission.NewTLSListener(g.admission.PaceListener(listener), tlsConfig, headerTimeout)
-	tasks.Go(func() { failure <- server.Serve(secured) })
+	tasks.Go(func() {
+		framedServer := g.newFramedServer()
+		failure <- server.Serve(framedServer.DivertConnections(admission.MarkFramed(callCtx), secured))
+		framedServer.WaitForConnections()
+	})
 	select {
 	case err := <-failure:
 		return err

@@ -93,12 +93,11 @@ func listSiteScenarios() (scenarios []Scenario) {
 		},
 		{
 			name: "slow-site-cpu", summary: "The same while the leaders' site runs for 10% of the time", recoversAt: slowSiteRecovery,
-			// Clients stay on a gateway that is slow but answers.
 			clientSite: 2,
 			faults:     starvation,
 		},
 		{
-			name: "slow-client-site", summary: "The same with clients in that site, which fails: see the known issues",
+			name: "slow-client-site", summary: "The same with clients in that site, which must leave its gateway",
 			faults: starvation, recoversAt: slowSiteRecovery,
 		},
 	} {

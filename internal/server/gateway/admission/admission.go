@@ -32,9 +32,11 @@ const (
 	holdCount, holdInterval = 4, 150 * time.Millisecond
 	// maxHeldCalls bounds the memory of the calls that wait to about 200 MiB.
 	maxHeldCalls = 10_000
-	// A refusal costs half as much as a post. Beyond this rate for each thread, it therefore asks for the long pause.
+	// A refusal over HTTP costs half as much as a post. Beyond this rate for each thread, it therefore asks for the long pause.
 	shortPausesPerSecond, shortPauseBurst = 50, 500
-	shortPause, longPause                 = time.Second, 6 * time.Second
+	// This is the same rate for the framed protocol, whose refusals then take about a tenth of the thread.
+	shortFramedPausesPerSecond, shortFramedPauseBurst = 2500, 10_000
+	shortPause, longPause                             = time.Second, 6 * time.Second
 
 	// This many calls for each thread are admitted at any lag, which other processes or bulk traffic may cause.
 	guaranteedCallsPerSecond = 100
@@ -48,9 +50,9 @@ type Controller struct {
 	getLag          func() time.Duration
 	guaranteedCalls *rateLimiter
 	heldCallCount   atomic.Int64
-	// overloadedAt is the time of the last refusal with longPause, or nil.
-	overloadedAt atomic.Pointer[time.Time]
-	shortPauses  *rateLimiter
+	// overloadedAt is the time of the last refusal beyond shortPausesPerSecond, or nil.
+	overloadedAt                   atomic.Pointer[time.Time]
+	shortPauses, shortFramedPauses *rateLimiter
 
 	refusedCalls, refusedConnections prometheus.Counter
 	openConnections                  prometheus.Gauge
@@ -71,11 +73,19 @@ func NewController(registerer prometheus.Registerer) (*Controller, error) {
 	}, []string{"kind"})
 	return &Controller{
 		meter: meter, getLag: meter.getLag,
-		shortPauses:     newRateLimiter(shortPausesPerSecond*threads.GetLimit(), shortPauseBurst*threads.GetLimit()),
-		guaranteedCalls: newRateLimiter(guaranteedCallsPerSecond*threads.GetLimit(), guaranteedCallBurst),
-		refusedCalls:    refusals.WithLabelValues("call"), refusedConnections: refusals.WithLabelValues("connection"),
+		shortPauses:       newRateLimiter(shortPausesPerSecond*threads.GetLimit(), shortPauseBurst*threads.GetLimit()),
+		shortFramedPauses: newRateLimiter(shortFramedPausesPerSecond*threads.GetLimit(), shortFramedPauseBurst*threads.GetLimit()),
+		guaranteedCalls:   newRateLimiter(guaranteedCallsPerSecond*threads.GetLimit(), guaranteedCallBurst),
+		refusedCalls:      refusals.WithLabelValues("call"), refusedConnections: refusals.WithLabelValues("connection"),
 		openConnections: factory.NewGauge(prometheus.GaugeOpts{Name: "open_connections", Help: "Connections of API clients."}),
 	}, nil
+}
+
+type framedKey struct{}
+
+// MarkFramed returns the parent context for calls of the framed protocol.
+func MarkFramed(ctx context.Context) context.Context {
+	return context.WithValue(ctx, framedKey{}, true)
 }
 
 // MeasureLag returns when ctx ends.
@@ -118,8 +128,10 @@ func (c *Controller) admitBelowLag(ctx context.Context, maxLag time.Duration) *p
 	c.refusedCalls.Inc()
 	pause := shortPause
 	if !c.shortPauses.takeToken() {
-		pause = longPause
 		c.overloadedAt.Store(new(time.Now()))
+		if ctx.Value(framedKey{}) == nil || !c.shortFramedPauses.takeToken() {
+			pause = longPause
+		}
 	}
 	refusal := pb.NewError(apierror.Overloaded, "the gateway is overloaded; retry in %s", pause)
 	refusal.RetryAfterMs = pause.Milliseconds()

@@ -206,3 +206,18 @@ func TestManyRefusalsAskForTheLongPause(t *testing.T) {
 		}
 	})
 }
+
+func TestFramedRefusalsKeepTheShortPauseLonger(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		controller, lag := newTestController(t)
+		controller.shortPauses, controller.shortFramedPauses = newRateLimiter(1, 0), newRateLimiter(1, 1)
+		lag.Store(int64(time.Hour))
+		for _, expected := range []time.Duration{shortPause, longPause} {
+			err := controller.AdmitCall(MarkFramed(t.Context()), 1)
+			if err.GetRetryAfterMs() != expected.Milliseconds() || !controller.IsOverloaded() {
+				t.Errorf("error={%v} and is_overloaded=%t, expected a pause of %s", err, controller.IsOverloaded(), expected)
+			}
+		}
+	})
+}

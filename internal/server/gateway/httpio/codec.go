@@ -30,15 +30,16 @@ var errTooManyItems = fmt.Errorf("the message has far more than the maximum of %
 // WithCodecs returns the option that installs the binary and the JSON codec.
 func WithCodecs() connect.HandlerOption {
 	return connect.WithHandlerOptions(
-		connect.WithCodec(binaryCodec{}),
+		connect.WithCodec(BinaryCodec{}),
 		connect.WithCodec(JSONCodec{name: "json"}),
 		connect.WithCodec(JSONCodec{name: "json; charset=utf-8"}),
 	)
 }
 
-type binaryCodec struct{ contract.BinaryCodec }
+// BinaryCodec refuses a request with far too many items before it decodes them.
+type BinaryCodec struct{ contract.BinaryCodec }
 
-func (c binaryCodec) Unmarshal(data []byte, message any) error {
+func (c BinaryCodec) Unmarshal(data []byte, message any) error {
 	for rest, fieldCount := data, 0; len(rest) > 2*(maxTopLevelFields-fieldCount); fieldCount++ {
 		_, _, size := protowire.ConsumeField(rest)
 		if size < 0 {

@@ -7,31 +7,37 @@ import (
 	"sync"
 )
 
-// maxDeferredBytes bounds what a DeferringWriter holds.
+// maxDeferredBytes bounds what a deferringWriter holds.
 const maxDeferredBytes = 32 << 10
 
 // deferredBuffers lets a stream hold a buffer only while it has something to flush.
 var deferredBuffers = sync.Pool{New: func() any { return &bytes.Buffer{} }}
 
-type deferringWriterKey struct{}
+type flusherKey struct{}
 
-// DeferFlushes leaves the flushes of a stream to its handler, which gets the writer from GetDeferringWriter. Connect
+// Flusher sends the messages that a stream has collected. The stream's next message reports a failure.
+type Flusher interface{ FlushNow() }
+
+// DeferFlushes leaves the flushes of a stream to its handler, which gets a Flusher from GetFlusher. Connect
 // flushes after each message, and a flush costs as much as fifty small messages.
 func DeferFlushes(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		deferring := &DeferringWriter{ResponseWriter: writer}
+		deferring := &deferringWriter{ResponseWriter: writer}
 		defer deferring.drainBuffer()
-		handler.ServeHTTP(deferring, request.WithContext(context.WithValue(request.Context(), deferringWriterKey{}, deferring)))
+		handler.ServeHTTP(deferring, request.WithContext(WithFlusher(request.Context(), deferring)))
 	})
 }
 
-// GetDeferringWriter returns the writer of a call that DeferFlushes serves.
-func GetDeferringWriter(ctx context.Context) *DeferringWriter {
-	return ctx.Value(deferringWriterKey{}).(*DeferringWriter)
+// WithFlusher returns a context for GetFlusher.
+func WithFlusher(ctx context.Context, flusher Flusher) context.Context {
+	return context.WithValue(ctx, flusherKey{}, flusher)
 }
 
-// DeferringWriter collects small writes until FlushNow. It is not safe for concurrent use.
-type DeferringWriter struct {
+// GetFlusher returns the Flusher of a call whose flushes are deferred.
+func GetFlusher(ctx context.Context) Flusher { return ctx.Value(flusherKey{}).(Flusher) }
+
+// deferringWriter collects small writes until FlushNow. It is not safe for concurrent use.
+type deferringWriter struct {
 	http.ResponseWriter
 	// buffer is nil while it would be empty.
 	buffer *bytes.Buffer
@@ -39,7 +45,7 @@ type DeferringWriter struct {
 	err error
 }
 
-func (w *DeferringWriter) Write(data []byte) (int, error) {
+func (w *deferringWriter) Write(data []byte) (int, error) {
 	if w.buffer != nil && w.buffer.Len()+len(data) > maxDeferredBytes {
 		w.drainBuffer()
 	}
@@ -55,16 +61,16 @@ func (w *DeferringWriter) Write(data []byte) (int, error) {
 }
 
 // Flush does nothing. Connect requires it of a stream's writer.
-func (*DeferringWriter) Flush() {}
+func (*deferringWriter) Flush() {}
 
 // FlushNow sends what has been written. A later Write reports a failure.
-func (w *DeferringWriter) FlushNow() {
+func (w *deferringWriter) FlushNow() {
 	if w.drainBuffer(); w.err == nil {
 		w.err = http.NewResponseController(w.ResponseWriter).Flush()
 	}
 }
 
-func (w *DeferringWriter) drainBuffer() {
+func (w *deferringWriter) drainBuffer() {
 	if w.buffer != nil {
 		_, w.err = w.ResponseWriter.Write(w.buffer.Bytes())
 		w.buffer.Reset()

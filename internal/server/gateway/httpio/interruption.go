@@ -86,7 +86,7 @@ func interruptIOWhenDone(body *interruptibleBody, writer http.ResponseWriter, me
 func ServeInterruptibly(service http.Handler, writer http.ResponseWriter, request *http.Request, detectsStall bool) {
 	ctx, responseWriter := request.Context(), writer
 	if detectsStall {
-		ctx, responseWriter = detectResponseStall(ctx, writer, responseStallTimeout)
+		ctx, responseWriter = detectResponseStall(ctx, writer, ResponseStallTimeout)
 	}
 	body := newInterruptibleBody(ctx, writer, request)
 	defer interruptIOWhenDone(body, writer, path.Base(request.URL.Path))()

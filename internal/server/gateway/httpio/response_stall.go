@@ -14,8 +14,8 @@ import (
 
 const (
 	// A client other than an operator must accept responseChunkBytes of a response
-	// within responseStallTimeout. Otherwise it could retain memory indefinitely.
-	responseStallTimeout = 30 * time.Second
+	// within ResponseStallTimeout. Otherwise it could retain memory indefinitely.
+	ResponseStallTimeout = 30 * time.Second
 	responseChunkBytes   = 64 << 10
 )
 
@@ -103,7 +103,7 @@ func (w *stallDetectingWriter) Unwrap() http.ResponseWriter { return w.ResponseW
 func LimitAnonymousResponse(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// It fails only if the connection is closed.
-		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(responseStallTimeout))
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(ResponseStallTimeout))
 		handler.ServeHTTP(writer, request)
 	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cervane/cervane/internal/api/apierror"
 	"github.com/cervane/cervane/internal/api/contract"
+	"github.com/cervane/cervane/internal/base/threads"
 	"github.com/cervane/cervane/internal/base/wait"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -23,19 +24,18 @@ const (
 	isolationTimeout = 2 * time.Second
 	checkInterval    = 100 * time.Millisecond
 
-	// Each open stream adds probeIntervalPerStream to the interval, which bounds the probes of idle clients at 250/s.
-	probeIntervalPerStream = 4 * time.Millisecond
-	minProbeInterval       = 500 * time.Millisecond
+	minProbeInterval = 500 * time.Millisecond
 )
 
 var errIsolated = pb.NewError(apierror.Unavailable, "no ledger has answered the gateway for %s", isolationTimeout)
 
-// Monitor detects that a gateway is cut off from every ledger.
+// Monitor detects that a gateway is cut off from every ledger, or starved of CPU time.
 type Monitor struct {
 	getLastAnswer   func() time.Time
 	hasOtherGateway func() bool
 	logger          *slog.Logger
 	isIsolated      atomic.Bool
+	isStarved       atomic.Bool
 	streamCount     atomic.Int64
 	// responseStreams is the set of open *context.CancelCauseFunc of the streams whose client sends nothing.
 	responseStreams sync.Map
@@ -51,7 +51,11 @@ func NewMonitor(getLastAnswer func() time.Time, hasOtherGateway func() bool, log
 func (m *Monitor) WatchLedgers(ctx context.Context) {
 	var lastAnswer time.Time
 	var silence time.Duration
+	starvation := starvationDetector{threadCount: threads.GetLimit(), periodStart: time.Now(), startCPUTime: threads.GetCPUTime()}
 	for wait.SleepUnlessDone(ctx, checkInterval) {
+		if isStarved := starvation.addSleep(time.Now(), threads.GetCPUTime()); m.isStarved.Swap(isStarved) != isStarved {
+			m.logger.Warn("the gateway's share of the CPU has changed", "is_starved", isStarved)
+		}
 		silence += checkInterval
 		if latest := m.getLastAnswer(); latest.IsZero() || !latest.Equal(lastAnswer) {
 			lastAnswer, silence = latest, 0
@@ -77,9 +81,16 @@ func (m *Monitor) CheckLedgers() error {
 	return nil
 }
 
+// IsStarved reports whether clients should prefer another gateway, because this one gets too little CPU time.
+func (m *Monitor) IsStarved() bool { return m.isStarved.Load() && m.hasOtherGateway() }
+
+// GetProbeInterval returns the value of contract.ProbeIntervalHeader.
+func (m *Monitor) GetProbeInterval() time.Duration {
+	return max(time.Duration(m.streamCount.Load())*contract.ProbeIntervalPerStream, minProbeInterval)
+}
+
 func (m *Monitor) setProbeInterval(writer http.ResponseWriter) {
-	interval := max(time.Duration(m.streamCount.Load())*probeIntervalPerStream, minProbeInterval)
-	writer.Header().Set(contract.ProbeIntervalHeader, strconv.FormatInt(interval.Milliseconds(), 10))
+	writer.Header().Set(contract.ProbeIntervalHeader, strconv.FormatInt(m.GetProbeInterval().Milliseconds(), 10))
 }
 
 // NewProbeHandler serves contract.ProbePath. It does not give anonymous clients the error of checkReadiness.
@@ -87,13 +98,30 @@ func (m *Monitor) NewProbeHandler(checkReadiness func() error) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		m.setProbeInterval(writer)
 		writer.Header().Set("Cache-Control", "no-store")
+		if m.IsStarved() {
+			writer.Header().Set(contract.StarvedHeader, "true")
+		}
 		if checkReadiness() != nil {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		}
 	})
 }
 
-// TrackStreams counts the streaming calls of service, and lets WatchLedgers end them.
+// StartStream counts a streaming call. Unless it is bidirectional, WatchLedgers can end its context. The caller calls endStream.
+func (m *Monitor) StartStream(parent context.Context, isBidirectional bool) (ctx context.Context, endStream func()) {
+	m.streamCount.Add(1)
+	ctx, cancel := context.WithCancelCause(parent)
+	if !isBidirectional {
+		m.responseStreams.Store(&cancel, nil)
+	}
+	return ctx, func() {
+		m.responseStreams.Delete(&cancel)
+		cancel(nil)
+		m.streamCount.Add(-1)
+	}
+}
+
+// TrackStreams passes the streaming calls of service through StartStream.
 func (m *Monitor) TrackStreams(service http.Handler) http.Handler {
 	// sendsRequests has the path of each streaming method, and whether its client streams too.
 	sendsRequests := map[string]bool{}
@@ -104,17 +132,10 @@ func (m *Monitor) TrackStreams(service http.Handler) http.Handler {
 		}
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		isBidirectional, isStream := sendsRequests[request.URL.Path]
-		if isStream {
-			m.streamCount.Add(1)
-			defer m.streamCount.Add(-1)
+		if isBidirectional, isStream := sendsRequests[request.URL.Path]; isStream {
+			ctx, endStream := m.StartStream(request.Context(), isBidirectional)
+			defer endStream()
 			m.setProbeInterval(writer)
-		}
-		if isStream && !isBidirectional {
-			ctx, cancel := context.WithCancelCause(request.Context())
-			defer cancel(nil)
-			m.responseStreams.Store(&cancel, nil)
-			defer m.responseStreams.Delete(&cancel)
 			request = request.WithContext(ctx)
 		}
 		service.ServeHTTP(writer, request)

@@ -14,7 +14,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// StreamParticipantEvents implements ClearingService. Its handler must be wrapped in httpio.DeferFlushes.
+// StreamParticipantEvents implements ClearingService. Its context must have an httpio.Flusher.
 func (s *Service) StreamParticipantEvents(
 	ctx context.Context, request *pb.StreamParticipantEventsRequest, stream *connect.ServerStream[pb.LedgerEventBatch],
 ) error {
@@ -31,7 +31,7 @@ func (s *Service) StreamParticipantEvents(
 		}
 	}
 	events := newEventStream(request.Participant, len(ledgers), &responseSink{
-		stream: stream, writer: httpio.GetDeferringWriter(ctx), maxPartBytes: getMaxPartBytes(stream.Conn()),
+		stream: stream, flusher: httpio.GetFlusher(ctx), maxPartBytes: getMaxPartBytes(stream.Conn()),
 		message: pb.LedgerEventBatch{ClusterId: s.cluster.ID},
 	})
 	events.reportsPresence = caller.MayLockLegs()
@@ -48,7 +48,7 @@ func (s *Service) StreamParticipantEvents(
 // responseSink is the eventSink of StreamParticipantEvents.
 type responseSink struct {
 	stream       *connect.ServerStream[pb.LedgerEventBatch]
-	writer       *httpio.DeferringWriter
+	flusher      httpio.Flusher
 	maxPartBytes int
 	// message is reused for every batch.
 	message pb.LedgerEventBatch
@@ -71,4 +71,4 @@ func (s *responseSink) sendBatch(ledger uint32, previousCursor uint64, batch *ev
 	return sendParts(s.stream, &s.message, &s.message.Cursor, eventsField, parts)
 }
 
-func (s *responseSink) flush() { s.writer.FlushNow() }
+func (s *responseSink) flush() { s.flusher.FlushNow() }

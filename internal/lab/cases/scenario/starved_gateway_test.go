@@ -12,11 +12,10 @@ import (
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/lab/apitest"
 	"github.com/cervane/cervane/internal/server/config"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 // The first gateway runs as in the scenario slow-client-site. The test counts writes, because latencies depend on the machine.
-func TestKnownIssueClientLeavesAStarvedGateway(t *testing.T) {
+func TestClientLeavesAStarvedGateway(t *testing.T) {
 	t.Parallel()
 	const series, trialLength, trialCount = `cervane_gateway_writes_total{code="OK"}`, 15 * time.Second, 3
 	f, depositCount := apitest.StartFixture(t, apitest.TwoGateways...), 0
@@ -38,17 +37,18 @@ func TestKnownIssueClientLeavesAStarvedGateway(t *testing.T) {
 			resume()
 		}
 	})
-	// A busy machine can silence the gateway, which one client then leaves.
+	// A busy machine can silence the gateway, which one client then leaves for that reason.
 	var err error
 	for trial := 0; trial < trialCount && err == nil; trial++ {
 		api := f.NewClient(t, func(config *client.Config) { config.KeepAddressOrder = true })
 		earlierCount := f.ReadMetric(t, "gateway-2", series)
-		for endsAt := time.Now().Add(trialLength); time.Now().Before(endsAt); {
+		hasMoved := func() bool { return f.ReadMetric(t, "gateway-2", series) != earlierCount }
+		for endsAt := time.Now().Add(trialLength); time.Now().Before(endsAt) && !hasMoved(); {
 			depositFunds(api)
 		}
-		if f.ReadMetric(t, "gateway-2", series) == earlierCount {
+		if !hasMoved() {
 			err = fmt.Errorf("the client has stayed on gateway-1 for %s, expected writes through gateway-2", trialLength)
 		}
 	}
-	knownissue.ExpectFailure(t, "has stayed on gateway-1", err)
+	require.NoError(t, err)
 }
