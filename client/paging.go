@@ -51,6 +51,16 @@ func (c *Client) IterateOperatorActions(
 	return iterateList(ctx, request, c.ListOperatorActions, (*pb.ListOperatorActionsResponse).GetActions)
 }
 
+// IterateWithdrawals yields the pending withdrawals of every page of request. An error is the last element.
+func (c *Client) IterateWithdrawals(ctx context.Context, request *pb.ListWithdrawalsRequest) iter.Seq2[*pb.Withdrawal, error] {
+	return iterateList(ctx, request, c.ListWithdrawals, (*pb.ListWithdrawalsResponse).GetWithdrawals)
+}
+
+// IterateApprovals yields the pending approvals of every page of request. An error is the last element.
+func (c *Client) IterateApprovals(ctx context.Context, request *pb.ListApprovalsRequest) iter.Seq2[*pb.Approval, error] {
+	return iterateList(ctx, request, c.ListApprovals, (*pb.ListApprovalsResponse).GetApprovals)
+}
+
 // iterateList follows the page tokens of a List method.
 func iterateList[Request proto.Message, Response interface{ GetNextPageToken() string }, Item any](
 	ctx context.Context,

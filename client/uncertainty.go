@@ -13,7 +13,7 @@ func isUncertain(err *pb.Error) bool {
 // Any other error describes one attempt alone.
 func IsVerdict(err *pb.Error) bool {
 	switch err.GetCode() {
-	case pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, pb.ErrorCode_ERROR_CODE_INTERNAL,
+	case pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, pb.ErrorCode_ERROR_CODE_INTERNAL, pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING,
 		// Gateways differ in these while a ledger is added, and in the size of a response.
 		pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER, pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE:
 		return false
@@ -24,7 +24,8 @@ func IsVerdict(err *pb.Error) bool {
 // keepUncertainty returns what to report for a write whose last attempt ended with err, or nil,
 // after an earlier attempt that may have applied.
 func keepUncertainty(err *pb.Error) *pb.Error {
-	if IsVerdict(err) || err.Code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
+	// A write that awaits its approval has not applied, whichever attempt stored it.
+	if IsVerdict(err) || err.Code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE || err.Code == pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING {
 		return err
 	}
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,

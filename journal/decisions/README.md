@@ -67,6 +67,8 @@
 - [An outcome is a function of ledger facts](outcome-from-ledger-facts.md)
 - [Under overload the gateway refuses first](overload.md) (known issue)
 - [Reveal on every ledger at once](parallel-reveal.md)
+- [Pending withdrawals and deposits in bulk](pending-withdrawals.md)
+- [Permissions and a second operator](permissions-and-approvals.md)
 - [Hints of admitted posts](post-hints.md)
 - [Threads and the collector when 48 processes share a machine](process-tuning.md)
 - [When a replica is ready](readiness.md)

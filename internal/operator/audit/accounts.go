@@ -86,8 +86,12 @@ func (l *ledgerAudit) applyAccountChange(change accountChange) {
 }
 
 func getTransferWrite(event *pb.TransferEvent) write {
+	kind := writeTransfer
+	if event.IsReturn {
+		kind = writeReturn
+	}
 	return write{
-		kind: writeTransfer, actor: event.Payer, id: event.RequestId, counterparty: event.Payee, amount: event.Amount,
+		kind: kind, actor: event.Payer, id: event.RequestId, counterparty: event.Payee, amount: event.Amount,
 	}
 }
 

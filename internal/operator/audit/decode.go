@@ -37,6 +37,8 @@ type decodedEvent struct {
 	account         pb.Account
 	// actor is decoded only with a transfer.
 	actor pb.Actor
+	// encoded is the whole event.
+	encoded []byte
 }
 
 // legEvent is a reusable LegEvent with the fingerprints that its checks need.
@@ -64,7 +66,7 @@ type chunkKeys struct {
 
 func (e *decodedEvent) decodeEvent(encoded []byte, keys *chunkKeys) error {
 	var body, actor []byte
-	e.field = 0
+	e.field, e.encoded = 0, encoded
 	err := pb.VisitFields(encoded, func(field protowire.Number, value []byte) error {
 		if e.field, body = field, value; field == fieldActor {
 			actor = value

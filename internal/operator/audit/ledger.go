@@ -47,6 +47,9 @@ type ledgerAudit struct {
 	// current batch. A sum of 0 is left out.
 	closeSetOffSums map[string]*big.Int
 
+	funding      fundingState
+	fundingBatch fundingBatch
+
 	completions completionBounds
 	writes      writeMatcher
 	history     historyDigest
@@ -103,6 +106,7 @@ func (l *ledgerAudit) observeBatch(batch *pb.LedgerEventBatch, events [][]byte) 
 	l.checkSetOffPairs()
 	l.requireNoOpenPayment()
 	l.checkCloseSetOffs()
+	l.finishFundingBatch()
 	if batch.EscrowTotal != l.escrowTotal && !followsSkippedHistory {
 		l.addViolation(checkBalances, "escrow_total=%d, expected %d", batch.EscrowTotal, l.escrowTotal)
 	}
@@ -131,16 +135,31 @@ func (l *ledgerAudit) observeEvents(events []decodedEvent) {
 		switch event.field {
 		case fieldObligation:
 			l.observeObligation(&event.obligationEvent)
+			if l.funding.isLarge(event.obligation.Amount) && event.obligationEvent.Action == pb.ObligationAction_OBLIGATION_ACTION_POSTED {
+				l.requireApproval("the "+getObligationWrite(&event.obligationEvent).String(), l.decodeWholeEvent(event).Actor)
+			}
 		case fieldTransfer:
 			l.observeTransfer(&event.transfer, event.actor.Subject)
+			l.observeFundingTransfer(&event.transfer, &event.actor)
 		case fieldLeg:
 			// A transition commits with its batch, whatever time its event states.
 			l.observeLeg(&event.leg, l.timeMS)
 		case fieldAccount:
 			l.compareAccount(&event.account, checkBalances)
 			l.observeSettings(&event.account)
+		default:
+			l.observeFundingEvent(l.decodeWholeEvent(event))
 		}
 	}
+}
+
+// decodeWholeEvent is for the rare events.
+func (l *ledgerAudit) decodeWholeEvent(event *decodedEvent) *pb.LedgerEvent {
+	whole := &pb.LedgerEvent{}
+	if err := whole.UnmarshalVT(event.encoded); err != nil {
+		l.addViolation(checkStream, "an event cannot be decoded: %v", err)
+	}
+	return whole
 }
 
 func (l *ledgerAudit) observeFinalState(status *pb.LedgerStatus, accounts []*pb.Account) {
@@ -183,6 +202,8 @@ func (l *ledgerAudit) compareTotals(status *pb.LedgerStatus) {
 		{"reserved_total", status.ReservedTotal, reservedTotal},
 		{"escrow_total", status.EscrowTotal, l.escrowTotal},
 		{"open_obligation_count", int64(status.OpenObligationCount), int64(l.obligations.count)},
+		{"pending_withdrawal_total", status.PendingWithdrawalTotal, l.funding.sumPendingWithdrawals()},
+		{"approval_threshold", status.ApprovalThreshold, l.funding.Threshold},
 		{"locked_leg_count", int64(status.LockedLegCount), lockedLegCount},
 	} {
 		if total.reported != total.expected {

@@ -14,6 +14,8 @@ const (
 	writeAmendment
 	writeCancellation
 	writeTransfer
+	// writeReturn has the ID of its withdrawal, which a deposit may have too.
+	writeReturn
 )
 
 // write is the effect of one client request, in the fields that both its

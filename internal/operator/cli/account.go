@@ -55,8 +55,9 @@ func newAccountCommand() *cobra.Command {
 		newAccountListCommand(connection),
 		newFundsCommand(connection, "deposit", "Credit an account from the issuer (operators only)",
 			(*client.Client).Deposit),
-		newFundsCommand(connection, "withdraw", "Return free funds to the issuer", (*client.Client).Withdraw),
+		newFundsCommand(connection, "withdraw", `Return free funds to the issuer, finally; see also "cervane withdrawal"`, (*client.Client).Withdraw),
 		newAccountTransferCommand(connection),
+		newAccountImportCommand(connection),
 		newAccountSettingsCommand(connection),
 	)
 	return group

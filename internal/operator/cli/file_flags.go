@@ -51,11 +51,21 @@ func addFileFlags(command *cobra.Command) *FileFlags {
 	return flags
 }
 
-// AddObligationFileFlags also defines the flags that only a file of obligations needs.
-func AddObligationFileFlags(command *cobra.Command) *FileFlags {
+// addAmountFileFlags also defines the flags of a file whose rows are amounts on ledgers.
+func addAmountFileFlags(command *cobra.Command) *FileFlags {
 	flags := addFileFlags(command)
 	flags.layout.StringSliceVar(&flags.currencyLedgers, "currency-ledger", nil,
 		"the ledger for each currency, as `CODE=N,...` such as USD=1,JPY=4, for rows without a ledger")
+	command.Flags().AddFlagSet(flags.layout)
+	command.Flags().StringArrayVar(&flags.expectedTotals, "expect-total", nil,
+		"refuse the file unless its amounts sum to `[CODE=]AMOUNT`, without the skipped rows (once for each currency)")
+	command.MarkFlagsMutuallyExclusive("ledger", "currency-ledger")
+	return flags
+}
+
+// AddObligationFileFlags also defines the flags that only a file of obligations needs.
+func AddObligationFileFlags(command *cobra.Command) *FileFlags {
+	flags := addAmountFileFlags(command)
 	flags.layout.StringVar(&flags.dateOrder, "date-order", "",
 		"`dmy`, mdy or ymd, for a file whose dates do not show which it uses")
 	flags.layout.StringVar(&flags.defaultValueDate, "due", "",
@@ -63,9 +73,6 @@ func AddObligationFileFlags(command *cobra.Command) *FileFlags {
 	flags.layout.StringVar(&flags.repeatedIDs, "repeated-ids", "",
 		"`sum` adds up rows with one ID, as lines of one invoice; skip leaves out and lists equal rows")
 	command.Flags().AddFlagSet(flags.layout)
-	command.Flags().StringArrayVar(&flags.expectedTotals, "expect-total", nil,
-		"refuse the file unless its debts sum to `[CODE=]AMOUNT`, without the skipped rows (once for each currency)")
-	command.MarkFlagsMutuallyExclusive("ledger", "currency-ledger")
 	return flags
 }
 

@@ -39,7 +39,7 @@ func TestMemberImportReportsItsAppliedBatches(t *testing.T) {
 
 func TestImportPrintsEachKindOfRetryCauseOnce(t *testing.T) {
 	var errorOutput bytes.Buffer
-	job := &importJob{session: &session{command: newRootCommand(Extension{})}}
+	job := &importJob{buildWrite: buildPostWrite, session: &session{command: newRootCommand(Extension{})}}
 	job.command.SetErr(&errorOutput)
 	for _, message := range []string{
 		`participant "alice" exceeds participant_rate_limit=10 per second; retry in 250ms`,
@@ -74,7 +74,7 @@ func (rejectingGateway) WriteStream(
 func TestFirstRejectionCountsAsAnAnswer(t *testing.T) {
 	api, err := client.New(startGateway(t, rejectingGateway{}))
 	require.NoError(t, err)
-	job := &importJob{session: &session{api: api}, attempts: map[int]*pb.PostObligationRequest{}}
+	job := &importJob{buildWrite: buildPostWrite, session: &session{api: api}, attempts: map[int]*pb.PostObligationRequest{}}
 	answerCount := 0
 	unanswered, err := job.postRound(t.Context(), []*dayfile.Obligation{{}}, nil, func() { answerCount++ })
 	if err != nil || len(unanswered) != 1 || answerCount != 1 {

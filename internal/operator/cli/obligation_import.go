@@ -43,11 +43,13 @@ type importSummary struct {
 	PostedCount        int               `json:"posted_count"`
 	AlreadyPostedCount int               `json:"already_posted_count"`
 	// ResentCount is the part of PostedCount that was resent, and that an earlier import may have posted.
-	ResentCount   int                  `json:"resent_count"`
-	ErrorCount    int                  `json:"error_count"`
-	Errors        []importError        `json:"errors"`
-	UnusedColumns []string             `json:"unused_columns"`
-	SkippedRows   []dayfile.SkippedRow `json:"skipped_rows"`
+	ResentCount int `json:"resent_count"`
+	// PendingApprovalCount is the number of rows that await a second operator.
+	PendingApprovalCount int                  `json:"pending_approval_count"`
+	ErrorCount           int                  `json:"error_count"`
+	Errors               []importError        `json:"errors"`
+	UnusedColumns        []string             `json:"unused_columns"`
+	SkippedRows          []dayfile.SkippedRow `json:"skipped_rows"`
 }
 
 type importError struct {
@@ -63,7 +65,7 @@ func (s *importSummary) addError(rowError *dayfile.RowError) {
 }
 
 func (s *importSummary) countFinishedRows() int {
-	return s.PostedCount + s.AlreadyPostedCount + s.ErrorCount
+	return s.PostedCount + s.AlreadyPostedCount + s.PendingApprovalCount + s.ErrorCount
 }
 
 func newObligationImportCommand(connection *connectionFlags) *cobra.Command {
@@ -88,16 +90,9 @@ Posting is idempotent, so an import that was interrupted can simply be repeated.
 	command.Flags().BoolVar(&dryRun, "dry-run", false,
 		"print the totals and the rows that would be rejected, but post nothing")
 	command.RunE = connection.withSession(func(s *session) error {
-		job := &importJob{session: s, path: s.arguments[0], summary: importSummary{
-			Totals: map[string]string{}, Errors: []importError{},
-		}}
-		var obligations []dayfile.Obligation
-		err := flags.LoadFiles(func(options dayfile.ReadOptions) (err error) {
-			obligations, err = job.loadFile(options, debtor)
-			if err == nil && job.summary.ErrorCount > 0 {
-				return fmt.Errorf("%s: invalid_row_count=%d; nothing was posted", job.path, job.summary.ErrorCount)
-			}
-			return err
+		job := newImportJob(s, buildPostWrite)
+		obligations, err := job.loadRows(flags, func(options dayfile.ReadOptions) ([]dayfile.Obligation, error) {
+			return job.loadFile(options, debtor)
 		})
 		if err != nil && job.summary.ErrorCount == 0 {
 			return err
@@ -116,6 +111,8 @@ type importJob struct {
 	*session
 	path    string
 	summary importSummary
+	// buildWrite returns the first attempt of a row.
+	buildWrite func(*dayfile.Obligation) *pb.Write
 	// attempts holds the second attempt of each row whose first was rejected, by row number.
 	attempts map[int]*pb.PostObligationRequest
 	// uncertainRows holds the numbers of the rows that an earlier round may have posted.
@@ -124,6 +121,27 @@ type importJob struct {
 	lastRetryCause *pb.Error
 	// reportedCauses holds the printed causes, without their matches of errorValuePattern.
 	reportedCauses []string
+}
+
+func newImportJob(s *session, buildWrite func(*dayfile.Obligation) *pb.Write) *importJob {
+	return &importJob{
+		session: s, path: s.arguments[0], buildWrite: buildWrite,
+		summary: importSummary{Totals: map[string]string{}, Errors: []importError{}},
+	}
+}
+
+// loadRows calls load with the options of flags. It fails if load lists an invalid row in the summary.
+func (j *importJob) loadRows(
+	flags *FileFlags, load func(dayfile.ReadOptions) ([]dayfile.Obligation, error),
+) (rows []dayfile.Obligation, err error) {
+	err = flags.LoadFiles(func(options dayfile.ReadOptions) (err error) {
+		rows, err = load(options)
+		if err == nil && j.summary.ErrorCount > 0 {
+			return fmt.Errorf("%s: invalid_row_count=%d; nothing was posted", j.path, j.summary.ErrorCount)
+		}
+		return err
+	})
+	return rows, err
 }
 
 // loadFile returns the file's obligations, or lists its invalid rows in the summary.
@@ -150,12 +168,20 @@ func (j *importJob) loadFile(options dayfile.ReadOptions, debtor string) ([]dayf
 	if err == nil && j.summary.ErrorCount == 0 && options.IsEnabled(dayfile.CheckIDFormat) {
 		err = j.checkIDPadding(book.Obligations)
 	}
-	if err != nil || j.summary.ErrorCount > 0 {
+	if err != nil {
 		return nil, err
+	}
+	return j.summarizeBook(book), nil
+}
+
+// summarizeBook returns the rows of book, or nil if the file has an invalid one.
+func (j *importJob) summarizeBook(book *dayfile.Book) []dayfile.Obligation {
+	if j.summary.ErrorCount > 0 {
+		return nil
 	}
 	j.summary.Totals, j.summary.SummedRowCount = j.getFileFormat().SumByCurrency(book.Obligations), book.SummedRowCount
 	j.summary.RowCount, j.summary.RepeatedRowCount = len(book.Obligations), book.RepeatedRowCount
-	return book.Obligations, nil
+	return book.Obligations
 }
 
 // hasAccount reports whether participant has an account on a reachable ledger.
@@ -197,6 +223,10 @@ func (j *importJob) postAll(obligations []dayfile.Obligation) error {
 	if j.summary.ErrorCount > 0 {
 		return fmt.Errorf("%s: rejected_row_count=%d; the other rows are posted", j.path, j.summary.ErrorCount)
 	}
+	if count := j.summary.PendingApprovalCount; count > 0 {
+		return fmt.Errorf(`%s: row_count=%d await a second operator, see "cervane approval list"; the other rows are posted`,
+			j.path, count)
+	}
 	return nil
 }
 
@@ -211,9 +241,12 @@ func (j *importJob) postRound(
 	writer := j.api.NewWriter(client.PipelineOptions{MaxInFlight: importMaxInFlight})
 	defer writer.Close()
 	for _, row := range rows {
-		post := buildPost(row)
-		post = cmp.Or(attempts[row.Row], post)
-		err = writer.Send(ctx, &pb.Write{Kind: &pb.Write_Post{Post: post}}, func(result *pb.WriteResult) {
+		write := j.buildWrite(row)
+		if attempt := attempts[row.Row]; attempt != nil {
+			write.Kind = &pb.Write_Post{Post: attempt}
+		}
+		post := write.GetPost()
+		err = writer.Send(ctx, write, func(result *pb.WriteResult) {
 			switch next := client.NewPostAttempt(post, result.Error); {
 			case next != nil && post.Attempt == 0:
 				j.attempts[row.Row], unanswered = next, append(unanswered, row)
@@ -227,6 +260,8 @@ func (j *importJob) postRound(
 				}
 				unanswered = append(unanswered, row)
 				return
+			case result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING:
+				j.summary.PendingApprovalCount++
 			case !client.IsVerdict(result.Error):
 				abort(result.Error)
 				return
@@ -260,6 +295,10 @@ func (j *importJob) recordRetryCause(cause *pb.Error) {
 		fmt.Fprintf(j.command.ErrOrStderr(), "Retrying rows after %v\n", cause)
 	}
 	j.lastRetryCause = cause
+}
+
+func buildPostWrite(row *dayfile.Obligation) *pb.Write {
+	return &pb.Write{Kind: &pb.Write_Post{Post: buildPost(row)}}
 }
 
 func buildPost(row *dayfile.Obligation) *pb.PostObligationRequest {
@@ -318,6 +357,9 @@ func (j *importJob) printSummary() error {
 			writeCells(writer, "  of these resent, and possibly posted earlier", summary.ResentCount)
 		}
 		writeCells(writer, "Already posted", summary.AlreadyPostedCount)
+		if summary.PendingApprovalCount > 0 {
+			writeCells(writer, "Awaiting approval", summary.PendingApprovalCount)
+		}
 		writeCells(writer, "Errors", summary.ErrorCount)
 	})
 }

@@ -72,6 +72,9 @@ func explainWriteError(err error, condition string) error {
 		apiError.GetRetryable() && code != pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED {
 		return fmt.Errorf("%w; it may have taken effect, so repeat the command%s", err, condition)
 	}
+	if apiError.GetCode() == pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING {
+		return fmt.Errorf(`%w; it applies with their "cervane approval approve", and only a repetition%s shows its result`, err, condition)
+	}
 	// A proxy may have resent the write, and err describes only the last attempt.
 	if !client.IsVerdict(apiError) {
 		return fmt.Errorf("%w; this is no final result, so remove the cause and repeat the command%s", err, condition)

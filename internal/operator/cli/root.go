@@ -50,6 +50,7 @@ func newRootCommand(extension Extension) *cobra.Command {
 	root.AddCommand(
 		newAccountCommand(),
 		newActionsCommand(),
+		newApprovalCommand(),
 		newAuditCommand(),
 		newBackupCommand(),
 		newClusterCommand(extension),
@@ -65,6 +66,7 @@ func newRootCommand(extension Extension) *cobra.Command {
 		newNetCommand(),
 		newNodeCommand(extension.NodeFaults),
 		newTokenCommand(),
+		newWithdrawalCommand(),
 	)
 	root.AddCommand(extension.Commands...)
 	return root

@@ -145,7 +145,7 @@ func TestImportNamesTheQuotaThatDelaysIt(t *testing.T) {
 	api, err := client.New(config)
 	require.NoError(t, err)
 	var errorOutput bytes.Buffer
-	job := &importJob{session: &session{ctx: ctx, api: api, command: newRootCommand(Extension{})}}
+	job := &importJob{buildWrite: buildPostWrite, session: &session{ctx: ctx, api: api, command: newRootCommand(Extension{})}}
 	job.command.SetErr(&errorOutput)
 	err = job.postAll([]dayfile.Obligation{{}})
 	const expected = "participant_id_limit=1"

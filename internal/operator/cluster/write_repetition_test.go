@@ -111,8 +111,17 @@ func (s *writeSubject) emptyAccounts() {
 	request := &pb.ListObligationsRequest{Ledger: 1, Debtor: s.debtor, State: pb.ObligationState_OBLIGATION_STATE_OPEN}
 	for debt, err := range s.api.IterateObligations(s.ctx, request) {
 		requireNoError(s.t, err)
+		if debt.Confirmation.GetMinAmount() > 0 {
+			requireNoError(s.t, s.confirmDebt("leave", 0))
+		}
 		requireNoError(s.t, dropResult(s.api.CancelObligation(s.ctx,
 			&pb.CancelObligationRequest{Ledger: 1, Debtor: s.debtor, Id: debt.Id, RequestId: "leave" + debt.Id})))
+	}
+	for withdrawal, err := range s.api.IterateWithdrawals(s.ctx, &pb.ListWithdrawalsRequest{Participant: s.debtor}) {
+		requireNoError(s.t, err)
+		requireNoError(s.t, dropResult(s.api.DecideWithdrawal(s.ctx, &pb.DecideWithdrawalRequest{
+			Ledger: 1, Participant: s.debtor, Id: withdrawal.Id, State: pb.WithdrawalConfirmed, RequestId: "leave-" + s.debtor,
+		})))
 	}
 	for _, name := range []string{s.debtor, s.creditor} {
 		account, err := s.api.GetAccount(s.ctx, &pb.GetAccountRequest{Ledger: 1, Participant: name})

@@ -170,6 +170,25 @@ var writeRows = []writeRow{
 		},
 		expected: "950 0 | debt 0/500",
 	},
+	{
+		name:     "request withdrawal",
+		kinds:    []string{"RequestWithdrawal", "Write.request_withdrawal"},
+		write:    (*writeSubject).requestWithdrawal,
+		describe: (*writeSubject).describeWithdrawals,
+		expected: "940 0 | debt 0/500 | pending: -id 60 =IBAN +rent",
+	},
+	{
+		name:    "void withdrawal",
+		kinds:   []string{"DecideWithdrawal", "Write.decide_withdrawal", "LedgerCommand.decide_withdrawal"},
+		prepare: (*writeSubject).requestWithdrawal,
+		write: func(s *writeSubject) error {
+			return dropResult(s.api.DecideWithdrawal(s.ctx, &pb.DecideWithdrawalRequest{
+				Ledger: 1, Participant: s.debtor, Id: writeID, State: pb.WithdrawalVoided, RequestId: "void",
+			}))
+		},
+		describe: (*writeSubject).describeWithdrawals,
+		expected: "1000 0 | debt 0/500 | pending:",
+	},
 	newControlRow("suspended", func(isSet bool) *pb.ConfigureParticipantRequest {
 		return &pb.ConfigureParticipantRequest{Suspended: &isSet}
 	}, "ConfigureParticipant", "LedgerCommand.configure_account", "ConfigureParticipantRequest.request_id",
@@ -259,6 +278,10 @@ var exemptKinds = map[string][]string{
 	"it logs a pay_obligation for each payment; day_close_test.go restores them":    {"DayCommand.pay_due"},
 	"it keeps its command from applying; the gateway's verdicts_test.go repeats it": {"LedgerCommand.rejection"},
 	"only the logs of earlier releases have it":                                     {"LedgerCommand.reapplication"},
+	"a threshold would stop the other rows; the CLI's approval.txtar repeats them across a restart": {
+		"SetApprovalThreshold", "Write.set_approval_threshold", "LedgerCommand.set_approval_threshold",
+		"DecideApproval", "Write.decide_approval", "LedgerCommand.decide_approval",
+	},
 	"changes no stored state": {"CheckObligations", "InjectFault"},
 }
 
@@ -340,6 +363,21 @@ func (s *writeSubject) reserveCash(requestID string, amount int64) error {
 	return dropResult(s.api.UpdateAccountSettings(s.ctx, &pb.UpdateAccountSettingsRequest{
 		Ledger: 1, Participant: s.debtor, Settings: &pb.AccountSettings{CashReserve: &amount}, RequestId: requestID,
 	}))
+}
+
+func (s *writeSubject) requestWithdrawal() error {
+	return dropResult(s.api.RequestWithdrawal(s.ctx, &pb.WithdrawalRequest{
+		Ledger: 1, Participant: s.debtor, Amount: 60, RequestId: writeID, Beneficiary: "=IBAN", Reference: "+rent",
+	}))
+}
+
+func (s *writeSubject) describeWithdrawals() string {
+	description := "pending:"
+	for withdrawal, err := range s.api.IterateWithdrawals(s.ctx, &pb.ListWithdrawalsRequest{Participant: s.debtor}) {
+		requireNoError(s.t, err)
+		description += fmt.Sprintf(" %s %d %s %s", withdrawal.Id, withdrawal.Amount, withdrawal.Beneficiary, withdrawal.Reference)
+	}
+	return description
 }
 
 func (s *writeSubject) configureDebtor(request *pb.ConfigureParticipantRequest) error {

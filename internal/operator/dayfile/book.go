@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"github.com/cervane/cervane/internal/base/money"
 	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
@@ -38,7 +39,11 @@ type Book struct {
 
 // LoadObligations reads and checks the whole file at path.
 func (r *Reader) LoadObligations(path string) (*Book, error) {
-	input, err := r.openTable(path, r.getObligationSchema())
+	return r.loadBook(path, r.getObligationSchema(), parseObligation)
+}
+
+func (r *Reader) loadBook(path string, layout schema, parse func(*row) Obligation) (*Book, error) {
+	input, err := r.openTable(path, layout)
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +55,7 @@ func (r *Reader) LoadObligations(path string) (*Book, error) {
 	const chunkSize = 1 << 12
 	var chunks [][]Obligation
 	var chunk []Obligation
-	for obligation, err := range scanRows(r, input, parseObligation) {
+	for obligation, err := range scanRows(r, input, parse) {
 		if err != nil {
 			return nil, err
 		}
@@ -108,6 +113,10 @@ func (r *Reader) indexObligations(path string, obligations []Obligation, policy 
 		}
 		cause := fmt.Errorf("debtor %q uses this ID on ledger %d in row %d %s",
 			first.Debtor, first.Ledger, first.Row, problem)
+		if first.Debtor == swap.Issuer {
+			cause = fmt.Errorf("the deposit of %s to %q in row %d has this ID on ledger %d too; each deposit needs its own",
+				money.Format(first.Amount, r.format.GetDecimalPlaces(first.Ledger)), first.Creditor, first.Row, first.Ledger)
+		}
 		conflict := &RowError{File: path, Row: obligation.Row, Column: "id", Value: obligation.ID, Cause: cause}
 		if err := r.reportRowError(conflict); err != nil {
 			return nil, err

@@ -47,11 +47,7 @@ func parseObligation(r *row) Obligation {
 	r.rejectNonDebt()
 	obligation := Obligation{Row: r.number, Debtor: r.source.options.Debtor}
 	if r.hasColumn("id") {
-		// A cell shares its memory with its whole line.
-		obligation.ID = strings.Clone(r.getName("id", lookalike.ValidateNewID))
-		if strings.ContainsFunc(obligation.ID, isNumberPunctuation) && formattedNumber.MatchString(obligation.ID) {
-			r.failCheck(CheckIDFormat, "id", errFormattedID)
-		}
+		obligation.ID = r.getID()
 	} else {
 		obligation.ID = "row-" + strconv.Itoa(r.number)
 	}
@@ -69,6 +65,15 @@ func parseObligation(r *row) Obligation {
 		obligation.Attributes = parseAttributes(r, valueDate)
 	}
 	return obligation
+}
+
+func (r *row) getID() string {
+	// A cell shares its memory with its whole line.
+	id := strings.Clone(r.getName("id", lookalike.ValidateNewID))
+	if strings.ContainsFunc(id, isNumberPunctuation) && formattedNumber.MatchString(id) {
+		r.failCheck(CheckIDFormat, "id", errFormattedID)
+	}
+	return id
 }
 
 // parseAttributes applies the checks of a ledger, so that an invalid row stops the import before it begins.

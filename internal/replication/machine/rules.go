@@ -220,5 +220,13 @@ const (
 	VersionLookalikeRules = 7
 )
 
+// Funding.
+const (
+	// VersionPendingWithdrawals: a withdrawal with a beneficiary is pending until an operator confirms or voids it.
+	VersionPendingWithdrawals = 7
+	// VersionApprovals: an operator's write above a ledger's threshold awaits a second operator.
+	VersionApprovals = 7
+)
+
 // VersionRetirement: a ledger applies pb.RetireCommand.
 const VersionRetirement = 7

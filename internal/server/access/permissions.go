@@ -22,7 +22,8 @@ const (
 // operatorMethods has the permissions of which an operator needs one. A method that neither table lists, a newly added one
 // included, is for operators and auditors with permissionRead if it is read-only, and else for operators with permissionAdmin.
 var operatorMethods = map[string]auth.Permissions{
-	"Deposit": permissionFunds, "SubmitCycle": permissionPost, "SubmitCycles": permissionPost, "SubmitCycleStream": permissionPost,
+	"Deposit": permissionFunds, "DecideWithdrawal": permissionFunds, "DecideApproval": permissionFunds,
+	"SubmitCycle": permissionPost, "SubmitCycles": permissionPost, "SubmitCycleStream": permissionPost,
 }
 
 // participantMethods is operatorMethods for the methods that every scope may call, on the data that Caller.ResolveFilter
@@ -31,6 +32,7 @@ var participantMethods = map[string]auth.Permissions{
 	"GetAccount": permissionRead, "ListAccounts": permissionRead, "WatchAccount": permissionRead,
 	"GetObligation": permissionRead, "ListObligations": permissionRead, "WatchObligation": permissionRead,
 	"GetCycle": permissionRead, "ListCycles": permissionRead, "WatchCycle": permissionRead,
+	"GetWithdrawal": permissionRead, "ListWithdrawals": permissionRead,
 	"GetStatement": permissionRead, "GetDayStatement": permissionRead, "ListDays": permissionRead,
 	"ListPayments": permissionRead, "ListPositions": permissionRead, "ListOpenLegs": permissionRead,
 	"ExplainObligation": permissionRead, "GetFundingAdvice": permissionRead, "ListOperatorActions": permissionRead,
@@ -42,7 +44,7 @@ var participantMethods = map[string]auth.Permissions{
 	"ConfirmObligation": permissionPost, "LockLeg": permissionPost, "ClaimLeg": permissionPost,
 
 	"PayObligation": permissionFunds, "Transfer": permissionFunds, "Withdraw": permissionFunds,
-	"UpdateAccountSettings": permissionFunds,
+	"RequestWithdrawal": permissionFunds, "UpdateAccountSettings": permissionFunds,
 
 	"ConfigureParticipant": permissionAdmin, "IssueToken": permissionAdmin, "RevokeToken": permissionAdmin,
 
@@ -63,6 +65,7 @@ func IsReadOnly(method string) bool {
 var selfCheckedReads = map[string]bool{
 	"GetAccount": true, "ListAccounts": true, "WatchAccount": true, "GetStatement": true, "ListPositions": true,
 	"GetObligation": true, "ListObligations": true, "WatchObligation": true, "ListPayments": true, "ListOpenLegs": true,
+	"GetWithdrawal": true, "ListWithdrawals": true, "ListApprovals": true,
 	"StreamLedgerEvents": true, "StreamParticipantEvents": true,
 
 	"GetClusterStatus": true, "GetNetwork": true, "GetIdentity": true, "RenewToken": true,
@@ -132,6 +135,14 @@ func (c *Caller) AuthorizeWrite(write *pb.Write) *pb.Error {
 		method = "Withdraw"
 	case *pb.Write_Deposit:
 		method = "Deposit"
+	case *pb.Write_RequestWithdrawal:
+		method = "RequestWithdrawal"
+	case *pb.Write_DecideWithdrawal:
+		method = "DecideWithdrawal"
+	case *pb.Write_DecideApproval:
+		method = "DecideApproval"
+	case *pb.Write_SetApprovalThreshold:
+		method = "SetApprovalThreshold"
 	}
 	return c.AuthorizeMethod(method)
 }

@@ -46,6 +46,9 @@ func (c ledgerCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	sendGauge("paused", "1 while the ledger refuses new cycles.", paused)
 	sendGauge("retired", "1 if an operator has retired the ledger.", float64(min(status.RetiredAtMs, 1)))
+	sendGauge("pending_withdrawals", "Withdrawals that await their payout.", float64(status.PendingWithdrawalCount))
+	sendGauge("pending_withdrawal_amount", "Their sum, in minor units.", float64(status.PendingWithdrawalTotal))
+	sendGauge("pending_approvals", "Operators' writes that await a second operator.", float64(status.PendingApprovalCount))
 	sendCounter("posted_obligations_total", "Obligations posted since genesis.", status.PostedObligationCount)
 	sendCounter("discharged_obligations_total", "Obligations paid in full since genesis.",
 		status.DischargedObligationCount)

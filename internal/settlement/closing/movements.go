@@ -131,6 +131,8 @@ func (c *dayCollector) collectTransfer(cursor uint64) {
 	switch {
 	case transfer.ObligationID != "":
 		kind = pb.EntryKind_ENTRY_KIND_PAYMENT
+	case transfer.IsReturn:
+		kind = pb.EntryKind_ENTRY_KIND_WITHDRAWAL_RETURN
 	case transfer.Payer == issuerNumber:
 		kind = pb.EntryKind_ENTRY_KIND_DEPOSIT
 	case transfer.Payee == issuerNumber:

@@ -51,6 +51,8 @@ type transfer struct {
 	amount                  int64
 	// isSetOff is true if no funds move.
 	isSetOff bool
+	// isReturn is true for the funds of a voided withdrawal.
+	isReturn bool
 }
 
 func (l *Ledger) moveFunds(source transfer) {
@@ -74,6 +76,9 @@ func (l *Ledger) transferFunds(command *pb.TransferCommand) *pb.LedgerResult {
 	}
 	if rejection := l.checkFreeFunds(payer, command.Payer, command.Amount); rejection != nil {
 		return rejection
+	}
+	if isDeposit && command.Amount > l.getFreeSupply() {
+		return rejectLargeDeposit(l.config.ID, command.Amount, l.getFreeSupply())
 	}
 	if !isDeposit && l.accounts.FindNumber(command.Payee) == compact.None {
 		// Opening the account would send the funds to a misspelled name for good.

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"strings"
+
 	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	"github.com/cervane/cervane/internal/settlement/wire"
@@ -41,11 +43,17 @@ func (l *Ledger) setActor(actor wire.Actor) {
 	l.records.addCall(func(writer *journal.Writer) { writer.SetActor(actor) })
 }
 
+// describeActor returns the current actor, as a message that stays valid.
+func (l *Ledger) describeActor() *pb.Actor {
+	role, tokenID := l.actor.GetToken()
+	return &pb.Actor{Subject: strings.Clone(l.actor.Subject), TokenId: strings.Clone(tokenID), Role: role}
+}
+
 func (l *Ledger) emitTransfer(source transfer) {
 	payer, payee := source.payer, source.payee
 	record := &journal.Transfer{
 		Payer: uint32(payer), Payee: uint32(payee), Amount: source.amount,
-		RequestID: source.requestID, ObligationID: source.obligationID, SetOff: source.isSetOff,
+		RequestID: source.requestID, ObligationID: source.obligationID, SetOff: source.isSetOff, IsReturn: source.isReturn,
 		PayerBalance: l.accounts.GetAccount(payer).GetBalance(), PayeeBalance: l.accounts.GetAccount(payee).GetBalance(),
 	}
 	l.records.addCall(func(writer *journal.Writer) { writer.AddTransfer(record) })

@@ -16,6 +16,7 @@ import (
 	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/ledger/accounts"
 	"github.com/cervane/cervane/internal/settlement/ledger/debts"
+	"github.com/cervane/cervane/internal/settlement/ledger/pending"
 	"github.com/cervane/cervane/internal/settlement/ledger/revocations"
 	"github.com/cervane/cervane/internal/settlement/ledger/swaps"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -79,6 +80,10 @@ type Ledger struct {
 	payments    *closePayments
 	intraday    intradayPayments
 	inheritance inheritance
+	withdrawals withdrawalTable
+	// approvalThreshold is that of pb.LedgerStatus. approvals is keyed by pb.Approval.id.
+	approvalThreshold int64
+	approvals         pending.Table[pb.PendingApproval]
 	// lossAcceptedBeforeMS is that of the latest entry, or swap.UnknownLossTimeMS before the first. It affects only answers.
 	lossAcceptedBeforeMS int64
 
@@ -86,7 +91,9 @@ type Ledger struct {
 	history machine.History
 	// actor is that of the current batch of writes.
 	actor wire.Actor
-	round roundRequest
+	// isActorDelegated is its wire.BatchHeader.IsDelegated.
+	isActorDelegated bool
+	round            roundRequest
 	// notify is true while leg transitions are not the answer to a coordinator's command.
 	notify  bool
 	notices []byte
@@ -272,7 +279,16 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 			func() *pb.LedgerResult { return l.updateSettings(kind.UpdateSettings) })
 	case *pb.LedgerCommand_Transfer:
 		return l.applyOnce(kind.Transfer.Payer, kind.Transfer.RequestId, command,
-			func() *pb.LedgerResult { return l.transferFunds(kind.Transfer) })
+			func() *pb.LedgerResult { return l.applyTransfer(kind.Transfer) })
+	case *pb.LedgerCommand_DecideWithdrawal:
+		return l.applyOnce(swap.Issuer, kind.DecideWithdrawal.RequestId, command,
+			func() *pb.LedgerResult { return l.decideWithdrawal(kind.DecideWithdrawal) })
+	case *pb.LedgerCommand_DecideApproval:
+		return l.applyOnce(swap.Issuer, kind.DecideApproval.RequestId, command,
+			func() *pb.LedgerResult { return l.decideApproval(kind.DecideApproval) })
+	case *pb.LedgerCommand_SetApprovalThreshold:
+		return l.applyOnce(swap.Issuer, kind.SetApprovalThreshold.RequestId, command,
+			func() *pb.LedgerResult { return l.setApprovalThreshold(kind.SetApprovalThreshold) })
 	case *pb.LedgerCommand_ConfigureAccount:
 		return l.configureUnlessChanged(command)
 	case *pb.LedgerCommand_AnnounceLedger:

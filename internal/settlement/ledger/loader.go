@@ -48,7 +48,13 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 	}
 	l.inheritance.hasBegun, l.inheritance.hasFinished = header.HasBegunInheritance, header.HasFinishedInheritance
 	l.retention = retention{firstTimeoutsMS: header.RetainedFirstTimeoutsMs, maxLeadMS: header.MaxLeadMs}
-	l.days = header.Days
+	l.days, l.approvalThreshold = header.Days, status.ApprovalThreshold
+	for _, withdrawal := range header.PendingWithdrawals {
+		l.withdrawals.addWithdrawal(withdrawal)
+	}
+	for _, stored := range header.PendingApprovals {
+		l.approvals.AddItem(stored.Approval.GetId(), stored.Approval.GetRequestedAtMs(), stored)
+	}
 	for _, change := range header.LaterChanges {
 		l.laterChanges[dayAccount{change.Date, change.Account}] = change.Amount
 	}

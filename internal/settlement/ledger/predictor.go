@@ -173,7 +173,9 @@ func (p *Predictor) predictBatch(batch []byte, history machine.HistoryReader) (d
 	}
 	for write := new(wire.Write); reader.ReadWrite(write); {
 		post := &write.Post
-		if write.Command != nil || !p.isAdmissible(post) {
+		threshold := p.ledger.approvalThreshold
+		needsApproval := threshold != 0 && post.Amount > threshold && reader.Actor.IsOperator()
+		if write.Command != nil || needsApproval || !p.isAdmissible(post) {
 			// A retryable result would refuse the rest of an ordered batch.
 			if header != nil && header.IsOrdered {
 				break

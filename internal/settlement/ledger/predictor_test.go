@@ -17,13 +17,14 @@ type predictorFixture struct {
 	*fixture
 	t         *testing.T
 	predictor machine.Predictor
+	actor     wire.Actor
 	// admissions waits for takeHintedAmounts, and pending for applyPending.
 	admissions machine.Admissions
 	pending    []machine.Request
 }
 
 func (f *predictorFixture) admitAs(caller machine.Role, header wire.BatchHeader, writes ...any) {
-	batch := wire.StartClientWrites(nil, header, wire.Actor{})
+	batch := wire.StartClientWrites(nil, header, f.actor)
 	for _, write := range writes {
 		if post, isPost := write.(wire.Post); isPost {
 			batch = wire.AppendPost(batch, &post)

@@ -89,6 +89,10 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 		step = l.checkPosts(kind.Posts, result)
 	case *pb.LedgerQuery_Deposits:
 		step = l.checkDeposits(kind.Deposits, result)
+	case *pb.LedgerQuery_Withdrawals:
+		step = l.listWithdrawals(kind.Withdrawals, result)
+	case *pb.LedgerQuery_Approvals:
+		l.listApprovals(kind.Approvals, result)
 	case *pb.LedgerQuery_MemberNotes:
 		step = findMemberNotes(kind.MemberNotes, result)
 	case *pb.LedgerQuery_Configuration:
@@ -139,6 +143,10 @@ func (l *Ledger) GetStatus() *pb.LedgerStatus {
 		PaymentsSuspended:         l.paymentsSuspended,
 		AwaitsCompletion:          l.awaitsCompletion,
 		RetiredAtMs:               l.retiredAtMS,
+		PendingWithdrawalCount:    uint64(l.withdrawals.GetCount()),
+		PendingWithdrawalTotal:    l.withdrawals.total,
+		PendingApprovalCount:      uint64(l.approvals.GetCount()),
+		ApprovalThreshold:         l.approvalThreshold,
 		AwaitsControls:            l.isAwaitingControls(),
 		BalanceTotal:              l.accounts.GetTotals().Balance,
 		EscrowTotal:               l.accounts.GetTotals().Escrowed,
@@ -177,6 +185,7 @@ func (l *Ledger) listAccounts(query *pb.AccountsQuery, result *pb.LedgerQueryRes
 	if query.Participant != "" {
 		if number := l.accounts.FindNumber(query.Participant); number != compact.None {
 			result.Accounts = []*pb.Account{l.describeAccount(number)}
+			result.HasPendingWithdrawal = l.withdrawals.counts[query.Participant] > 0
 		}
 		return nil
 	}

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
+	"strings"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -22,6 +24,16 @@ var obligationActionKinds = map[pb.ObligationAction]pb.ActionKind{
 
 var legActionKinds = map[pb.LegState]pb.ActionKind{
 	pb.LegLocked: pb.ActionKind_ACTION_KIND_LOCK, pb.LegClaimed: pb.ActionKind_ACTION_KIND_CLAIM,
+}
+
+// withdrawalActionKinds omits a request, for which its transfer stands.
+var withdrawalActionKinds = map[pb.WithdrawalState]pb.ActionKind{
+	pb.WithdrawalConfirmed: pb.ActionKind_ACTION_KIND_CONFIRM_WITHDRAWAL, pb.WithdrawalVoided: pb.ActionKind_ACTION_KIND_VOID_WITHDRAWAL,
+}
+
+var approvalActionKinds = map[pb.ApprovalState]pb.ActionKind{
+	pb.ApprovalPending: pb.ActionKind_ACTION_KIND_REQUEST_APPROVAL, pb.ApprovalApproved: pb.ActionKind_ACTION_KIND_APPROVE,
+	pb.ApprovalRejected: pb.ActionKind_ACTION_KIND_REJECT,
 }
 
 // listOperatorActions returns one page. Its token is a journal.Position.
@@ -84,6 +96,16 @@ func buildOperatorAction(ledger uint32, retiredAtMS int64, event *pb.LedgerEvent
 		action.CycleId = swap.FormatCycleID(terms.Hashlock)
 	case *pb.LedgerEvent_Account:
 		action.Kind, action.Account = pb.ActionKind_ACTION_KIND_CONFIGURE, kind.Account
+	case *pb.LedgerEvent_Withdrawal:
+		withdrawal := kind.Withdrawal
+		action.Kind, action.Amount, action.RequestId = withdrawalActionKinds[withdrawal.State], withdrawal.Amount, withdrawal.Id
+	case *pb.LedgerEvent_Approval:
+		approval := kind.Approval
+		action.Kind, action.Amount = approvalActionKinds[approval.State], approval.Amount
+		action.Details = fmt.Sprintf("approval_id=%s kind=%s participant=%q id=%q",
+			approval.Id, strings.TrimPrefix(approval.Kind.String(), "ACTION_KIND_"), approval.Participant, approval.WriteId)
+	case *pb.LedgerEvent_ApprovalThreshold:
+		action.Kind, action.Amount = pb.ActionKind_ACTION_KIND_SET_APPROVAL_THRESHOLD, kind.ApprovalThreshold
 	case *pb.LedgerEvent_Paused:
 		action.Kind = pb.ActionKind_ACTION_KIND_RESUME
 		if kind.Paused && event.TimeMs == retiredAtMS {
@@ -98,8 +120,8 @@ func buildOperatorAction(ledger uint32, retiredAtMS int64, event *pb.LedgerEvent
 func describeTransferAction(action *pb.OperatorAction, transfer *pb.TransferEvent) {
 	action.Amount, action.RequestId = transfer.Amount, transfer.RequestId
 	switch {
-	case transfer.ObligationId != "":
-		// The obligation's event stands for the payment.
+	case transfer.ObligationId != "" || transfer.IsReturn:
+		// The event of the obligation or the withdrawal stands for it.
 	case transfer.Payer == swap.Issuer:
 		action.Kind, action.Participant, action.Counterparty = pb.ActionKind_ACTION_KIND_DEPOSIT, transfer.Payee, ""
 	case transfer.Payee == swap.Issuer:

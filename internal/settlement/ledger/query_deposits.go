@@ -9,7 +9,7 @@ import (
 // checkDeposits gives each deposit the error that it would have after the earlier ones, or Duplicate.
 func (l *Ledger) checkDeposits(query *pb.DepositsQuery, result *pb.LedgerQueryResult) historyStep {
 	ledgerID, pauseError := l.config.ID, l.checkPaymentsAllowed().GetError()
-	supply := l.accounts.GetAccount(l.accounts.FindNumber(swap.Issuer)).GetFreeFunds()
+	supply := l.getFreeSupply()
 	return func(history machine.HistoryReader) error {
 		earlierDigests := map[string]uint64{}
 		for _, deposit := range query.Deposits {
@@ -30,8 +30,7 @@ func (l *Ledger) checkDeposits(query *pb.DepositsQuery, result *pb.LedgerQueryRe
 			case pauseError != nil:
 				answer.Error = pauseError
 			case deposit.Amount > supply:
-				answer = newRejection(pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS,
-					"amount=%d exceeds the supply of %d that ledger=%d has left", deposit.Amount, supply, ledgerID)
+				answer = rejectLargeDeposit(ledgerID, deposit.Amount, supply)
 			default:
 				supply -= deposit.Amount
 			}
@@ -42,4 +41,9 @@ func (l *Ledger) checkDeposits(query *pb.DepositsQuery, result *pb.LedgerQueryRe
 		}
 		return nil
 	}
+}
+
+func rejectLargeDeposit(ledgerID uint32, amount, supply int64) *pb.LedgerResult {
+	return newRejection(pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS,
+		"amount=%d exceeds the supply of %d that ledger=%d has left", amount, supply, ledgerID)
 }

@@ -64,6 +64,9 @@ func (l *Ledger) listHoldings() (holdings []string) {
 	if fundedCount > 0 {
 		holdings = append(holdings, "balances, in minor units, of "+strings.Join(balances, ", "))
 	}
+	if count := l.withdrawals.GetCount(); count > 0 {
+		holdings = append(holdings, fmt.Sprintf("pending_withdrawal_count=%d", count))
+	}
 	l.finishAllOperations()
 	if openCount := l.debts.GetOpenCount(); openCount > 0 {
 		holdings = append(holdings, fmt.Sprintf("open_obligation_count=%d", openCount))

@@ -89,6 +89,8 @@ func (l *Ledger) buildSnapshotHeader() *pb.LedgerSnapshotHeader {
 		RetainedFirstTimeoutsMs: l.retention.firstTimeoutsMS,
 		MaxLeadMs:               l.retention.maxLeadMS,
 		Days:                    l.days,
+		PendingWithdrawals:      l.withdrawals.ListItems(),
+		PendingApprovals:        l.approvals.ListItems(),
 		ClosePayments:           l.encodeClosePayments(),
 		IntradayPayments:        l.encodeIntradayPayments(),
 

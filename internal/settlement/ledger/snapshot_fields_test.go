@@ -16,7 +16,7 @@ var unstoredFields = []string{
 	// Scratch space of one entry.
 	"Ledger.history", "Ledger.version", "Ledger.notify", "Ledger.notices", "Ledger.changedQueues",
 	"Ledger.touchedSubmissions", "Ledger.chunks", "Ledger.reveals", "Ledger.records", "Ledger.workerState",
-	"Ledger.prefetching", "Ledger.prefetcher", "Ledger.actor", "Ledger.round",
+	"Ledger.prefetching", "Ledger.prefetcher", "Ledger.actor", "Ledger.isActorDelegated", "Ledger.round",
 	"Ledger.key", "Ledger.value", "obligationTable.closed", "Submission.IsChanged", "Submission.IsTouched",
 	"Swap.IsClaimedAtOnce", "Writer.encoder", "Writer.history", "Writer.cursor", "Writer.hasPublicEvent",
 	"Writer.hasSearchIndexes", "Writer.operatorCursor", "Writer.forecast",
@@ -40,6 +40,9 @@ var unstoredFields = []string{
 	"obligationTable.dueTimers", "obligationTable.openCount", "orderEntry.hints", "Submission.OpenLegCount",
 	"Swap.LegsByState", "Swap.knownLegs",
 	"Swap.DeadlineMS", "Swap.IsHeld", "NameTable.checksums",
+	"withdrawalTable.total", "withdrawalTable.counts",
+	"Table[github.com/cervane/cervane/proto/cervane/v1.Withdrawal].positions",
+	"Table[github.com/cervane/cervane/proto/cervane/v1.PendingApproval].positions",
 	"Table.totals", "totals.overdueLegCount",
 	// Only the counts of claimed and refunded legs are read.
 	"totals.legCounts",

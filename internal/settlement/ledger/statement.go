@@ -166,6 +166,9 @@ func buildTransferEntry(participant string, transfer *pb.TransferEvent) *pb.Stat
 	case transfer.Payee:
 		entry.Kind = pb.EntryKind_ENTRY_KIND_WITHDRAWAL
 	}
+	if transfer.IsReturn {
+		entry.Kind = pb.EntryKind_ENTRY_KIND_WITHDRAWAL_RETURN
+	}
 	entry.ObligationId = transfer.ObligationId
 	if entry.ObligationId != "" {
 		entry.Kind = pb.EntryKind_ENTRY_KIND_PAYMENT

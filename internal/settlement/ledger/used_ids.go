@@ -180,8 +180,13 @@ func (l *Ledger) rebuildResult(requestID string, command *pb.LedgerCommand, code
 		reported = l.accounts.FindNumber(kind.UpdateSettings.Participant)
 	case *pb.LedgerCommand_ConfigureAccount:
 		reported = l.accounts.FindNumber(kind.ConfigureAccount.Participant)
+	case *pb.LedgerCommand_DecideWithdrawal:
+		reported = l.accounts.FindNumber(kind.DecideWithdrawal.Participant)
 	case *pb.LedgerCommand_Transfer:
 		reported = l.accounts.FindNumber(kind.Transfer.Payer)
+		if kind.Transfer.Beneficiary != "" {
+			result.Withdrawal = l.findWithdrawal(kind.Transfer.Payer, requestID)
+		}
 		if kind.Transfer.Payer == swap.Issuer {
 			reported = l.accounts.FindNumber(kind.Transfer.Payee)
 		}

@@ -20,6 +20,7 @@ func (l *Ledger) applyWriteBatch(requestIndex int, request machine.Request) *pb.
 	reader := newChunkReader(requestIndex, request.Payload)
 	l.setActor(reader.writes.Actor)
 	header := reader.writes.Header
+	l.isActorDelegated = header != nil && header.IsDelegated
 	// refusal is the result of every further write, or nil.
 	var refusal *pb.LedgerResult
 	for !reader.isFinished {
@@ -39,6 +40,7 @@ func (l *Ledger) applyWriteBatch(requestIndex int, request machine.Request) *pb.
 		})
 	}
 	l.setActor(wire.Actor{})
+	l.isActorDelegated = false
 	return response
 }
 
@@ -58,6 +60,10 @@ func (l *Ledger) applyWrite(chunk *preparedChunk, index int, header *wire.BatchH
 			return rejection
 		}
 	}
+	hasThreshold := l.approvalThreshold != 0 && header != nil && l.actor.IsOperator()
+	if hasThreshold && write.Command == nil && write.err == nil && write.Post.Amount > l.approvalThreshold {
+		return l.applyOperatorWrite(&pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: write.Post.BuildMessage()}}, header)
+	}
 	var quotaError *pb.Error
 	if header != nil && header.IsOverQuota {
 		quotaError = pb.NewError(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, "the quota of stored IDs is spent")
@@ -75,5 +81,8 @@ func (l *Ledger) applyWrite(chunk *preparedChunk, index int, header *wire.BatchH
 		post.Rejection = cmp.Or(quotaError, post.Rejection)
 	}
 	command.Rejection = cmp.Or(quotaError, command.Rejection)
+	if hasThreshold {
+		return l.applyOperatorWrite(&command, header)
+	}
 	return l.applyAsFirstActor(&command)
 }

@@ -19,6 +19,10 @@ func CheckUnused(
 	}
 	accounts := &pb.LedgerQuery_Accounts{Accounts: &pb.AccountsQuery{Participant: participant}}
 	result, err = executeQuery(&pb.LedgerQuery{Kind: accounts})
+	if result.GetHasPendingWithdrawal() {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"participant=%q has a pending withdrawal on %s, expected none", participant, ledgerName)
+	}
 	for _, account := range result.GetAccounts() {
 		if account.Balance != 0 || account.Escrowed != 0 {
 			return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,

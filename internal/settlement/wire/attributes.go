@@ -99,15 +99,26 @@ func (a *Attributes) Validate() *pb.Error {
 	case a.DueAtMS != 0 && (a.ValueDate == 0 || offsetMS <= -swap.DayMS || offsetMS >= 2*swap.DayMS):
 		return pb.NewError(code, "due_at_ms=%d is not on value_date=%q in any time zone",
 			a.DueAtMS, swap.FormatDate(a.ValueDate))
-	case len(a.Reference) > MaxReferenceBytes:
-		return pb.NewError(code,
-			"reference=%.32q... has %d bytes, expected at most %d", a.Reference, len(a.Reference), MaxReferenceBytes)
-	case !utf8.ValidString(a.Reference) || strings.ContainsFunc(a.Reference, unicode.IsControl):
-		return pb.NewError(code, "reference=%q, expected UTF-8 without control characters", a.Reference)
-	case a.CounterpartyID != "":
+	}
+	if err := ValidateText("reference", a.Reference); err != nil {
+		return err
+	}
+	if a.CounterpartyID != "" {
 		if err := swap.ValidateID("counterparty_id", a.CounterpartyID); err != nil {
 			return err
 		}
 	}
 	return a.Extension.validatePosted()
+}
+
+// ValidateText checks a field of free text, which may be empty.
+func ValidateText(field, text string) *pb.Error {
+	const code = pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+	switch {
+	case len(text) > MaxReferenceBytes:
+		return pb.NewError(code, "%s=%.32q... has %d bytes, expected at most %d", field, text, len(text), MaxReferenceBytes)
+	case !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl):
+		return pb.NewError(code, "%s=%q, expected UTF-8 without control characters", field, text)
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 
+	"github.com/cervane/cervane/internal/base/flat"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -14,6 +15,7 @@ const (
 
 	flagOrdered   = 1
 	flagOverQuota = 2
+	flagDelegated = 4
 )
 
 // BatchHeader precedes a batch of clients' writes.
@@ -22,16 +24,15 @@ type BatchHeader struct {
 	IsOrdered bool
 	// IsOverQuota limits the batch to the IDs that have a verdict. MarkOverQuota sets it.
 	IsOverQuota bool
+	// IsDelegated is true if another token has issued the actor's. An earlier version ignores it.
+	IsDelegated bool
 	// RevocationSequence is that of the ledger's last revocation that the gateway had read when it checked the names.
 	RevocationSequence uint64
 }
 
 // StartClientWrites is StartWrites for a batch with header.
 func StartClientWrites(buffer []byte, header BatchHeader, actor Actor) []byte {
-	var flags byte
-	if header.IsOrdered {
-		flags = flagOrdered
-	}
+	flags := flat.SelectFlag(header.IsOrdered, flagOrdered) | flat.SelectFlag(header.IsDelegated, flagDelegated)
 	batch := binary.LittleEndian.AppendUint64(append(buffer[:0], formatClientWrites, flags), header.RevocationSequence)
 	return append(batch, StartWrites(nil, actor)...)
 }
@@ -51,6 +52,7 @@ func splitBatchHeader(batch []byte) (header *BatchHeader, writes []byte) {
 	}
 	header = &BatchHeader{
 		IsOrdered: batch[1]&flagOrdered != 0, IsOverQuota: batch[1]&flagOverQuota != 0,
+		IsDelegated:        batch[1]&flagDelegated != 0,
 		RevocationSequence: binary.LittleEndian.Uint64(batch[2:]),
 	}
 	return header, batch[batchHeaderBytes:]

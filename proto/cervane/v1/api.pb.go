@@ -842,6 +842,10 @@ type Write struct {
 	//	*Write_Withdraw
 	//	*Write_Pay
 	//	*Write_Hold
+	//	*Write_RequestWithdrawal
+	//	*Write_DecideWithdrawal
+	//	*Write_DecideApproval
+	//	*Write_SetApprovalThreshold
 	//	*Write_Settings
 	//	*Write_Confirm
 	Kind          isWrite_Kind `protobuf_oneof:"kind"`
@@ -958,6 +962,42 @@ func (x *Write) GetHold() *HoldObligationRequest {
 	return nil
 }
 
+func (x *Write) GetRequestWithdrawal() *WithdrawalRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Write_RequestWithdrawal); ok {
+			return x.RequestWithdrawal
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetDecideWithdrawal() *DecideWithdrawalRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Write_DecideWithdrawal); ok {
+			return x.DecideWithdrawal
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetDecideApproval() *DecideApprovalRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Write_DecideApproval); ok {
+			return x.DecideApproval
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetSetApprovalThreshold() *SetApprovalThresholdRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Write_SetApprovalThreshold); ok {
+			return x.SetApprovalThreshold
+		}
+	}
+	return nil
+}
+
 func (x *Write) GetSettings() *UpdateAccountSettingsRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Write_Settings); ok {
@@ -1012,6 +1052,22 @@ type Write_Hold struct {
 	Hold *HoldObligationRequest `protobuf:"bytes,8,opt,name=hold,proto3,oneof"`
 }
 
+type Write_RequestWithdrawal struct {
+	RequestWithdrawal *WithdrawalRequest `protobuf:"bytes,9,opt,name=request_withdrawal,json=requestWithdrawal,proto3,oneof"`
+}
+
+type Write_DecideWithdrawal struct {
+	DecideWithdrawal *DecideWithdrawalRequest `protobuf:"bytes,10,opt,name=decide_withdrawal,json=decideWithdrawal,proto3,oneof"`
+}
+
+type Write_DecideApproval struct {
+	DecideApproval *DecideApprovalRequest `protobuf:"bytes,11,opt,name=decide_approval,json=decideApproval,proto3,oneof"`
+}
+
+type Write_SetApprovalThreshold struct {
+	SetApprovalThreshold *SetApprovalThresholdRequest `protobuf:"bytes,12,opt,name=set_approval_threshold,json=setApprovalThreshold,proto3,oneof"`
+}
+
 type Write_Settings struct {
 	Settings *UpdateAccountSettingsRequest `protobuf:"bytes,30,opt,name=settings,proto3,oneof"`
 }
@@ -1036,6 +1092,14 @@ func (*Write_Pay) isWrite_Kind() {}
 
 func (*Write_Hold) isWrite_Kind() {}
 
+func (*Write_RequestWithdrawal) isWrite_Kind() {}
+
+func (*Write_DecideWithdrawal) isWrite_Kind() {}
+
+func (*Write_DecideApproval) isWrite_Kind() {}
+
+func (*Write_SetApprovalThreshold) isWrite_Kind() {}
+
 func (*Write_Settings) isWrite_Kind() {}
 
 func (*Write_Confirm) isWrite_Kind() {}
@@ -1059,7 +1123,11 @@ type WriteResult struct {
 	ObligationState ObligationState `protobuf:"varint,8,opt,name=obligation_state,json=obligationState,proto3,enum=cervane.v1.ObligationState" json:"obligation_state,omitempty"`
 	// Set with duplicate if the gateway or the SDK has resent the write after an attempt without an answer.
 	// The earlier write may then be that attempt, so the caller's request may be the one that took effect.
-	Resent        bool `protobuf:"varint,9,opt,name=resent,proto3" json:"resent,omitempty"`
+	Resent bool `protobuf:"varint,9,opt,name=resent,proto3" json:"resent,omitempty"`
+	// Set by request_withdrawal and decide_withdrawal. A duplicate has the state after the first write.
+	Withdrawal *Withdrawal `protobuf:"bytes,250,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
+	// Set by decide_approval, and with the error APPROVAL_PENDING.
+	Approval      *Approval `protobuf:"bytes,251,opt,name=approval,proto3" json:"approval,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1155,6 +1223,20 @@ func (x *WriteResult) GetResent() bool {
 		return x.Resent
 	}
 	return false
+}
+
+func (x *WriteResult) GetWithdrawal() *Withdrawal {
+	if x != nil {
+		return x.Withdrawal
+	}
+	return nil
+}
+
+func (x *WriteResult) GetApproval() *Approval {
+	if x != nil {
+		return x.Approval
+	}
+	return nil
 }
 
 type WriteBatchRequest struct {
@@ -6375,7 +6457,7 @@ var File_cervane_v1_api_proto protoreflect.FileDescriptor
 const file_cervane_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14cervane/v1/api.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1dcervane/v1/confirmation.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x17cervane/v1/ledger.proto\x1a\x1fcervane/v1/machine_report.proto\x1a\x18cervane/v1/preview.proto\x1a\x19cervane/v1/settings.proto\x1a\x16cervane/v1/types.proto\"\xe0\x02\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1dcervane/v1/confirmation.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x18cervane/v1/funding.proto\x1a\x17cervane/v1/ledger.proto\x1a\x1fcervane/v1/machine_report.proto\x1a\x18cervane/v1/preview.proto\x1a\x19cervane/v1/settings.proto\x1a\x16cervane/v1/types.proto\"\xe0\x02\n" +
 	"\x15PostObligationRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
@@ -6441,7 +6523,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12\x1a\n" +
-	"\bcurrency\x18\x05 \x01(\tR\bcurrency\"\xe5\x04\n" +
+	"\bcurrency\x18\x05 \x01(\tR\bcurrency\"\xb8\a\n" +
 	"\x05Write\x127\n" +
 	"\x04post\x18\x01 \x01(\v2!.cervane.v1.PostObligationRequestH\x00R\x04post\x12:\n" +
 	"\x05amend\x18\x02 \x01(\v2\".cervane.v1.AmendObligationRequestH\x00R\x05amend\x12=\n" +
@@ -6450,10 +6532,15 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\adeposit\x18\x05 \x01(\v2\x18.cervane.v1.FundsRequestH\x00R\adeposit\x126\n" +
 	"\bwithdraw\x18\x06 \x01(\v2\x18.cervane.v1.FundsRequestH\x00R\bwithdraw\x124\n" +
 	"\x03pay\x18\a \x01(\v2 .cervane.v1.PayObligationRequestH\x00R\x03pay\x127\n" +
-	"\x04hold\x18\b \x01(\v2!.cervane.v1.HoldObligationRequestH\x00R\x04hold\x12F\n" +
+	"\x04hold\x18\b \x01(\v2!.cervane.v1.HoldObligationRequestH\x00R\x04hold\x12N\n" +
+	"\x12request_withdrawal\x18\t \x01(\v2\x1d.cervane.v1.WithdrawalRequestH\x00R\x11requestWithdrawal\x12R\n" +
+	"\x11decide_withdrawal\x18\n" +
+	" \x01(\v2#.cervane.v1.DecideWithdrawalRequestH\x00R\x10decideWithdrawal\x12L\n" +
+	"\x0fdecide_approval\x18\v \x01(\v2!.cervane.v1.DecideApprovalRequestH\x00R\x0edecideApproval\x12_\n" +
+	"\x16set_approval_threshold\x18\f \x01(\v2'.cervane.v1.SetApprovalThresholdRequestH\x00R\x14setApprovalThreshold\x12F\n" +
 	"\bsettings\x18\x1e \x01(\v2(.cervane.v1.UpdateAccountSettingsRequestH\x00R\bsettings\x12@\n" +
 	"\aconfirm\x18\x1f \x01(\v2$.cervane.v1.ConfirmObligationRequestH\x00R\aconfirmB\x06\n" +
-	"\x04kind\"\xe2\x02\n" +
+	"\x04kind\"\xce\x03\n" +
 	"\vWriteResult\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x1c\n" +
@@ -6465,7 +6552,11 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x06cursor\x18\x06 \x01(\x04R\x06cursor\x12\x17\n" +
 	"\atime_ms\x18\a \x01(\x03R\x06timeMs\x12F\n" +
 	"\x10obligation_state\x18\b \x01(\x0e2\x1b.cervane.v1.ObligationStateR\x0fobligationState\x12\x16\n" +
-	"\x06resent\x18\t \x01(\bR\x06resent\">\n" +
+	"\x06resent\x18\t \x01(\bR\x06resent\x127\n" +
+	"\n" +
+	"withdrawal\x18\xfa\x01 \x01(\v2\x16.cervane.v1.WithdrawalR\n" +
+	"withdrawal\x121\n" +
+	"\bapproval\x18\xfb\x01 \x01(\v2\x14.cervane.v1.ApprovalR\bapproval\">\n" +
 	"\x11WriteBatchRequest\x12)\n" +
 	"\x06writes\x18\x01 \x03(\v2\x11.cervane.v1.WriteR\x06writes\"G\n" +
 	"\x12WriteBatchResponse\x121\n" +
@@ -6884,7 +6975,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TOKEN_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +
 	"\x13TOKEN_ROLE_OPERATOR\x10\x02\x12\x16\n" +
-	"\x12TOKEN_ROLE_AUDITOR\x10\x032\xb6(\n" +
+	"\x12TOKEN_ROLE_AUDITOR\x10\x032\x9d-\n" +
 	"\x0fClearingService\x12Q\n" +
 	"\x0ePostObligation\x12!.cervane.v1.PostObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Z\n" +
 	"\x0fPostObligations\x12\".cervane.v1.PostObligationsRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12[\n" +
@@ -6898,6 +6989,13 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\bTransfer\x12\x1b.cervane.v1.TransferRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12A\n" +
 	"\aDeposit\x12\x18.cervane.v1.FundsRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12B\n" +
 	"\bWithdraw\x12\x18.cervane.v1.FundsRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12P\n" +
+	"\x11RequestWithdrawal\x12\x1d.cervane.v1.WithdrawalRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12U\n" +
+	"\x10DecideWithdrawal\x12#.cervane.v1.DecideWithdrawalRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12N\n" +
+	"\rGetWithdrawal\x12 .cervane.v1.GetWithdrawalRequest\x1a\x16.cervane.v1.Withdrawal\"\x03\x90\x02\x01\x12_\n" +
+	"\x0fListWithdrawals\x12\".cervane.v1.ListWithdrawalsRequest\x1a#.cervane.v1.ListWithdrawalsResponse\"\x03\x90\x02\x01\x12]\n" +
+	"\x14SetApprovalThreshold\x12'.cervane.v1.SetApprovalThresholdRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Q\n" +
+	"\x0eDecideApproval\x12!.cervane.v1.DecideApprovalRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Y\n" +
+	"\rListApprovals\x12 .cervane.v1.ListApprovalsRequest\x1a!.cervane.v1.ListApprovalsResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\n" +
 	"WriteBatch\x12\x1d.cervane.v1.WriteBatchRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12P\n" +
 	"\vWriteStream\x12\x1d.cervane.v1.WriteBatchRequest\x1a\x1e.cervane.v1.WriteBatchResponse(\x010\x01\x12B\n" +
@@ -7068,42 +7166,53 @@ var file_cervane_v1_api_proto_goTypes = []any{
 	(*InjectFaultRequest)(nil),             // 90: cervane.v1.InjectFaultRequest
 	(*InjectFaultResponse)(nil),            // 91: cervane.v1.InjectFaultResponse
 	nil,                                    // 92: cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	(*UpdateAccountSettingsRequest)(nil),   // 93: cervane.v1.UpdateAccountSettingsRequest
-	(*ConfirmObligationRequest)(nil),       // 94: cervane.v1.ConfirmObligationRequest
-	(*Error)(nil),                          // 95: cervane.v1.Error
-	(*Obligation)(nil),                     // 96: cervane.v1.Obligation
-	(*Account)(nil),                        // 97: cervane.v1.Account
-	(ObligationState)(0),                   // 98: cervane.v1.ObligationState
-	(*CycleSubmission)(nil),                // 99: cervane.v1.CycleSubmission
-	(*Cycle)(nil),                          // 100: cervane.v1.Cycle
-	(CycleStatus)(0),                       // 101: cervane.v1.CycleStatus
-	(ObligationEligibility)(0),             // 102: cervane.v1.ObligationEligibility
-	(*ObligationPayment)(nil),              // 103: cervane.v1.ObligationPayment
-	(*Position)(nil),                       // 104: cervane.v1.Position
-	(*ObligationExplanation)(nil),          // 105: cervane.v1.ObligationExplanation
-	(*Statement)(nil),                      // 106: cervane.v1.Statement
-	(*BusinessDay)(nil),                    // 107: cervane.v1.BusinessDay
-	(*CloseSchedule)(nil),                  // 108: cervane.v1.CloseSchedule
-	(*TimeGap)(nil),                        // 109: cervane.v1.TimeGap
-	(StatementFormat)(0),                   // 110: cervane.v1.StatementFormat
-	(*AccountStatement)(nil),               // 111: cervane.v1.AccountStatement
-	(*SwapTerms)(nil),                      // 112: cervane.v1.SwapTerms
-	(*Leg)(nil),                            // 113: cervane.v1.Leg
-	(*LegStatus)(nil),                      // 114: cervane.v1.LegStatus
-	(*AcceptedLoss)(nil),                   // 115: cervane.v1.AcceptedLoss
-	(*LedgerStatus)(nil),                   // 116: cervane.v1.LedgerStatus
-	(*CoordinatorStatus)(nil),              // 117: cervane.v1.CoordinatorStatus
-	(*FinderStatus)(nil),                   // 118: cervane.v1.FinderStatus
-	(*MachineReport)(nil),                  // 119: cervane.v1.MachineReport
-	(*GetFundingAdviceRequest)(nil),        // 120: cervane.v1.GetFundingAdviceRequest
-	(*ListOperatorActionsRequest)(nil),     // 121: cervane.v1.ListOperatorActionsRequest
-	(*GetClosePreviewRequest)(nil),         // 122: cervane.v1.GetClosePreviewRequest
-	(*SetCloseScheduleRequest)(nil),        // 123: cervane.v1.SetCloseScheduleRequest
-	(*ConfirmTimeRequest)(nil),             // 124: cervane.v1.ConfirmTimeRequest
-	(*FundingAdvice)(nil),                  // 125: cervane.v1.FundingAdvice
-	(*ListOperatorActionsResponse)(nil),    // 126: cervane.v1.ListOperatorActionsResponse
-	(*GetClosePreviewResponse)(nil),        // 127: cervane.v1.GetClosePreviewResponse
-	(*LedgerEventBatch)(nil),               // 128: cervane.v1.LedgerEventBatch
+	(*WithdrawalRequest)(nil),              // 93: cervane.v1.WithdrawalRequest
+	(*DecideWithdrawalRequest)(nil),        // 94: cervane.v1.DecideWithdrawalRequest
+	(*DecideApprovalRequest)(nil),          // 95: cervane.v1.DecideApprovalRequest
+	(*SetApprovalThresholdRequest)(nil),    // 96: cervane.v1.SetApprovalThresholdRequest
+	(*UpdateAccountSettingsRequest)(nil),   // 97: cervane.v1.UpdateAccountSettingsRequest
+	(*ConfirmObligationRequest)(nil),       // 98: cervane.v1.ConfirmObligationRequest
+	(*Error)(nil),                          // 99: cervane.v1.Error
+	(*Obligation)(nil),                     // 100: cervane.v1.Obligation
+	(*Account)(nil),                        // 101: cervane.v1.Account
+	(ObligationState)(0),                   // 102: cervane.v1.ObligationState
+	(*Withdrawal)(nil),                     // 103: cervane.v1.Withdrawal
+	(*Approval)(nil),                       // 104: cervane.v1.Approval
+	(*CycleSubmission)(nil),                // 105: cervane.v1.CycleSubmission
+	(*Cycle)(nil),                          // 106: cervane.v1.Cycle
+	(CycleStatus)(0),                       // 107: cervane.v1.CycleStatus
+	(ObligationEligibility)(0),             // 108: cervane.v1.ObligationEligibility
+	(*ObligationPayment)(nil),              // 109: cervane.v1.ObligationPayment
+	(*Position)(nil),                       // 110: cervane.v1.Position
+	(*ObligationExplanation)(nil),          // 111: cervane.v1.ObligationExplanation
+	(*Statement)(nil),                      // 112: cervane.v1.Statement
+	(*BusinessDay)(nil),                    // 113: cervane.v1.BusinessDay
+	(*CloseSchedule)(nil),                  // 114: cervane.v1.CloseSchedule
+	(*TimeGap)(nil),                        // 115: cervane.v1.TimeGap
+	(StatementFormat)(0),                   // 116: cervane.v1.StatementFormat
+	(*AccountStatement)(nil),               // 117: cervane.v1.AccountStatement
+	(*SwapTerms)(nil),                      // 118: cervane.v1.SwapTerms
+	(*Leg)(nil),                            // 119: cervane.v1.Leg
+	(*LegStatus)(nil),                      // 120: cervane.v1.LegStatus
+	(*AcceptedLoss)(nil),                   // 121: cervane.v1.AcceptedLoss
+	(*LedgerStatus)(nil),                   // 122: cervane.v1.LedgerStatus
+	(*CoordinatorStatus)(nil),              // 123: cervane.v1.CoordinatorStatus
+	(*FinderStatus)(nil),                   // 124: cervane.v1.FinderStatus
+	(*MachineReport)(nil),                  // 125: cervane.v1.MachineReport
+	(*GetWithdrawalRequest)(nil),           // 126: cervane.v1.GetWithdrawalRequest
+	(*ListWithdrawalsRequest)(nil),         // 127: cervane.v1.ListWithdrawalsRequest
+	(*ListApprovalsRequest)(nil),           // 128: cervane.v1.ListApprovalsRequest
+	(*GetFundingAdviceRequest)(nil),        // 129: cervane.v1.GetFundingAdviceRequest
+	(*ListOperatorActionsRequest)(nil),     // 130: cervane.v1.ListOperatorActionsRequest
+	(*GetClosePreviewRequest)(nil),         // 131: cervane.v1.GetClosePreviewRequest
+	(*SetCloseScheduleRequest)(nil),        // 132: cervane.v1.SetCloseScheduleRequest
+	(*ConfirmTimeRequest)(nil),             // 133: cervane.v1.ConfirmTimeRequest
+	(*ListWithdrawalsResponse)(nil),        // 134: cervane.v1.ListWithdrawalsResponse
+	(*ListApprovalsResponse)(nil),          // 135: cervane.v1.ListApprovalsResponse
+	(*FundingAdvice)(nil),                  // 136: cervane.v1.FundingAdvice
+	(*ListOperatorActionsResponse)(nil),    // 137: cervane.v1.ListOperatorActionsResponse
+	(*GetClosePreviewResponse)(nil),        // 138: cervane.v1.GetClosePreviewResponse
+	(*LedgerEventBatch)(nil),               // 139: cervane.v1.LedgerEventBatch
 }
 var file_cervane_v1_api_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.PostObligationsRequest.obligations:type_name -> cervane.v1.PostObligationRequest
@@ -7115,191 +7224,211 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	9,   // 6: cervane.v1.Write.withdraw:type_name -> cervane.v1.FundsRequest
 	6,   // 7: cervane.v1.Write.pay:type_name -> cervane.v1.PayObligationRequest
 	7,   // 8: cervane.v1.Write.hold:type_name -> cervane.v1.HoldObligationRequest
-	93,  // 9: cervane.v1.Write.settings:type_name -> cervane.v1.UpdateAccountSettingsRequest
-	94,  // 10: cervane.v1.Write.confirm:type_name -> cervane.v1.ConfirmObligationRequest
-	95,  // 11: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
-	96,  // 12: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
-	97,  // 13: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
-	98,  // 14: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
-	10,  // 15: cervane.v1.WriteBatchRequest.writes:type_name -> cervane.v1.Write
-	11,  // 16: cervane.v1.WriteBatchResponse.results:type_name -> cervane.v1.WriteResult
-	99,  // 17: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
-	95,  // 18: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
-	100, // 19: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
-	15,  // 20: cervane.v1.SubmitCyclesResponse.results:type_name -> cervane.v1.SubmitResult
-	101, // 21: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
-	0,   // 22: cervane.v1.ListCyclesRequest.selection:type_name -> cervane.v1.CycleSelection
-	100, // 23: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
-	98,  // 24: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
-	102, // 25: cervane.v1.ListObligationsRequest.eligibility:type_name -> cervane.v1.ObligationEligibility
-	96,  // 26: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
-	103, // 27: cervane.v1.ListPaymentsResponse.payments:type_name -> cervane.v1.ObligationPayment
-	104, // 28: cervane.v1.ListPositionsResponse.positions:type_name -> cervane.v1.Position
-	96,  // 29: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
-	105, // 30: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
-	97,  // 31: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
-	106, // 32: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
-	107, // 33: cervane.v1.ListDaysResponse.days:type_name -> cervane.v1.BusinessDay
-	108, // 34: cervane.v1.ListDaysResponse.schedule:type_name -> cervane.v1.CloseSchedule
-	109, // 35: cervane.v1.ListDaysResponse.unconfirmed_time_gap:type_name -> cervane.v1.TimeGap
-	110, // 36: cervane.v1.GetDayStatementRequest.format:type_name -> cervane.v1.StatementFormat
-	111, // 37: cervane.v1.GetDayStatementResponse.accounts:type_name -> cervane.v1.AccountStatement
-	112, // 38: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
-	113, // 39: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
-	114, // 40: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
-	45,  // 41: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
-	114, // 42: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
-	92,  // 43: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	100, // 44: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
-	1,   // 45: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
-	57,  // 46: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
-	115, // 47: cervane.v1.ReplicaInfo.accepted_losses:type_name -> cervane.v1.AcceptedLoss
-	61,  // 48: cervane.v1.ReplicaInfo.log_archive:type_name -> cervane.v1.LogArchiveInfo
-	57,  // 49: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
-	60,  // 50: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	116, // 51: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
-	60,  // 52: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	117, // 53: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
-	118, // 54: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
-	62,  // 55: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
-	63,  // 56: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
-	64,  // 57: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
-	119, // 58: cervane.v1.ClusterStatus.machines:type_name -> cervane.v1.MachineReport
-	95,  // 59: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
-	69,  // 60: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
-	74,  // 61: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
-	97,  // 62: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
-	1,   // 63: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
-	55,  // 64: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
-	55,  // 65: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
-	86,  // 66: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
-	2,   // 67: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
-	3,   // 68: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
-	3,   // 69: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
-	4,   // 70: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
-	5,   // 71: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
-	6,   // 72: cervane.v1.ClearingService.PayObligation:input_type -> cervane.v1.PayObligationRequest
-	7,   // 73: cervane.v1.ClearingService.HoldObligation:input_type -> cervane.v1.HoldObligationRequest
-	94,  // 74: cervane.v1.ClearingService.ConfirmObligation:input_type -> cervane.v1.ConfirmObligationRequest
-	93,  // 75: cervane.v1.ClearingService.UpdateAccountSettings:input_type -> cervane.v1.UpdateAccountSettingsRequest
-	8,   // 76: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
-	9,   // 77: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
-	9,   // 78: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
-	12,  // 79: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
-	12,  // 80: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
-	99,  // 81: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
-	14,  // 82: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
-	14,  // 83: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
-	17,  // 84: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
-	18,  // 85: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
-	17,  // 86: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
-	20,  // 87: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
-	21,  // 88: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
-	20,  // 89: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
-	23,  // 90: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
-	25,  // 91: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
-	120, // 92: cervane.v1.ClearingService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
-	20,  // 93: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
-	28,  // 94: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
-	29,  // 95: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
-	28,  // 96: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
-	31,  // 97: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
-	121, // 98: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
-	33,  // 99: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
-	122, // 100: cervane.v1.ClearingService.GetClosePreview:input_type -> cervane.v1.GetClosePreviewRequest
-	123, // 101: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
-	124, // 102: cervane.v1.ClearingService.ConfirmTime:input_type -> cervane.v1.ConfirmTimeRequest
-	36,  // 103: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
-	38,  // 104: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
-	40,  // 105: cervane.v1.ClearingService.GetArchiveSignature:input_type -> cervane.v1.GetArchiveSignatureRequest
-	42,  // 106: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
-	44,  // 107: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
-	47,  // 108: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
-	48,  // 109: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
-	50,  // 110: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
-	51,  // 111: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
-	52,  // 112: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
-	54,  // 113: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
-	56,  // 114: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
-	59,  // 115: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
-	66,  // 116: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
-	68,  // 117: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
-	71,  // 118: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
-	73,  // 119: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
-	76,  // 120: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
-	78,  // 121: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
-	80,  // 122: cervane.v1.ClearingService.RetireLedger:input_type -> cervane.v1.RetireLedgerRequest
-	82,  // 123: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
-	84,  // 124: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
-	85,  // 125: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
-	88,  // 126: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
-	90,  // 127: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
-	11,  // 128: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
-	13,  // 129: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 130: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
-	11,  // 131: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
-	11,  // 132: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
-	11,  // 133: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
-	11,  // 134: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
-	11,  // 135: cervane.v1.ClearingService.ConfirmObligation:output_type -> cervane.v1.WriteResult
-	11,  // 136: cervane.v1.ClearingService.UpdateAccountSettings:output_type -> cervane.v1.WriteResult
-	11,  // 137: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
-	11,  // 138: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
-	11,  // 139: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
-	13,  // 140: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 141: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
-	100, // 142: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
-	16,  // 143: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
-	16,  // 144: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
-	100, // 145: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
-	19,  // 146: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
-	100, // 147: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
-	96,  // 148: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
-	22,  // 149: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
-	96,  // 150: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
-	24,  // 151: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
-	26,  // 152: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
-	125, // 153: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
-	27,  // 154: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
-	97,  // 155: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
-	30,  // 156: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
-	97,  // 157: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
-	32,  // 158: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
-	126, // 159: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
-	107, // 160: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
-	127, // 161: cervane.v1.ClearingService.GetClosePreview:output_type -> cervane.v1.GetClosePreviewResponse
-	34,  // 162: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
-	35,  // 163: cervane.v1.ClearingService.ConfirmTime:output_type -> cervane.v1.ConfirmTimeResponse
-	37,  // 164: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
-	39,  // 165: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
-	41,  // 166: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
-	43,  // 167: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
-	46,  // 168: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
-	49,  // 169: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
-	49,  // 170: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
-	128, // 171: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
-	128, // 172: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
-	53,  // 173: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
-	55,  // 174: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
-	58,  // 175: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
-	65,  // 176: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
-	67,  // 177: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
-	70,  // 178: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
-	72,  // 179: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
-	75,  // 180: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
-	77,  // 181: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
-	79,  // 182: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
-	81,  // 183: cervane.v1.ClearingService.RetireLedger:output_type -> cervane.v1.RetireLedgerResponse
-	83,  // 184: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
-	83,  // 185: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
-	87,  // 186: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
-	89,  // 187: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
-	91,  // 188: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
-	128, // [128:189] is the sub-list for method output_type
-	67,  // [67:128] is the sub-list for method input_type
-	67,  // [67:67] is the sub-list for extension type_name
-	67,  // [67:67] is the sub-list for extension extendee
-	0,   // [0:67] is the sub-list for field type_name
+	93,  // 9: cervane.v1.Write.request_withdrawal:type_name -> cervane.v1.WithdrawalRequest
+	94,  // 10: cervane.v1.Write.decide_withdrawal:type_name -> cervane.v1.DecideWithdrawalRequest
+	95,  // 11: cervane.v1.Write.decide_approval:type_name -> cervane.v1.DecideApprovalRequest
+	96,  // 12: cervane.v1.Write.set_approval_threshold:type_name -> cervane.v1.SetApprovalThresholdRequest
+	97,  // 13: cervane.v1.Write.settings:type_name -> cervane.v1.UpdateAccountSettingsRequest
+	98,  // 14: cervane.v1.Write.confirm:type_name -> cervane.v1.ConfirmObligationRequest
+	99,  // 15: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
+	100, // 16: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
+	101, // 17: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
+	102, // 18: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
+	103, // 19: cervane.v1.WriteResult.withdrawal:type_name -> cervane.v1.Withdrawal
+	104, // 20: cervane.v1.WriteResult.approval:type_name -> cervane.v1.Approval
+	10,  // 21: cervane.v1.WriteBatchRequest.writes:type_name -> cervane.v1.Write
+	11,  // 22: cervane.v1.WriteBatchResponse.results:type_name -> cervane.v1.WriteResult
+	105, // 23: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
+	99,  // 24: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
+	106, // 25: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
+	15,  // 26: cervane.v1.SubmitCyclesResponse.results:type_name -> cervane.v1.SubmitResult
+	107, // 27: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
+	0,   // 28: cervane.v1.ListCyclesRequest.selection:type_name -> cervane.v1.CycleSelection
+	106, // 29: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	102, // 30: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
+	108, // 31: cervane.v1.ListObligationsRequest.eligibility:type_name -> cervane.v1.ObligationEligibility
+	100, // 32: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
+	109, // 33: cervane.v1.ListPaymentsResponse.payments:type_name -> cervane.v1.ObligationPayment
+	110, // 34: cervane.v1.ListPositionsResponse.positions:type_name -> cervane.v1.Position
+	100, // 35: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
+	111, // 36: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
+	101, // 37: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
+	112, // 38: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
+	113, // 39: cervane.v1.ListDaysResponse.days:type_name -> cervane.v1.BusinessDay
+	114, // 40: cervane.v1.ListDaysResponse.schedule:type_name -> cervane.v1.CloseSchedule
+	115, // 41: cervane.v1.ListDaysResponse.unconfirmed_time_gap:type_name -> cervane.v1.TimeGap
+	116, // 42: cervane.v1.GetDayStatementRequest.format:type_name -> cervane.v1.StatementFormat
+	117, // 43: cervane.v1.GetDayStatementResponse.accounts:type_name -> cervane.v1.AccountStatement
+	118, // 44: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
+	119, // 45: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
+	120, // 46: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
+	45,  // 47: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
+	120, // 48: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
+	92,  // 49: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	106, // 50: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	1,   // 51: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
+	57,  // 52: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
+	121, // 53: cervane.v1.ReplicaInfo.accepted_losses:type_name -> cervane.v1.AcceptedLoss
+	61,  // 54: cervane.v1.ReplicaInfo.log_archive:type_name -> cervane.v1.LogArchiveInfo
+	57,  // 55: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
+	60,  // 56: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	122, // 57: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
+	60,  // 58: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	123, // 59: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
+	124, // 60: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
+	62,  // 61: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
+	63,  // 62: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
+	64,  // 63: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
+	125, // 64: cervane.v1.ClusterStatus.machines:type_name -> cervane.v1.MachineReport
+	99,  // 65: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
+	69,  // 66: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
+	74,  // 67: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
+	101, // 68: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
+	1,   // 69: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
+	55,  // 70: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
+	55,  // 71: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
+	86,  // 72: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
+	2,   // 73: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
+	3,   // 74: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
+	3,   // 75: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
+	4,   // 76: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
+	5,   // 77: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
+	6,   // 78: cervane.v1.ClearingService.PayObligation:input_type -> cervane.v1.PayObligationRequest
+	7,   // 79: cervane.v1.ClearingService.HoldObligation:input_type -> cervane.v1.HoldObligationRequest
+	98,  // 80: cervane.v1.ClearingService.ConfirmObligation:input_type -> cervane.v1.ConfirmObligationRequest
+	97,  // 81: cervane.v1.ClearingService.UpdateAccountSettings:input_type -> cervane.v1.UpdateAccountSettingsRequest
+	8,   // 82: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
+	9,   // 83: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
+	9,   // 84: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
+	93,  // 85: cervane.v1.ClearingService.RequestWithdrawal:input_type -> cervane.v1.WithdrawalRequest
+	94,  // 86: cervane.v1.ClearingService.DecideWithdrawal:input_type -> cervane.v1.DecideWithdrawalRequest
+	126, // 87: cervane.v1.ClearingService.GetWithdrawal:input_type -> cervane.v1.GetWithdrawalRequest
+	127, // 88: cervane.v1.ClearingService.ListWithdrawals:input_type -> cervane.v1.ListWithdrawalsRequest
+	96,  // 89: cervane.v1.ClearingService.SetApprovalThreshold:input_type -> cervane.v1.SetApprovalThresholdRequest
+	95,  // 90: cervane.v1.ClearingService.DecideApproval:input_type -> cervane.v1.DecideApprovalRequest
+	128, // 91: cervane.v1.ClearingService.ListApprovals:input_type -> cervane.v1.ListApprovalsRequest
+	12,  // 92: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
+	12,  // 93: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
+	105, // 94: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
+	14,  // 95: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
+	14,  // 96: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
+	17,  // 97: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
+	18,  // 98: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
+	17,  // 99: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
+	20,  // 100: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
+	21,  // 101: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
+	20,  // 102: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
+	23,  // 103: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
+	25,  // 104: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
+	129, // 105: cervane.v1.ClearingService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
+	20,  // 106: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
+	28,  // 107: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
+	29,  // 108: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
+	28,  // 109: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
+	31,  // 110: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
+	130, // 111: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
+	33,  // 112: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
+	131, // 113: cervane.v1.ClearingService.GetClosePreview:input_type -> cervane.v1.GetClosePreviewRequest
+	132, // 114: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
+	133, // 115: cervane.v1.ClearingService.ConfirmTime:input_type -> cervane.v1.ConfirmTimeRequest
+	36,  // 116: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
+	38,  // 117: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
+	40,  // 118: cervane.v1.ClearingService.GetArchiveSignature:input_type -> cervane.v1.GetArchiveSignatureRequest
+	42,  // 119: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
+	44,  // 120: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
+	47,  // 121: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
+	48,  // 122: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
+	50,  // 123: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
+	51,  // 124: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
+	52,  // 125: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
+	54,  // 126: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
+	56,  // 127: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
+	59,  // 128: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
+	66,  // 129: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
+	68,  // 130: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
+	71,  // 131: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
+	73,  // 132: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
+	76,  // 133: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
+	78,  // 134: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
+	80,  // 135: cervane.v1.ClearingService.RetireLedger:input_type -> cervane.v1.RetireLedgerRequest
+	82,  // 136: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
+	84,  // 137: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
+	85,  // 138: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
+	88,  // 139: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
+	90,  // 140: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
+	11,  // 141: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
+	13,  // 142: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 143: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
+	11,  // 144: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
+	11,  // 145: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
+	11,  // 146: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
+	11,  // 147: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
+	11,  // 148: cervane.v1.ClearingService.ConfirmObligation:output_type -> cervane.v1.WriteResult
+	11,  // 149: cervane.v1.ClearingService.UpdateAccountSettings:output_type -> cervane.v1.WriteResult
+	11,  // 150: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
+	11,  // 151: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
+	11,  // 152: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
+	11,  // 153: cervane.v1.ClearingService.RequestWithdrawal:output_type -> cervane.v1.WriteResult
+	11,  // 154: cervane.v1.ClearingService.DecideWithdrawal:output_type -> cervane.v1.WriteResult
+	103, // 155: cervane.v1.ClearingService.GetWithdrawal:output_type -> cervane.v1.Withdrawal
+	134, // 156: cervane.v1.ClearingService.ListWithdrawals:output_type -> cervane.v1.ListWithdrawalsResponse
+	11,  // 157: cervane.v1.ClearingService.SetApprovalThreshold:output_type -> cervane.v1.WriteResult
+	11,  // 158: cervane.v1.ClearingService.DecideApproval:output_type -> cervane.v1.WriteResult
+	135, // 159: cervane.v1.ClearingService.ListApprovals:output_type -> cervane.v1.ListApprovalsResponse
+	13,  // 160: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 161: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
+	106, // 162: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
+	16,  // 163: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
+	16,  // 164: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
+	106, // 165: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
+	19,  // 166: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
+	106, // 167: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
+	100, // 168: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
+	22,  // 169: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
+	100, // 170: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
+	24,  // 171: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
+	26,  // 172: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
+	136, // 173: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
+	27,  // 174: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
+	101, // 175: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
+	30,  // 176: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
+	101, // 177: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
+	32,  // 178: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
+	137, // 179: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
+	113, // 180: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
+	138, // 181: cervane.v1.ClearingService.GetClosePreview:output_type -> cervane.v1.GetClosePreviewResponse
+	34,  // 182: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
+	35,  // 183: cervane.v1.ClearingService.ConfirmTime:output_type -> cervane.v1.ConfirmTimeResponse
+	37,  // 184: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
+	39,  // 185: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
+	41,  // 186: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
+	43,  // 187: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
+	46,  // 188: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
+	49,  // 189: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
+	49,  // 190: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
+	139, // 191: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
+	139, // 192: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
+	53,  // 193: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
+	55,  // 194: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
+	58,  // 195: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
+	65,  // 196: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
+	67,  // 197: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
+	70,  // 198: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
+	72,  // 199: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
+	75,  // 200: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
+	77,  // 201: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
+	79,  // 202: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
+	81,  // 203: cervane.v1.ClearingService.RetireLedger:output_type -> cervane.v1.RetireLedgerResponse
+	83,  // 204: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
+	83,  // 205: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
+	87,  // 206: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
+	89,  // 207: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
+	91,  // 208: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
+	141, // [141:209] is the sub-list for method output_type
+	73,  // [73:141] is the sub-list for method input_type
+	73,  // [73:73] is the sub-list for extension type_name
+	73,  // [73:73] is the sub-list for extension extendee
+	0,   // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_api_proto_init() }
@@ -7313,6 +7442,7 @@ func file_cervane_v1_api_proto_init() {
 	file_cervane_v1_days_proto_init()
 	file_cervane_v1_events_proto_init()
 	file_cervane_v1_finder_proto_init()
+	file_cervane_v1_funding_proto_init()
 	file_cervane_v1_ledger_proto_init()
 	file_cervane_v1_machine_report_proto_init()
 	file_cervane_v1_preview_proto_init()
@@ -7327,6 +7457,10 @@ func file_cervane_v1_api_proto_init() {
 		(*Write_Withdraw)(nil),
 		(*Write_Pay)(nil),
 		(*Write_Hold)(nil),
+		(*Write_RequestWithdrawal)(nil),
+		(*Write_DecideWithdrawal)(nil),
+		(*Write_DecideApproval)(nil),
+		(*Write_SetApprovalThreshold)(nil),
 		(*Write_Settings)(nil),
 		(*Write_Confirm)(nil),
 	}

@@ -883,7 +883,7 @@ func (x *TransferEvent) GetIsReturn() bool {
 	return false
 }
 
-// Withdrawal is a withdrawal with a beneficiary. Its ID is the request_id with which it was made.
+// Withdrawal is the result of RequestWithdrawal. Its ID is the request_id with which it was made.
 type Withdrawal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ledger        uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -1026,8 +1026,12 @@ type Approval struct {
 	// The obligation or the withdrawal that the write concerns, or else its request_id.
 	WriteId string `protobuf:"bytes,10,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	// These are set once it is approved or rejected. error is the result of the write.
-	Operator      string `protobuf:"bytes,11,opt,name=operator,proto3" json:"operator,omitempty"`
-	Error         *Error `protobuf:"bytes,12,opt,name=error,proto3" json:"error,omitempty"`
+	Operator string `protobuf:"bytes,11,opt,name=operator,proto3" json:"operator,omitempty"`
+	Error    *Error `protobuf:"bytes,12,opt,name=error,proto3" json:"error,omitempty"`
+	// The new total of an amendment, or 0.
+	AmendedAmount int64 `protobuf:"varint,13,opt,name=amended_amount,json=amendedAmount,proto3" json:"amended_amount,omitempty"`
+	// The write's other fields, such as its beneficiary or value date, as text.
+	Details       string `protobuf:"bytes,14,opt,name=details,proto3" json:"details,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1144,6 +1148,20 @@ func (x *Approval) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *Approval) GetAmendedAmount() int64 {
+	if x != nil {
+		return x.AmendedAmount
+	}
+	return 0
+}
+
+func (x *Approval) GetDetails() string {
+	if x != nil {
+		return x.Details
+	}
+	return ""
 }
 
 // ObligationProgress is the state of one allocation's obligation after a LegEvent.
@@ -1743,7 +1761,7 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\rdecided_at_ms\x18\t \x01(\x03R\vdecidedAtMs\x12\x1a\n" +
 	"\boperator\x18\n" +
 	" \x01(\tR\boperator\x12\x12\n" +
-	"\x04note\x18\v \x01(\tR\x04note\"\xa6\x03\n" +
+	"\x04note\x18\v \x01(\tR\x04note\"\xe7\x03\n" +
 	"\bApproval\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12/\n" +
@@ -1757,7 +1775,9 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\bwrite_id\x18\n" +
 	" \x01(\tR\awriteId\x12\x1a\n" +
 	"\boperator\x18\v \x01(\tR\boperator\x12'\n" +
-	"\x05error\x18\f \x01(\v2\x11.cervane.v1.ErrorR\x05error\"`\n" +
+	"\x05error\x18\f \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12%\n" +
+	"\x0eamended_amount\x18\r \x01(\x03R\ramendedAmount\x12\x18\n" +
+	"\adetails\x18\x0e \x01(\tR\adetails\"`\n" +
 	"\x12ObligationProgress\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x03R\x06amount\x12\x18\n" +
 	"\apending\x18\x02 \x01(\x03R\apending\x12\x18\n" +

@@ -23,6 +23,102 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// WithdrawalRequest takes free funds out of an account, to be paid to a beneficiary.
+type WithdrawalRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Ledger      uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Participant string                 `protobuf:"bytes,2,opt,name=participant,proto3" json:"participant,omitempty"`
+	Amount      int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	// It becomes the withdrawal's ID.
+	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Currency  string `protobuf:"bytes,5,opt,name=currency,proto3" json:"currency,omitempty"`
+	// Where the operator pays the funds, such as an IBAN.
+	Beneficiary string `protobuf:"bytes,6,opt,name=beneficiary,proto3" json:"beneficiary,omitempty"`
+	// Free text for the payout.
+	Reference     string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawalRequest) Reset() {
+	*x = WithdrawalRequest{}
+	mi := &file_cervane_v1_funding_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawalRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawalRequest) ProtoMessage() {}
+
+func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_funding_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawalRequest.ProtoReflect.Descriptor instead.
+func (*WithdrawalRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_funding_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *WithdrawalRequest) GetLedger() uint32 {
+	if x != nil {
+		return x.Ledger
+	}
+	return 0
+}
+
+func (x *WithdrawalRequest) GetParticipant() string {
+	if x != nil {
+		return x.Participant
+	}
+	return ""
+}
+
+func (x *WithdrawalRequest) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *WithdrawalRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *WithdrawalRequest) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *WithdrawalRequest) GetBeneficiary() string {
+	if x != nil {
+		return x.Beneficiary
+	}
+	return ""
+}
+
+func (x *WithdrawalRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
 // DecideWithdrawalRequest ends a pending withdrawal.
 type DecideWithdrawalRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -41,7 +137,7 @@ type DecideWithdrawalRequest struct {
 
 func (x *DecideWithdrawalRequest) Reset() {
 	*x = DecideWithdrawalRequest{}
-	mi := &file_cervane_v1_funding_proto_msgTypes[0]
+	mi := &file_cervane_v1_funding_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -53,7 +149,7 @@ func (x *DecideWithdrawalRequest) String() string {
 func (*DecideWithdrawalRequest) ProtoMessage() {}
 
 func (x *DecideWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_funding_proto_msgTypes[0]
+	mi := &file_cervane_v1_funding_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -66,7 +162,7 @@ func (x *DecideWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*DecideWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_funding_proto_rawDescGZIP(), []int{0}
+	return file_cervane_v1_funding_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *DecideWithdrawalRequest) GetLedger() uint32 {
@@ -122,7 +218,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_cervane_v1_funding_proto_msgTypes[1]
+	mi := &file_cervane_v1_funding_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -134,7 +230,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_funding_proto_msgTypes[1]
+	mi := &file_cervane_v1_funding_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -147,7 +243,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_funding_proto_rawDescGZIP(), []int{1}
+	return file_cervane_v1_funding_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetWithdrawalRequest) GetLedger() uint32 {
@@ -185,7 +281,7 @@ type ListWithdrawalsRequest struct {
 
 func (x *ListWithdrawalsRequest) Reset() {
 	*x = ListWithdrawalsRequest{}
-	mi := &file_cervane_v1_funding_proto_msgTypes[2]
+	mi := &file_cervane_v1_funding_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +293,7 @@ func (x *ListWithdrawalsRequest) String() string {
 func (*ListWithdrawalsRequest) ProtoMessage() {}
 
 func (x *ListWithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_funding_proto_msgTypes[2]
+	mi := &file_cervane_v1_funding_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +306,7 @@ func (x *ListWithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*ListWithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_funding_proto_rawDescGZIP(), []int{2}
+	return file_cervane_v1_funding_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListWithdrawalsRequest) GetLedger() uint32 {
@@ -259,7 +355,7 @@ type ListWithdrawalsResponse struct {
 
 func (x *ListWithdrawalsResponse) Reset() {
 	*x = ListWithdrawalsResponse{}
-	mi := &file_cervane_v1_funding_proto_msgTypes[3]
+	mi := &file_cervane_v1_funding_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +367,7 @@ func (x *ListWithdrawalsResponse) String() string {
 func (*ListWithdrawalsResponse) ProtoMessage() {}
 
 func (x *ListWithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_funding_proto_msgTypes[3]
+	mi := &file_cervane_v1_funding_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +380,7 @@ func (x *ListWithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*ListWithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_funding_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_funding_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListWithdrawalsResponse) GetWithdrawals() []*Withdrawal {
@@ -322,7 +418,7 @@ type DecideApprovalRequest struct {
 
 func (x *DecideApprovalRequest) Reset() {
 	*x = DecideApprovalRequest{}
-	mi := &file_cervane_v1_funding_proto_msgTypes[4]
+	mi := &file_cervane_v1_funding_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +430,7 @@ func (x *DecideApprovalRequest) String() string {
 func (*DecideApprovalRequest) ProtoMessage() {}
 
 func (x *DecideApprovalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_funding_proto_msgTypes[4]
+	mi := &file_cervane_v1_funding_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +443,7 @@ func (x *DecideApprovalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideApprovalRequest.ProtoReflect.Descriptor instead.
 func (*DecideApprovalRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_funding_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_funding_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DecideApprovalRequest) GetLedger() uint32 {
@@ -392,7 +488,7 @@ type SetApprovalThresholdRequest struct {
 
 func (x *SetApprovalThresholdRequest) Reset() {
 	*x = SetApprovalThresholdRequest{}
-	mi := &file_cervane_v1_funding_proto_msgTypes[5]
+	mi := &file_cervane_v1_funding_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +500,7 @@ func (x *SetApprovalThresholdRequest) String() string {
 func (*SetApprovalThresholdRequest) ProtoMessage() {}
 
 func (x *SetApprovalThresholdRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_funding_proto_msgTypes[5]
+	mi := &file_cervane_v1_funding_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +513,7 @@ func (x *SetApprovalThresholdRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetApprovalThresholdRequest.ProtoReflect.Descriptor instead.
 func (*SetApprovalThresholdRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_funding_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_funding_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetApprovalThresholdRequest) GetLedger() uint32 {
@@ -461,7 +557,7 @@ type ListApprovalsRequest struct {
 
 func (x *ListApprovalsRequest) Reset() {
 	*x = ListApprovalsRequest{}
-	mi := &file_cervane_v1_funding_proto_msgTypes[6]
+	mi := &file_cervane_v1_funding_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +569,7 @@ func (x *ListApprovalsRequest) String() string {
 func (*ListApprovalsRequest) ProtoMessage() {}
 
 func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_funding_proto_msgTypes[6]
+	mi := &file_cervane_v1_funding_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +582,7 @@ func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsRequest.ProtoReflect.Descriptor instead.
 func (*ListApprovalsRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_funding_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_funding_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListApprovalsRequest) GetLedger() uint32 {
@@ -528,7 +624,7 @@ type ListApprovalsResponse struct {
 
 func (x *ListApprovalsResponse) Reset() {
 	*x = ListApprovalsResponse{}
-	mi := &file_cervane_v1_funding_proto_msgTypes[7]
+	mi := &file_cervane_v1_funding_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +636,7 @@ func (x *ListApprovalsResponse) String() string {
 func (*ListApprovalsResponse) ProtoMessage() {}
 
 func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_funding_proto_msgTypes[7]
+	mi := &file_cervane_v1_funding_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +649,7 @@ func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsResponse.ProtoReflect.Descriptor instead.
 func (*ListApprovalsResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_funding_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_funding_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListApprovalsResponse) GetApprovals() []*Approval {
@@ -591,7 +687,7 @@ type PendingQuery struct {
 
 func (x *PendingQuery) Reset() {
 	*x = PendingQuery{}
-	mi := &file_cervane_v1_funding_proto_msgTypes[8]
+	mi := &file_cervane_v1_funding_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +699,7 @@ func (x *PendingQuery) String() string {
 func (*PendingQuery) ProtoMessage() {}
 
 func (x *PendingQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_funding_proto_msgTypes[8]
+	mi := &file_cervane_v1_funding_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +712,7 @@ func (x *PendingQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingQuery.ProtoReflect.Descriptor instead.
 func (*PendingQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_funding_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_funding_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PendingQuery) GetParticipant() string {
@@ -652,7 +748,16 @@ var File_cervane_v1_funding_proto protoreflect.FileDescriptor
 const file_cervane_v1_funding_proto_rawDesc = "" +
 	"\n" +
 	"\x18cervane/v1/funding.proto\x12\n" +
-	"cervane.v1\x1a\x17cervane/v1/events.proto\"\xc9\x01\n" +
+	"cervane.v1\x1a\x17cervane/v1/events.proto\"\xe0\x01\n" +
+	"\x11WithdrawalRequest\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
+	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x04 \x01(\tR\trequestId\x12\x1a\n" +
+	"\bcurrency\x18\x05 \x01(\tR\bcurrency\x12 \n" +
+	"\vbeneficiary\x18\x06 \x01(\tR\vbeneficiary\x12\x1c\n" +
+	"\treference\x18\a \x01(\tR\treference\"\xc9\x01\n" +
 	"\x17DecideWithdrawalRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12\x0e\n" +
@@ -720,27 +825,28 @@ func file_cervane_v1_funding_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_funding_proto_rawDescData
 }
 
-var file_cervane_v1_funding_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_cervane_v1_funding_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cervane_v1_funding_proto_goTypes = []any{
-	(*DecideWithdrawalRequest)(nil),     // 0: cervane.v1.DecideWithdrawalRequest
-	(*GetWithdrawalRequest)(nil),        // 1: cervane.v1.GetWithdrawalRequest
-	(*ListWithdrawalsRequest)(nil),      // 2: cervane.v1.ListWithdrawalsRequest
-	(*ListWithdrawalsResponse)(nil),     // 3: cervane.v1.ListWithdrawalsResponse
-	(*DecideApprovalRequest)(nil),       // 4: cervane.v1.DecideApprovalRequest
-	(*SetApprovalThresholdRequest)(nil), // 5: cervane.v1.SetApprovalThresholdRequest
-	(*ListApprovalsRequest)(nil),        // 6: cervane.v1.ListApprovalsRequest
-	(*ListApprovalsResponse)(nil),       // 7: cervane.v1.ListApprovalsResponse
-	(*PendingQuery)(nil),                // 8: cervane.v1.PendingQuery
-	(WithdrawalState)(0),                // 9: cervane.v1.WithdrawalState
-	(*Withdrawal)(nil),                  // 10: cervane.v1.Withdrawal
-	(ApprovalState)(0),                  // 11: cervane.v1.ApprovalState
-	(*Approval)(nil),                    // 12: cervane.v1.Approval
+	(*WithdrawalRequest)(nil),           // 0: cervane.v1.WithdrawalRequest
+	(*DecideWithdrawalRequest)(nil),     // 1: cervane.v1.DecideWithdrawalRequest
+	(*GetWithdrawalRequest)(nil),        // 2: cervane.v1.GetWithdrawalRequest
+	(*ListWithdrawalsRequest)(nil),      // 3: cervane.v1.ListWithdrawalsRequest
+	(*ListWithdrawalsResponse)(nil),     // 4: cervane.v1.ListWithdrawalsResponse
+	(*DecideApprovalRequest)(nil),       // 5: cervane.v1.DecideApprovalRequest
+	(*SetApprovalThresholdRequest)(nil), // 6: cervane.v1.SetApprovalThresholdRequest
+	(*ListApprovalsRequest)(nil),        // 7: cervane.v1.ListApprovalsRequest
+	(*ListApprovalsResponse)(nil),       // 8: cervane.v1.ListApprovalsResponse
+	(*PendingQuery)(nil),                // 9: cervane.v1.PendingQuery
+	(WithdrawalState)(0),                // 10: cervane.v1.WithdrawalState
+	(*Withdrawal)(nil),                  // 11: cervane.v1.Withdrawal
+	(ApprovalState)(0),                  // 12: cervane.v1.ApprovalState
+	(*Approval)(nil),                    // 13: cervane.v1.Approval
 }
 var file_cervane_v1_funding_proto_depIdxs = []int32{
-	9,  // 0: cervane.v1.DecideWithdrawalRequest.state:type_name -> cervane.v1.WithdrawalState
-	10, // 1: cervane.v1.ListWithdrawalsResponse.withdrawals:type_name -> cervane.v1.Withdrawal
-	11, // 2: cervane.v1.DecideApprovalRequest.state:type_name -> cervane.v1.ApprovalState
-	12, // 3: cervane.v1.ListApprovalsResponse.approvals:type_name -> cervane.v1.Approval
+	10, // 0: cervane.v1.DecideWithdrawalRequest.state:type_name -> cervane.v1.WithdrawalState
+	11, // 1: cervane.v1.ListWithdrawalsResponse.withdrawals:type_name -> cervane.v1.Withdrawal
+	12, // 2: cervane.v1.DecideApprovalRequest.state:type_name -> cervane.v1.ApprovalState
+	13, // 3: cervane.v1.ListApprovalsResponse.approvals:type_name -> cervane.v1.Approval
 	4,  // [4:4] is the sub-list for method output_type
 	4,  // [4:4] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
@@ -760,7 +866,7 @@ func file_cervane_v1_funding_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_funding_proto_rawDesc), len(file_cervane_v1_funding_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5224,15 +5224,17 @@ type LedgerQueryResult struct {
 	AccountNames   []string             `protobuf:"bytes,20,rep,name=account_names,json=accountNames,proto3" json:"account_names,omitempty"`
 	Payments       []*ObligationPayment `protobuf:"bytes,21,rep,name=payments,proto3" json:"payments,omitempty"`
 	// With the last page of payments: the sum of those that have expired from history.
-	ExpiredPaymentAmount  int64             `protobuf:"varint,29,opt,name=expired_payment_amount,json=expiredPaymentAmount,proto3" json:"expired_payment_amount,omitempty"`
-	Position              *Position         `protobuf:"bytes,22,opt,name=position,proto3" json:"position,omitempty"`
-	CounterpartyPositions []*Position       `protobuf:"bytes,23,rep,name=counterparty_positions,json=counterpartyPositions,proto3" json:"counterparty_positions,omitempty"`
-	PostResults           []*LedgerResult   `protobuf:"bytes,35,rep,name=post_results,json=postResults,proto3" json:"post_results,omitempty"`
-	Withdrawals           []*Withdrawal     `protobuf:"bytes,250,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
-	Approvals             []*Approval       `protobuf:"bytes,251,rep,name=approvals,proto3" json:"approvals,omitempty"`
-	OperatorActions       []*OperatorAction `protobuf:"bytes,70,rep,name=operator_actions,json=operatorActions,proto3" json:"operator_actions,omitempty"`
-	MemberNotes           []*MemberNotes    `protobuf:"bytes,71,rep,name=member_notes,json=memberNotes,proto3" json:"member_notes,omitempty"`
-	Day                   *DayResult        `protobuf:"bytes,60,opt,name=day,proto3" json:"day,omitempty"`
+	ExpiredPaymentAmount  int64           `protobuf:"varint,29,opt,name=expired_payment_amount,json=expiredPaymentAmount,proto3" json:"expired_payment_amount,omitempty"`
+	Position              *Position       `protobuf:"bytes,22,opt,name=position,proto3" json:"position,omitempty"`
+	CounterpartyPositions []*Position     `protobuf:"bytes,23,rep,name=counterparty_positions,json=counterpartyPositions,proto3" json:"counterparty_positions,omitempty"`
+	PostResults           []*LedgerResult `protobuf:"bytes,35,rep,name=post_results,json=postResults,proto3" json:"post_results,omitempty"`
+	// With the account of one participant.
+	HasPendingWithdrawal bool              `protobuf:"varint,252,opt,name=has_pending_withdrawal,json=hasPendingWithdrawal,proto3" json:"has_pending_withdrawal,omitempty"`
+	Withdrawals          []*Withdrawal     `protobuf:"bytes,250,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	Approvals            []*Approval       `protobuf:"bytes,251,rep,name=approvals,proto3" json:"approvals,omitempty"`
+	OperatorActions      []*OperatorAction `protobuf:"bytes,70,rep,name=operator_actions,json=operatorActions,proto3" json:"operator_actions,omitempty"`
+	MemberNotes          []*MemberNotes    `protobuf:"bytes,71,rep,name=member_notes,json=memberNotes,proto3" json:"member_notes,omitempty"`
+	Day                  *DayResult        `protobuf:"bytes,60,opt,name=day,proto3" json:"day,omitempty"`
 	// In the encoding of a record of the notice stream.
 	Notices []byte `protobuf:"bytes,80,opt,name=notices,proto3" json:"notices,omitempty"`
 	// With submissions: a cycle whose first timeout is before this time may have expired from the ledger's history.
@@ -5431,6 +5433,13 @@ func (x *LedgerQueryResult) GetPostResults() []*LedgerResult {
 		return x.PostResults
 	}
 	return nil
+}
+
+func (x *LedgerQueryResult) GetHasPendingWithdrawal() bool {
+	if x != nil {
+		return x.HasPendingWithdrawal
+	}
+	return false
 }
 
 func (x *LedgerQueryResult) GetWithdrawals() []*Withdrawal {
@@ -6575,7 +6584,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xbe\x0f\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xf5\x0f\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -6599,7 +6608,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x16expired_payment_amount\x18\x1d \x01(\x03R\x14expiredPaymentAmount\x120\n" +
 	"\bposition\x18\x16 \x01(\v2\x14.cervane.v1.PositionR\bposition\x12K\n" +
 	"\x16counterparty_positions\x18\x17 \x03(\v2\x14.cervane.v1.PositionR\x15counterpartyPositions\x12;\n" +
-	"\fpost_results\x18# \x03(\v2\x18.cervane.v1.LedgerResultR\vpostResults\x129\n" +
+	"\fpost_results\x18# \x03(\v2\x18.cervane.v1.LedgerResultR\vpostResults\x125\n" +
+	"\x16has_pending_withdrawal\x18\xfc\x01 \x01(\bR\x14hasPendingWithdrawal\x129\n" +
 	"\vwithdrawals\x18\xfa\x01 \x03(\v2\x16.cervane.v1.WithdrawalR\vwithdrawals\x123\n" +
 	"\tapprovals\x18\xfb\x01 \x03(\v2\x14.cervane.v1.ApprovalR\tapprovals\x12E\n" +
 	"\x10operator_actions\x18F \x03(\v2\x1a.cervane.v1.OperatorActionR\x0foperatorActions\x12:\n" +

@@ -12,7 +12,8 @@ const MAX_CALLS_PER_PAGE = 16;
 /** The field that holds the items of each list method. */
 const ITEM_FIELDS = {
   ListCycles: 'cycles', ListObligations: 'obligations', ListAccounts: 'accounts', ListPayments: 'payments',
-  ListPositions: 'positions', ListOperatorActions: 'actions',
+  ListPositions: 'positions', ListOperatorActions: 'actions', ListWithdrawals: 'withdrawals',
+  ListApprovals: 'approvals',
 };
 
 /** Fields whose 64-bit values are safe as numbers. Amounts are not, and stay strings. */

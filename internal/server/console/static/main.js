@@ -7,6 +7,7 @@ import {runMonitor} from './monitor.js';
 import {createActionsPage} from './pages/actions.js';
 import {createAttentionPage} from './pages/attention.js';
 import {createCyclePage} from './pages/cycle.js';
+import {createApprovalsPage, createWithdrawalsPage} from './pages/funding.js';
 import {createCyclesPage, createObligationsPage} from './pages/lists.js';
 import {createObligationPage} from './pages/obligation.js';
 import {createOverviewPage} from './pages/overview.js';
@@ -32,6 +33,8 @@ const PAGES = new Map([
   ['attention', createAttentionPage],
   ['shortfalls', createShortfallsPage],
   ['actions', createActionsPage],
+  ['withdrawals', createWithdrawalsPage],
+  ['approvals', createApprovalsPage],
   ['search', createSearchPage],
 ]);
 
@@ -85,6 +88,8 @@ function createHeader() {
       createLink('obligations', {}, 'Obligations'),
       createLink('attention', {}, 'Overdue and in doubt'),
       !isParticipant() && createLink('shortfalls', {}, 'Shortfalls'),
+      createLink('withdrawals', {}, 'Withdrawals'),
+      !isParticipant() && createLink('approvals', {}, 'Approvals'),
       createLink('actions', {}, 'Operator actions')),
     search,
     createElement('span', {}, `${session.identity.subject} · ${session.identity.role.replace('TOKEN_ROLE_', '').toLowerCase()}`),

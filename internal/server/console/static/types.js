@@ -4,9 +4,37 @@
 /** @typedef {'info' | 'good' | 'warning' | 'bad' | 'neutral'} Tone */
 /** @typedef {Node | string | number | false | null | undefined} Child */
 
-/** @typedef {{role: string, subject: string}} Identity */
+/** @typedef {{role: string, subject: string, permissions?: string[]}} Identity */
 /** @typedef {{ledger: number, currency: string, decimalPlaces: number, commitDelayMs: number}} LedgerDescription */
 /** @typedef {{ledgers: LedgerDescription[], firstTimeoutMs: number, retentionMs: number, faultInjection: boolean}} Network */
+
+/**
+ * @typedef {object} Withdrawal
+ * @property {number} ledger
+ * @property {string} participant
+ * @property {string} id
+ * @property {string} amount
+ * @property {string} beneficiary
+ * @property {string} reference
+ * @property {number} requestedAtMs
+ */
+
+/**
+ * @typedef {object} Approval
+ * @property {number} ledger
+ * @property {string} id
+ * @property {string} state
+ * @property {{subject: string}} requester
+ * @property {number} requestedAtMs
+ * @property {string} kind
+ * @property {string} participant
+ * @property {string} counterparty
+ * @property {string} amount
+ * @property {string} amendedAmount
+ * @property {string} writeId
+ * @property {string} details
+ * @property {{message: string} | null} [error]
+ */
 
 /**
  * @typedef {object} Account
@@ -200,6 +228,10 @@
  * @property {ListResponse & {positions: Position[]}} ListPositions
  * @property {ListResponse & {statement: Statement}} GetStatement
  * @property {ListResponse & {actions: OperatorAction[]}} ListOperatorActions
+ * @property {ListResponse & {withdrawals: Withdrawal[]}} ListWithdrawals
+ * @property {ListResponse & {approvals: Approval[]}} ListApprovals
+ * @property {{approval?: Approval}} DecideApproval
+ * @property {{approval?: Approval}} DecideWithdrawal
  * @property {WriteResult} AmendObligation
  * @property {{days: BusinessDay[], nextFromDate: string, unreachableLedgers: number[]}} ListDays
  * @property {{text: string, nextPageToken: string}} GetDayStatement

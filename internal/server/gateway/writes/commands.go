@@ -50,9 +50,16 @@ func (s *Service) routeWrite(client *access.Caller, write *pb.Write) (routed rou
 		routed, err = routeFunds(client, kind.Deposit, true)
 	case *pb.Write_Withdraw:
 		routed, err = routeFunds(client, kind.Withdraw, false)
+	case *pb.Write_RequestWithdrawal:
+		routed, err = routeWithdrawalRequest(client, kind.RequestWithdrawal)
+	case *pb.Write_DecideWithdrawal:
+		routed, err = routeWithdrawalDecision(kind.DecideWithdrawal)
+	case *pb.Write_DecideApproval:
+		routed, err = routeApprovalDecision(kind.DecideApproval)
+	case *pb.Write_SetApprovalThreshold:
+		routed, err = routeThreshold(kind.SetApprovalThreshold)
 	default:
-		err = pb.NewError(apierror.InvalidArgument,
-			"expected one of post, amend, cancel, pay, hold, confirm, settings, transfer, deposit and withdraw")
+		err = pb.NewError(apierror.InvalidArgument, "the write has no kind, expected one such as post, amend, cancel or deposit")
 	}
 	if err != nil {
 		return routed, err

@@ -208,7 +208,9 @@ func (p *writePlan) addCommand(index uint64, routed *routedCommand) {
 	const usualPostBytes = 64
 	part := &p.parts[routed.ledger-1]
 	if part.batch == nil {
-		header := wire.BatchHeader{IsOrdered: p.isOrdered, RevocationSequence: part.revocationSequence}
+		header := wire.BatchHeader{
+			IsOrdered: p.isOrdered, IsDelegated: len(p.client.Claims.AncestorIDs) > 0, RevocationSequence: part.revocationSequence,
+		}
 		buffer := make([]byte, usualPostBytes*(part.expectedCount+2))
 		part.batch = wire.StartClientWrites(buffer, header, p.client.GetActor())
 		part.indexes = make([]uint64, 0, part.expectedCount)
@@ -246,7 +248,7 @@ func (p *writePlan) submitWrites(queue *itemstream.Queue[*pb.WriteResult]) {
 				if source != groupclient.EmptyResult {
 					result.Error, result.Duplicate, result.Account = source.Error, source.Duplicate, source.Account
 					result.Obligation, result.ObligationState = source.Obligation, source.ObligationState
-					result.Resent = source.Resent
+					result.Resent, result.Withdrawal, result.Approval = source.Resent, source.Withdrawal, source.Approval
 				}
 			}
 			metrics.countWrites(results...)

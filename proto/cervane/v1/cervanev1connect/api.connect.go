@@ -71,6 +71,27 @@ const (
 	// ClearingServiceWithdrawProcedure is the fully-qualified name of the ClearingService's Withdraw
 	// RPC.
 	ClearingServiceWithdrawProcedure = "/cervane.v1.ClearingService/Withdraw"
+	// ClearingServiceRequestWithdrawalProcedure is the fully-qualified name of the ClearingService's
+	// RequestWithdrawal RPC.
+	ClearingServiceRequestWithdrawalProcedure = "/cervane.v1.ClearingService/RequestWithdrawal"
+	// ClearingServiceDecideWithdrawalProcedure is the fully-qualified name of the ClearingService's
+	// DecideWithdrawal RPC.
+	ClearingServiceDecideWithdrawalProcedure = "/cervane.v1.ClearingService/DecideWithdrawal"
+	// ClearingServiceGetWithdrawalProcedure is the fully-qualified name of the ClearingService's
+	// GetWithdrawal RPC.
+	ClearingServiceGetWithdrawalProcedure = "/cervane.v1.ClearingService/GetWithdrawal"
+	// ClearingServiceListWithdrawalsProcedure is the fully-qualified name of the ClearingService's
+	// ListWithdrawals RPC.
+	ClearingServiceListWithdrawalsProcedure = "/cervane.v1.ClearingService/ListWithdrawals"
+	// ClearingServiceSetApprovalThresholdProcedure is the fully-qualified name of the ClearingService's
+	// SetApprovalThreshold RPC.
+	ClearingServiceSetApprovalThresholdProcedure = "/cervane.v1.ClearingService/SetApprovalThreshold"
+	// ClearingServiceDecideApprovalProcedure is the fully-qualified name of the ClearingService's
+	// DecideApproval RPC.
+	ClearingServiceDecideApprovalProcedure = "/cervane.v1.ClearingService/DecideApproval"
+	// ClearingServiceListApprovalsProcedure is the fully-qualified name of the ClearingService's
+	// ListApprovals RPC.
+	ClearingServiceListApprovalsProcedure = "/cervane.v1.ClearingService/ListApprovals"
 	// ClearingServiceWriteBatchProcedure is the fully-qualified name of the ClearingService's
 	// WriteBatch RPC.
 	ClearingServiceWriteBatchProcedure = "/cervane.v1.ClearingService/WriteBatch"
@@ -244,8 +265,22 @@ type ClearingServiceClient interface {
 	Transfer(context.Context, *v1.TransferRequest) (*v1.WriteResult, error)
 	// Credits an account from the issuer, and opens it if needed. Operators only.
 	Deposit(context.Context, *v1.FundsRequest) (*v1.WriteResult, error)
-	// Returns free funds to the issuer.
+	// Returns free funds to the issuer, at once and finally.
 	Withdraw(context.Context, *v1.FundsRequest) (*v1.WriteResult, error)
+	// Takes free funds out of an account for a payout, which is pending until DecideWithdrawal.
+	RequestWithdrawal(context.Context, *v1.WithdrawalRequest) (*v1.WriteResult, error)
+	// Confirms the payout of a pending withdrawal, or voids it and returns its funds. Operators only.
+	DecideWithdrawal(context.Context, *v1.DecideWithdrawalRequest) (*v1.WriteResult, error)
+	// Returns a withdrawal of RequestWithdrawal, while it is pending or retained.
+	GetWithdrawal(context.Context, *v1.GetWithdrawalRequest) (*v1.Withdrawal, error)
+	// Lists the pending withdrawals, ledger by ledger and oldest first.
+	ListWithdrawals(context.Context, *v1.ListWithdrawalsRequest) (*v1.ListWithdrawalsResponse, error)
+	// Sets the amount above which an operator's write on a ledger awaits a second operator. Operators only.
+	SetApprovalThreshold(context.Context, *v1.SetApprovalThresholdRequest) (*v1.WriteResult, error)
+	// Approves and executes another operator's write, or rejects a write. Operators only.
+	DecideApproval(context.Context, *v1.DecideApprovalRequest) (*v1.WriteResult, error)
+	// Lists the writes that await a second operator, ledger by ledger and oldest first. Operators and auditors only.
+	ListApprovals(context.Context, *v1.ListApprovalsRequest) (*v1.ListApprovalsResponse, error)
 	// Executes up to 10,000 writes of any kind; those for one ledger apply in order. If one is malformed or
 	// forbidden, the call fails and none applies. Otherwise each has its own result.
 	WriteBatch(context.Context, *v1.WriteBatchRequest) (*v1.WriteBatchResponse, error)
@@ -448,6 +483,55 @@ func NewClearingServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			baseURL+ClearingServiceWithdrawProcedure,
 			connect.WithSchema(clearingServiceMethods.ByName("Withdraw")),
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		requestWithdrawal: connect.NewClient[v1.WithdrawalRequest, v1.WriteResult](
+			httpClient,
+			baseURL+ClearingServiceRequestWithdrawalProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("RequestWithdrawal")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		decideWithdrawal: connect.NewClient[v1.DecideWithdrawalRequest, v1.WriteResult](
+			httpClient,
+			baseURL+ClearingServiceDecideWithdrawalProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("DecideWithdrawal")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		getWithdrawal: connect.NewClient[v1.GetWithdrawalRequest, v1.Withdrawal](
+			httpClient,
+			baseURL+ClearingServiceGetWithdrawalProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("GetWithdrawal")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listWithdrawals: connect.NewClient[v1.ListWithdrawalsRequest, v1.ListWithdrawalsResponse](
+			httpClient,
+			baseURL+ClearingServiceListWithdrawalsProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("ListWithdrawals")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		setApprovalThreshold: connect.NewClient[v1.SetApprovalThresholdRequest, v1.WriteResult](
+			httpClient,
+			baseURL+ClearingServiceSetApprovalThresholdProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("SetApprovalThreshold")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		decideApproval: connect.NewClient[v1.DecideApprovalRequest, v1.WriteResult](
+			httpClient,
+			baseURL+ClearingServiceDecideApprovalProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("DecideApproval")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		listApprovals: connect.NewClient[v1.ListApprovalsRequest, v1.ListApprovalsResponse](
+			httpClient,
+			baseURL+ClearingServiceListApprovalsProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("ListApprovals")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		writeBatch: connect.NewClient[v1.WriteBatchRequest, v1.WriteBatchResponse](
@@ -800,6 +884,13 @@ type clearingServiceClient struct {
 	transfer                *connect.Client[v1.TransferRequest, v1.WriteResult]
 	deposit                 *connect.Client[v1.FundsRequest, v1.WriteResult]
 	withdraw                *connect.Client[v1.FundsRequest, v1.WriteResult]
+	requestWithdrawal       *connect.Client[v1.WithdrawalRequest, v1.WriteResult]
+	decideWithdrawal        *connect.Client[v1.DecideWithdrawalRequest, v1.WriteResult]
+	getWithdrawal           *connect.Client[v1.GetWithdrawalRequest, v1.Withdrawal]
+	listWithdrawals         *connect.Client[v1.ListWithdrawalsRequest, v1.ListWithdrawalsResponse]
+	setApprovalThreshold    *connect.Client[v1.SetApprovalThresholdRequest, v1.WriteResult]
+	decideApproval          *connect.Client[v1.DecideApprovalRequest, v1.WriteResult]
+	listApprovals           *connect.Client[v1.ListApprovalsRequest, v1.ListApprovalsResponse]
 	writeBatch              *connect.Client[v1.WriteBatchRequest, v1.WriteBatchResponse]
 	writeStream             *connect.Client[v1.WriteBatchRequest, v1.WriteBatchResponse]
 	submitCycle             *connect.Client[v1.CycleSubmission, v1.Cycle]
@@ -953,6 +1044,69 @@ func (c *clearingServiceClient) Deposit(ctx context.Context, req *v1.FundsReques
 // Withdraw calls cervane.v1.ClearingService.Withdraw.
 func (c *clearingServiceClient) Withdraw(ctx context.Context, req *v1.FundsRequest) (*v1.WriteResult, error) {
 	response, err := c.withdraw.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RequestWithdrawal calls cervane.v1.ClearingService.RequestWithdrawal.
+func (c *clearingServiceClient) RequestWithdrawal(ctx context.Context, req *v1.WithdrawalRequest) (*v1.WriteResult, error) {
+	response, err := c.requestWithdrawal.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DecideWithdrawal calls cervane.v1.ClearingService.DecideWithdrawal.
+func (c *clearingServiceClient) DecideWithdrawal(ctx context.Context, req *v1.DecideWithdrawalRequest) (*v1.WriteResult, error) {
+	response, err := c.decideWithdrawal.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetWithdrawal calls cervane.v1.ClearingService.GetWithdrawal.
+func (c *clearingServiceClient) GetWithdrawal(ctx context.Context, req *v1.GetWithdrawalRequest) (*v1.Withdrawal, error) {
+	response, err := c.getWithdrawal.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListWithdrawals calls cervane.v1.ClearingService.ListWithdrawals.
+func (c *clearingServiceClient) ListWithdrawals(ctx context.Context, req *v1.ListWithdrawalsRequest) (*v1.ListWithdrawalsResponse, error) {
+	response, err := c.listWithdrawals.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetApprovalThreshold calls cervane.v1.ClearingService.SetApprovalThreshold.
+func (c *clearingServiceClient) SetApprovalThreshold(ctx context.Context, req *v1.SetApprovalThresholdRequest) (*v1.WriteResult, error) {
+	response, err := c.setApprovalThreshold.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DecideApproval calls cervane.v1.ClearingService.DecideApproval.
+func (c *clearingServiceClient) DecideApproval(ctx context.Context, req *v1.DecideApprovalRequest) (*v1.WriteResult, error) {
+	response, err := c.decideApproval.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListApprovals calls cervane.v1.ClearingService.ListApprovals.
+func (c *clearingServiceClient) ListApprovals(ctx context.Context, req *v1.ListApprovalsRequest) (*v1.ListApprovalsResponse, error) {
+	response, err := c.listApprovals.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1393,8 +1547,22 @@ type ClearingServiceHandler interface {
 	Transfer(context.Context, *v1.TransferRequest) (*v1.WriteResult, error)
 	// Credits an account from the issuer, and opens it if needed. Operators only.
 	Deposit(context.Context, *v1.FundsRequest) (*v1.WriteResult, error)
-	// Returns free funds to the issuer.
+	// Returns free funds to the issuer, at once and finally.
 	Withdraw(context.Context, *v1.FundsRequest) (*v1.WriteResult, error)
+	// Takes free funds out of an account for a payout, which is pending until DecideWithdrawal.
+	RequestWithdrawal(context.Context, *v1.WithdrawalRequest) (*v1.WriteResult, error)
+	// Confirms the payout of a pending withdrawal, or voids it and returns its funds. Operators only.
+	DecideWithdrawal(context.Context, *v1.DecideWithdrawalRequest) (*v1.WriteResult, error)
+	// Returns a withdrawal of RequestWithdrawal, while it is pending or retained.
+	GetWithdrawal(context.Context, *v1.GetWithdrawalRequest) (*v1.Withdrawal, error)
+	// Lists the pending withdrawals, ledger by ledger and oldest first.
+	ListWithdrawals(context.Context, *v1.ListWithdrawalsRequest) (*v1.ListWithdrawalsResponse, error)
+	// Sets the amount above which an operator's write on a ledger awaits a second operator. Operators only.
+	SetApprovalThreshold(context.Context, *v1.SetApprovalThresholdRequest) (*v1.WriteResult, error)
+	// Approves and executes another operator's write, or rejects a write. Operators only.
+	DecideApproval(context.Context, *v1.DecideApprovalRequest) (*v1.WriteResult, error)
+	// Lists the writes that await a second operator, ledger by ledger and oldest first. Operators and auditors only.
+	ListApprovals(context.Context, *v1.ListApprovalsRequest) (*v1.ListApprovalsResponse, error)
 	// Executes up to 10,000 writes of any kind; those for one ledger apply in order. If one is malformed or
 	// forbidden, the call fails and none applies. Otherwise each has its own result.
 	WriteBatch(context.Context, *v1.WriteBatchRequest) (*v1.WriteBatchResponse, error)
@@ -1593,6 +1761,55 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 		svc.Withdraw,
 		connect.WithSchema(clearingServiceMethods.ByName("Withdraw")),
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceRequestWithdrawalHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceRequestWithdrawalProcedure,
+		svc.RequestWithdrawal,
+		connect.WithSchema(clearingServiceMethods.ByName("RequestWithdrawal")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceDecideWithdrawalHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceDecideWithdrawalProcedure,
+		svc.DecideWithdrawal,
+		connect.WithSchema(clearingServiceMethods.ByName("DecideWithdrawal")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceGetWithdrawalHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceGetWithdrawalProcedure,
+		svc.GetWithdrawal,
+		connect.WithSchema(clearingServiceMethods.ByName("GetWithdrawal")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceListWithdrawalsHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceListWithdrawalsProcedure,
+		svc.ListWithdrawals,
+		connect.WithSchema(clearingServiceMethods.ByName("ListWithdrawals")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceSetApprovalThresholdHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceSetApprovalThresholdProcedure,
+		svc.SetApprovalThreshold,
+		connect.WithSchema(clearingServiceMethods.ByName("SetApprovalThreshold")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceDecideApprovalHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceDecideApprovalProcedure,
+		svc.DecideApproval,
+		connect.WithSchema(clearingServiceMethods.ByName("DecideApproval")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceListApprovalsHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceListApprovalsProcedure,
+		svc.ListApprovals,
+		connect.WithSchema(clearingServiceMethods.ByName("ListApprovals")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	clearingServiceWriteBatchHandler := connect.NewUnaryHandlerSimple(
@@ -1954,6 +2171,20 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 			clearingServiceDepositHandler.ServeHTTP(w, r)
 		case ClearingServiceWithdrawProcedure:
 			clearingServiceWithdrawHandler.ServeHTTP(w, r)
+		case ClearingServiceRequestWithdrawalProcedure:
+			clearingServiceRequestWithdrawalHandler.ServeHTTP(w, r)
+		case ClearingServiceDecideWithdrawalProcedure:
+			clearingServiceDecideWithdrawalHandler.ServeHTTP(w, r)
+		case ClearingServiceGetWithdrawalProcedure:
+			clearingServiceGetWithdrawalHandler.ServeHTTP(w, r)
+		case ClearingServiceListWithdrawalsProcedure:
+			clearingServiceListWithdrawalsHandler.ServeHTTP(w, r)
+		case ClearingServiceSetApprovalThresholdProcedure:
+			clearingServiceSetApprovalThresholdHandler.ServeHTTP(w, r)
+		case ClearingServiceDecideApprovalProcedure:
+			clearingServiceDecideApprovalHandler.ServeHTTP(w, r)
+		case ClearingServiceListApprovalsProcedure:
+			clearingServiceListApprovalsHandler.ServeHTTP(w, r)
 		case ClearingServiceWriteBatchProcedure:
 			clearingServiceWriteBatchHandler.ServeHTTP(w, r)
 		case ClearingServiceWriteStreamProcedure:
@@ -2107,6 +2338,34 @@ func (UnimplementedClearingServiceHandler) Deposit(context.Context, *v1.FundsReq
 
 func (UnimplementedClearingServiceHandler) Withdraw(context.Context, *v1.FundsRequest) (*v1.WriteResult, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.Withdraw is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) RequestWithdrawal(context.Context, *v1.WithdrawalRequest) (*v1.WriteResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.RequestWithdrawal is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) DecideWithdrawal(context.Context, *v1.DecideWithdrawalRequest) (*v1.WriteResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.DecideWithdrawal is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) GetWithdrawal(context.Context, *v1.GetWithdrawalRequest) (*v1.Withdrawal, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.GetWithdrawal is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) ListWithdrawals(context.Context, *v1.ListWithdrawalsRequest) (*v1.ListWithdrawalsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.ListWithdrawals is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) SetApprovalThreshold(context.Context, *v1.SetApprovalThresholdRequest) (*v1.WriteResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.SetApprovalThreshold is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) DecideApproval(context.Context, *v1.DecideApprovalRequest) (*v1.WriteResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.DecideApproval is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) ListApprovals(context.Context, *v1.ListApprovalsRequest) (*v1.ListApprovalsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.ListApprovals is not implemented"))
 }
 
 func (UnimplementedClearingServiceHandler) WriteBatch(context.Context, *v1.WriteBatchRequest) (*v1.WriteBatchResponse, error) {

@@ -14,7 +14,8 @@ import {
 
 const KINDS = ['post', 'amend', 'cancel', 'pay', 'hold', 'release', 'confirm', 'deposit', 'withdraw', 'transfer', 'configure',
   'lock', 'claim', 'pause', 'resume', 'issue_token', 'revoke_token', 'add_member', 'remove_member',
-  'close_day', 'schedule_close', 'confirm_time', 'change_cluster', 'repair', 'retire'];
+  'close_day', 'schedule_close', 'confirm_time', 'change_cluster', 'repair', 'retire', 'confirm_withdrawal',
+  'void_withdrawal', 'request_approval', 'approve', 'reject', 'set_approval_threshold'];
 
 /** For a change of an obligation, action.amount is the total that remains. @param {OperatorAction} action */
 function getChangedAmount({kind, amount, obligation}) {
@@ -75,7 +76,7 @@ export function createActionsPage(parameters) {
       createTextFilter('actions', parameters, 'operator', 'any operator'),
       createLedgerFilter('actions', parameters),
       createFilter('actions', parameters, 'kind', [['', 'any action'],
-        ...KINDS.map((name) => [name, name.replace('_', ' ')])])))],
+        ...KINDS.map((name) => [name, name.replaceAll('_', ' ')])])))],
     sections: [async () => {
       const response = await readListPage('ListOperatorActions', request);
       return [createPagedCard(`${response.actions.length} shown`, {page: 'actions', parameters}, response, createTable([

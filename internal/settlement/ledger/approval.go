@@ -1,0 +1,152 @@
+package ledger
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// An operator's write above the approval threshold is stored instead of being executed, and its ID stays unused. A second
+// operator's decision then executes it or rejects it under that ID. See journal/decisions/permissions-and-approvals.md.
+
+const (
+	// maxPendingApprovals bounds a ledger's memory (S10).
+	maxPendingApprovals = 10_000
+	approvalIDBytes     = 8
+
+	// keyApproval, ID: a pb.Approval that is approved or rejected.
+	keyApproval = 'P'
+)
+
+// errApprovalNeeded is the result of a write whose ID is unused. It is retryable, so that the ID stays so.
+var errApprovalNeeded = pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the write needs an approval")
+
+func (l *Ledger) setApprovalThreshold(command *pb.SetApprovalThresholdRequest) *pb.LedgerResult {
+	if err := swap.ValidateAmount("amount", cmp.Or(command.Amount, 1)); err != nil {
+		return &pb.LedgerResult{Error: err}
+	}
+	l.approvalThreshold = command.Amount
+	l.emitEvent(compact.None, compact.None,
+		&pb.LedgerEvent{Kind: &pb.LedgerEvent_ApprovalThreshold{ApprovalThreshold: command.Amount}})
+	return &pb.LedgerResult{}
+}
+
+// applyOperatorWrite applies a write of the current actor, an operator, to a ledger that has a threshold.
+func (l *Ledger) applyOperatorWrite(command *pb.LedgerCommand, header *wire.BatchHeader) *pb.LedgerResult {
+	approval := l.describeLargeWrite(command)
+	if approval == nil || cmp.Or(command.Rejection, command.GetPost().GetRejection()) != nil {
+		return l.applyCommand(machine.RoleGateway, command)
+	}
+	if result := l.applyStoredWrite(command, errApprovalNeeded); result.Error != errApprovalNeeded {
+		return result
+	}
+	switch stored := l.approvals.FindItem(approval.Id); {
+	case stored != nil && computeWriteDigest(stored.Command) != computeWriteDigest(command):
+		return newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
+			"a write with that ID and other fields awaits approval_id=%s on ledger=%d", approval.Id, l.config.ID)
+	case stored != nil:
+		return l.reportPendingApproval(stored.Approval)
+	case l.isActorDelegated:
+		return l.applyStoredWrite(command, newDelegationError("send a write above the approval threshold"))
+	case l.approvals.GetCount() >= maxPendingApprovals:
+		return newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
+			"ledger=%d has its maximum of %d writes that await an approval", l.config.ID, maxPendingApprovals)
+	}
+	approval.Ledger, approval.State, approval.Requester, approval.RequestedAtMs =
+		l.config.ID, pb.ApprovalPending, l.describeActor(), l.timeMS
+	// The strings of a post alias its batch.
+	stored := &pb.PendingApproval{}
+	requireReadable(stored.UnmarshalVT(pb.Encode(
+		&pb.PendingApproval{Approval: approval, Command: command, RevocationSequence: header.RevocationSequence})))
+	l.approvals.AddItem(approval.Id, l.timeMS, stored)
+	l.emitApproval(stored.Approval)
+	return l.reportPendingApproval(stored.Approval)
+}
+
+// applyStoredWrite applies a copy of command. If its ID is unused, a rejection that is not nil replaces its execution.
+func (l *Ledger) applyStoredWrite(command *pb.LedgerCommand, rejection *pb.Error) *pb.LedgerResult {
+	command = proto.CloneOf(command)
+	if post := command.GetPost(); post != nil {
+		post.Rejection = rejection
+	} else {
+		command.Rejection = rejection
+	}
+	return l.applyCommand(machine.RoleGateway, command)
+}
+
+func computeWriteDigest(command *pb.LedgerCommand) uint64 {
+	return computeRequestDigest(proto.CloneOf(command))
+}
+
+func (l *Ledger) reportPendingApproval(approval *pb.Approval) *pb.LedgerResult {
+	result := newRejection(pb.ErrorCode_ERROR_CODE_APPROVAL_PENDING,
+		"the write awaits a second operator as approval_id=%s on ledger=%d", approval.Id, l.config.ID)
+	result.Approval = approval
+	return result
+}
+
+// newDelegationError refuses a token that another token has issued, because one person could hold both.
+func newDelegationError(action string) *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+		"only an operator's token that is signed with the cluster's files can %s, not one that another token has issued", action)
+}
+
+func (l *Ledger) decideApproval(command *pb.DecideApprovalRequest) *pb.LedgerResult {
+	if command.State != pb.ApprovalApproved && command.State != pb.ApprovalRejected {
+		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "state=%s, expected %s or %s",
+			command.State, pb.ApprovalApproved, pb.ApprovalRejected)
+	}
+	stored := l.approvals.FindItem(command.Id)
+	if stored == nil {
+		return l.repeatApprovalDecision(command)
+	}
+	decided, decider := proto.CloneOf(stored.Approval), l.actor
+	decided.State, decided.Operator = command.State, l.describeActor().Subject
+	var rejection *pb.Error
+	switch isRemoved := func(name string) bool { return l.revocations.IsRemovedAfter(name, stored.RevocationSequence) }; {
+	case command.State == pb.ApprovalRejected:
+		rejection = pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+			"operator=%q has rejected the write as approval_id=%s", decided.Operator, decided.Id)
+	case decided.Operator == decided.Requester.Subject:
+		return newRejection(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+			"operator=%q has sent the write of approval_id=%s, so another operator must approve it", decided.Operator, decided.Id)
+	case l.isActorDelegated:
+		return &pb.LedgerResult{Error: newDelegationError("approve a write")}
+	case isRemoved(decided.Participant) || isRemoved(decided.Counterparty):
+		rejection = pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "a party has been removed since the write was sent")
+	}
+	l.setActor(wire.NewActor(decided.Requester.Role, decided.Requester.Subject, decided.Requester.TokenId))
+	decided.Error = l.applyStoredWrite(stored.Command, rejection).Error
+	l.setActor(decider)
+	if decided.Error.GetRetryable() {
+		return &pb.LedgerResult{Error: decided.Error}
+	}
+	l.approvals.RemoveItem(decided.Id)
+	l.storeMessage(l.buildKey(keyApproval, decided.Id), decided)
+	l.emitApproval(decided)
+	return &pb.LedgerResult{Approval: decided}
+}
+
+// repeatApprovalDecision answers the decision of a write that is not pending.
+func (l *Ledger) repeatApprovalDecision(command *pb.DecideApprovalRequest) *pb.LedgerResult {
+	switch decided := loadMessage[pb.Approval](l, l.buildKey(keyApproval, command.Id)); {
+	case decided == nil:
+		return newRejection(pb.ErrorCode_ERROR_CODE_NOT_FOUND,
+			"ledger=%d has no pending or retained approval with id=%q", l.config.ID, command.Id)
+	case decided.State != command.State:
+		return newRejection(pb.ErrorCode_ERROR_CODE_ALREADY_DECIDED, "operator=%q has set state=%s for approval_id=%s",
+			decided.Operator, decided.State, decided.Id)
+	default:
+		return &pb.LedgerResult{Approval: decided, Duplicate: true}
+	}
+}
+
+func (l *Ledger) emitApproval(approval *pb.Approval) {
+	l.emitEvent(compact.None, compact.None, &pb.LedgerEvent{Kind: &pb.LedgerEvent_Approval{Approval: approval}})
+}
