@@ -113,6 +113,9 @@ func (c *Caller) AuthorizeWrite(write *pb.Write) *pb.Error {
 	case nil:
 		return nil
 	case *pb.Write_Post:
+		if write.GetPost().GetUrgent() {
+			return c.authorizeUrgentPost()
+		}
 		// The hot path needs no table.
 		if method = "PostObligation"; c.Claims.GetPermissions()&permissionPost != 0 {
 			return nil
@@ -145,6 +148,17 @@ func (c *Caller) AuthorizeWrite(write *pb.Write) *pb.Error {
 		method = "SetApprovalThreshold"
 	}
 	return c.AuthorizeMethod(method)
+}
+
+// authorizeUrgentPost also requires the permission to pay, because the ledger pays such a debt at once.
+func (c *Caller) authorizeUrgentPost() *pb.Error {
+	if err := c.AuthorizeMethod("PostObligation"); err != nil {
+		return err
+	}
+	if err := c.AuthorizeMethod("PayObligation"); err != nil {
+		return pb.NewError(err.Code, "urgent=true pays the debt at once, and %s", err.Message)
+	}
+	return nil
 }
 
 // AuthorizeControls checks which controls request changes.

@@ -69,3 +69,14 @@ func TestEveryKindOfWriteIsAuthorizedAsAMethod(t *testing.T) {
 		}
 	}
 }
+
+func TestUrgentPostNeedsThePermissionsToPostAndToPay(t *testing.T) {
+	t.Parallel()
+	write := &pb.Write{Kind: &pb.Write_Post{Post: &pb.PostObligationRequest{Urgent: true}}}
+	for _, permissions := range []auth.Permissions{permissionPost, permissionFunds, permissionPost | permissionFunds} {
+		client := &Caller{Claims: auth.Claims{Scope: auth.ScopeParticipant, Permissions: permissions}}
+		if err := client.AuthorizeWrite(write); (err == nil) != (permissions == permissionPost|permissionFunds) {
+			t.Errorf("permissions=%v have error=%v, expected none only with post and funds", permissions, err)
+		}
+	}
+}

@@ -133,7 +133,7 @@ func (p *statementPage) addEvent(event *pb.LedgerEvent) bool {
 			return false
 		}
 		entry.TimeMs = event.TimeMs
-		if event.Actor.GetRole() == pb.ActorRole_ACTOR_ROLE_OPERATOR {
+		if role := event.Actor.GetRole(); role == pb.ActorRole_ACTOR_ROLE_OPERATOR || role == pb.ActorRole_ACTOR_ROLE_LEDGER {
 			entry.Operator = event.Actor.Subject
 		}
 		statement.Entries, statement.ClosingBalance = append(statement.Entries, entry), entry.Balance
