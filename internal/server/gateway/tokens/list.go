@@ -55,7 +55,7 @@ func convertTokenRecord(record *pb.TokenRecord) auth.Claims {
 	return auth.Claims{
 		TokenID: record.TokenId, Scope: auth.Scope(record.Scope), Subject: record.Subject,
 		IssuedAtMS: record.IssuedAtMs, ExpiresAt: time.UnixMilli(record.ExpiresAtMs), AncestorIDs: record.AncestorIds,
-		Epoch: record.Epoch, Permissions: permissions, RenewableUntilMS: record.RenewableUntilMs,
+		Epoch: record.Epoch, Permissions: permissions,
 	}
 }
 

@@ -72,6 +72,7 @@ func (s *Service) findOwnToken(ctx context.Context, request *pb.RevokeTokenReque
 		return claims, err
 	} else if len(records) > 0 {
 		claims = convertTokenRecord(records[0])
+		claims.RenewableUntilMS = records[0].RenewableUntilMs
 	}
 	if member := access.GetCaller(ctx).Claims.Subject; claims.Scope != auth.ScopeParticipant || claims.Subject != member {
 		return claims, pb.NewError(apierror.NotFound, "participant=%q has no such token that is unexpired and known", member)
