@@ -169,6 +169,8 @@ const (
 	VersionCompressedRequests = 7
 	// VersionPackedHistory: runs of used IDs may be packed, and a shard's segments columnar.
 	VersionPackedHistory = 7
+	// VersionPackedOutcomeIndex: a shard's index of outcomes stores cursors as differences.
+	VersionPackedOutcomeIndex = 7
 )
 
 // Obligations and the close of day.

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -22,6 +23,7 @@ const (
 	indexBucketCount = 2048
 	// An entry is the 16 highest bits of its key, and a cursor.
 	indexEntrySize  = 8
+	indexTagSize    = 2
 	indexCursorMask = 1<<48 - 1
 	indexValueSize  = 128 * indexEntrySize
 	// A search from the newest record covers firstWindowSize cursors, and then windowGrowth times as many.
@@ -67,9 +69,10 @@ type outcomeIndex struct {
 
 func (x *outcomeIndex) addKey(key indexKey) { x.pendingKeys = append(x.pendingKeys, key) }
 
-// flushKeys adds an entry with cursor for each pending key.
-func (x *outcomeIndex) flushKeys(cursor uint64, history machine.History) {
+// flushKeys adds an entry with cursor for each pending key. version is that of the log entry.
+func (x *outcomeIndex) flushKeys(cursor uint64, history machine.History, version uint8) {
 	x.addKey(anyOutcomeKey)
+	buffer := make([]byte, 0, indexValueSize)
 	for index, key := range x.pendingKeys {
 		if index%prefetchCount == 0 {
 			x.prefetchBuckets(x.pendingKeys[index:min(index+prefetchCount, len(x.pendingKeys))])
@@ -81,13 +84,43 @@ func (x *outcomeIndex) flushKeys(cursor uint64, history machine.History) {
 		}
 		entries = binary.LittleEndian.AppendUint64(slices.Grow(entries, indexValueSize-len(entries)), entry)
 		if len(entries) == indexValueSize {
-			x.valueCount++
+			if x.valueCount++; version >= machine.VersionPackedOutcomeIndex {
+				entries = packEntries(buffer[:0], entries)
+			}
 			history.Put(binary.BigEndian.AppendUint64(buildValueKey(key.getBucket(), cursor), x.valueCount), entries)
 			entries = nil
 		}
 		*bucket = entries
 	}
 	x.pendingKeys = x.pendingKeys[:0]
+}
+
+// packEntries returns a full bucket as a tag of 2 bytes and a cursor difference for each entry, in the memory of
+// buffer. It returns entries if that is no shorter, so the size of a value tells its form.
+func packEntries(buffer, entries []byte) []byte {
+	var previousCursor uint64
+	for encoded := range slices.Chunk(entries, indexEntrySize) {
+		cursor := binary.LittleEndian.Uint64(encoded) & indexCursorMask
+		buffer = binary.AppendUvarint(append(buffer, encoded[indexEntrySize-indexTagSize:]...), cursor-previousCursor)
+		previousCursor = cursor
+	}
+	if len(buffer) >= len(entries) {
+		return entries
+	}
+	return buffer
+}
+
+// unpackEntries is the inverse of packEntries.
+func unpackEntries(buffer, value []byte) []byte {
+	if len(value) == indexValueSize {
+		return value
+	}
+	for d, cursor := (flat.Decoder{Data: value}), uint64(0); d.HasMore(); {
+		tag := d.ReadFixed(indexTagSize)
+		cursor += d.ReadUint()
+		buffer = append(binary.LittleEndian.AppendUint64(buffer, cursor)[:len(buffer)+indexEntrySize-indexTagSize], tag...)
+	}
+	return buffer
 }
 
 // prefetchBuckets loads the last entry of each key's bucket.
@@ -115,7 +148,7 @@ func (x *outcomeIndex) prepareSearch(key indexKey) indexSearch {
 func (s indexSearch) listCursors(
 	history machine.HistoryReader, afterCursor, lastCursor uint64, minCount int,
 ) (cursors []uint64, err error) {
-	collect := func(_, entries []byte) (needsMore bool) {
+	collect := func(entries []byte) (needsMore bool) {
 		var cursor uint64
 		for ; len(entries) >= indexEntrySize; entries = entries[indexEntrySize:] {
 			entry := binary.LittleEndian.Uint64(entries)
@@ -128,9 +161,12 @@ func (s indexSearch) listCursors(
 		return cursor <= lastCursor && len(cursors) < minCount
 	}
 	bucket := s.key.getBucket()
-	err = history.Scan(buildValueKey(bucket, afterCursor+1), buildValueKey(bucket+1, 0), collect)
+	buffer := make([]byte, 0, indexValueSize)
+	err = history.Scan(buildValueKey(bucket, afterCursor+1), buildValueKey(bucket+1, 0), func(_, value []byte) bool {
+		return collect(unpackEntries(buffer, value))
+	})
 	if len(cursors) < minCount {
-		collect(nil, s.newestEntries)
+		collect(s.newestEntries)
 	}
 	return cursors, err
 }

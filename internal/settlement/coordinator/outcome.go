@@ -73,7 +73,7 @@ func (m *Machine) appendOutcomes() {
 	}
 	m.eventCursor = m.cursor
 	m.flushIDs()
-	m.index.flushKeys(m.cursor, m.history)
+	m.index.flushKeys(m.cursor, m.history, m.version)
 	m.history.Append(machine.StreamEvents, slices.Clone(m.events))
 	if m.notices != nil {
 		m.history.Append(machine.StreamNotices, m.notices)
@@ -91,6 +91,6 @@ func (m *Machine) ImportOutcomes(history machine.History, cursor uint64, outcome
 		m.indexOutcome(&outcomes[index], history, cursor, wire.GetNextOutcomeOffset(record))
 		record = wire.AppendOutcome(record, &outcomes[index])
 	}
-	m.index.flushKeys(cursor, history)
+	m.index.flushKeys(cursor, history, machine.OldestVersion)
 	return record
 }

@@ -83,7 +83,7 @@ func TestJournalBatchesAreRestored(t *testing.T) {
 	}{
 		"claims in the same block":  {columnartest.Traffic{IntervalMS: 40, SwapCount: 20, MaxDelay: 4}, 60, 30},
 		"claims in later blocks":    {columnartest.Traffic{IntervalMS: 40, SwapCount: 60, MaxDelay: 10}, 30, 1},
-		"claims after maxWaitMS":    {columnartest.Traffic{IntervalMS: 200, SwapCount: 20, MaxDelay: 8}, 30, 1},
+		"claims after maxWaitMS":    {columnartest.Traffic{IntervalMS: maxWaitMS / 3, SwapCount: 20, MaxDelay: 8}, 30, 1},
 		"block numbers wrap around": {columnartest.Traffic{IntervalMS: 1, SwapCount: 1, MaxDelay: 1}, 600, 1},
 		"columns of several chunks": {columnartest.Traffic{IntervalMS: 40, SwapCount: 8000, MaxDelay: 2}, 3, 3},
 		"maxDistance blocks wait":   {columnartest.Traffic{IntervalMS: 1, SwapCount: 50, MaxDelay: 1}, 300, 1},
@@ -159,7 +159,7 @@ func TestBlockWaitsOnlyForUnclaimedLocks(t *testing.T) {
 		expectedCount int
 	}{
 		"all claimed":  {columnartest.Traffic{IntervalMS: 100, SwapCount: 10, MaxDelay: 3}, 4},
-		"one refunded": {columnartest.Traffic{IntervalMS: 100, SwapCount: 50, MaxDelay: 3}, 1 + maxWaitMS/100},
+		"one refunded": {columnartest.Traffic{IntervalMS: maxWaitMS / 5, SwapCount: 50, MaxDelay: 3}, 1 + 5},
 	} {
 		encoder, addedCount := new(Encoder), 0
 		for records := buildRecords(testCase.traffic, 10); len(takeBlocks(encoder, false)) == 0; addedCount++ {

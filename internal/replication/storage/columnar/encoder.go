@@ -14,11 +14,12 @@ import (
 
 const (
 	// A block waits for its claims until the stream is maxWaitMS or maxWaitingBytes ahead. 99% of claims follow
-	// their locks within 450 ms. Both limits also bound what a reader decodes for one block.
-	maxWaitMS       = 600
-	maxWaitingBytes = 32 << 20
+	// their locks within 450 ms, but later under load, when a missed one costs most. Both limits also bound what a
+	// reader decodes for one block.
+	maxWaitMS       = 2000
+	maxWaitingBytes = 96 << 20
 	// slotCount exceeds the cycles that a cluster starts in maxWaitMS.
-	slotCount = 1 << 17
+	slotCount = 1 << 19
 	// A submission number below minSlotNumber is shared by too many clients to select a slot.
 	minSlotNumber = 1 << 16
 	// A lock's position is the low bits of its block's number, and legIndexBits for its index.
